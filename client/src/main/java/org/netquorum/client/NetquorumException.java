@@ -1,0 +1,59 @@
+package org.netquorum.client;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Objects;
+import org.netquorum.api.Reason;
+
+/**
+ * A failed request. Only a request that failed with {@code OUTCOME_UNKNOWN} may have taken effect.
+ */
+public final class NetquorumException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final Metadata.Key<String> REASON_KEY =
+      Metadata.Key.of("netquorum-reason", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final Reason reason;
+
+  public NetquorumException(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** Returns the gRPC form of this error, with the reason in a trailer. */
+  public StatusRuntimeException toStatusException() {
+    Status status =
+        switch (reason) {
+          case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+          case NO_PATH, NO_CAPACITY -> Status.FAILED_PRECONDITION;
+          case NO_QUORUM, STALE_VIEW -> Status.UNAVAILABLE;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+          case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
+          case OUTCOME_UNKNOWN, REASON_UNSPECIFIED, UNRECOGNIZED -> Status.DEADLINE_EXCEEDED;
+        };
+    Metadata trailers = new Metadata();
+    trailers.put(REASON_KEY, reason.name());
+    return status.withDescription(getMessage()).asRuntimeException(trailers);
+  }
+
+  /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */
+  public static NetquorumException fromThrowable(Throwable failure) {
+    if (failure instanceof NetquorumException known) {
+      return known;
+    }
+    Metadata trailers = Status.trailersFromThrowable(failure);
+    String name = trailers == null ? null : trailers.get(REASON_KEY);
+    Status status = Status.fromThrowable(failure);
+    return new NetquorumException(
+        name == null ? Reason.OUTCOME_UNKNOWN : Reason.valueOf(name),
+        Objects.requireNonNullElse(status.getDescription(), failure.toString()));
+  }
+}

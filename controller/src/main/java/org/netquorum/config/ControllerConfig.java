@@ -1,0 +1,33 @@
+package org.netquorum.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+
+/**
+ * The settings of one controller process.
+ *
+ * @param members the members to contact until the log provides the current ones
+ * @param bindAddress the address of all three listeners
+ * @param credentials null if TLS and tokens are off
+ * @param toleratedRollbacks the rolled-back disks that a restart tolerates; null for any minority
+ * @param writeBudgetMillis the write latency that the quorum policy must not exceed
+ */
+public record ControllerConfig(
+    String clusterId,
+    int id,
+    Path dataDirectory,
+    List<Member> members,
+    String bindAddress,
+    @Nullable Credentials credentials,
+    @Nullable Integer toleratedRollbacks,
+    int writeBudgetMillis) {
+  /** PEM files for mutual TLS, and the file of API tokens. */
+  public record Credentials(
+      Path authorityCertificate, Path certificate, Path privateKey, Path tokens) {}
+
+  public Member getLocalMember() {
+    return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();
+  }
+}

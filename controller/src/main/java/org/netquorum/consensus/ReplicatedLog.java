@@ -1,0 +1,87 @@
+package org.netquorum.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.netquorum.model.Member;
+import org.netquorum.model.StateClass;
+
+/**
+ * The log as the state classes use it. Log thread only; callbacks never run inside {@link
+ * #propose}.
+ */
+public interface ReplicatedLog {
+  int MAX_COMMAND_BYTES = 1 << 20;
+
+  /**
+   * As a key of a command: it may change every key. As the key of a read: the whole class is read.
+   */
+  long ALL_KEYS = 0;
+
+  /** Whether {@link #propose} took a command; a command that it did not take is never applied. */
+  enum Admission {
+    ACCEPTED,
+    NO_QUORUM,
+    OVERLOADED
+  }
+
+  int getLocalId();
+
+  long getIncarnation();
+
+  /** Returns the current members. Callable from any thread. */
+  List<Member> getMembers();
+
+  /** Returns the leader's id, or 0. */
+  int getLeaderId();
+
+  /**
+   * Returns whether this controller is confirmed, has caught up since boot, and has a live leader.
+   */
+  boolean isReady();
+
+  long getAppliedIndex();
+
+  /** Returns the end of the applied prefix that the write quorum of {@code stateClass} holds. */
+  long getVisibleIndex(StateClass stateClass);
+
+  /**
+   * Sends {@code command} to the leader. An accepted command may still be lost, so the caller
+   * observes its state machine and proposes again after {@link Listener#onLeaderChanged} or a
+   * timeout.
+   *
+   * @param keys hashes of the keys whose reads the command may change; class-wide reads depend on
+   *     every command, also one with no keys
+   */
+  Admission propose(StateClass stateClass, long[] keys, ByteString command);
+
+  /**
+   * Calls {@code callback} once the local state includes every change of {@code key} that was
+   * visible anywhere before this call. The caller then reads the state, and holds its reply until
+   * the index that it read is visible.
+   */
+  void read(StateClass stateClass, long key, ReadCallback callback);
+
+  /**
+   * Runs {@code action} once {@code index} is visible, immediately if it is; there is no timeout.
+   */
+  void runWhenVisible(StateClass stateClass, long index, Runnable action);
+
+  void addListener(Listener listener);
+
+  /** Receives the result of {@link #read} exactly once, within 2 seconds. */
+  interface ReadCallback {
+    /** {@code confirmed} is false if no read quorum answered in time. */
+    void onComplete(boolean confirmed);
+  }
+
+  /** Called on the log thread. */
+  interface Listener {
+    /** A leader of a new term is known; commands sent to an earlier leader may be lost. */
+    default void onLeaderChanged() {}
+
+    /** A batch of entries was applied, or a visible index advanced. */
+    default void onProgress() {}
+
+    default void onMembersChanged(List<Member> members) {}
+  }
+}

@@ -1,0 +1,26 @@
+package org.netquorum.consensus;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The deterministic state of one class. Called on the log thread, unless stated. */
+public interface StateMachine {
+  /** Applies a committed command, which may be a duplicate. Must not throw for any command. */
+  void apply(long index, ByteString command);
+
+  /** Captures the current state without serializing it. */
+  Snapshot captureSnapshot();
+
+  /**
+   * Parses a snapshot on any thread, and returns the action that replaces the state on the log
+   * thread. {@code input} ends where the snapshot of this class ends.
+   */
+  Runnable readSnapshot(InputStream input) throws IOException;
+
+  /** Captured state, serialized on a background thread. */
+  interface Snapshot {
+    void writeTo(OutputStream output) throws IOException;
+  }
+}

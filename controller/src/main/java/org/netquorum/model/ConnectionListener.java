@@ -1,0 +1,11 @@
+package org.netquorum.model;
+
+/**
+ * Receives the inventory switches that have an OpenFlow connection to this controller, on the log
+ * thread.
+ */
+public interface ConnectionListener {
+  void onSwitchConnected(int switchIndex);
+
+  void onSwitchDisconnected(int switchIndex);
+}

@@ -1,0 +1,10 @@
+package org.netquorum.model;
+
+/** Receives the progress of rule installation, on the log thread. */
+public interface InstallListener {
+  /**
+   * A switch that this controller owns has confirmed that its ingress reflects {@code revision}.
+   * The listener proposes the retirement until it is applied, and notifies the origin controller.
+   */
+  void onIngressConfirmed(int slot, long revision);
+}

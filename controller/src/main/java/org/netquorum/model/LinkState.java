@@ -1,0 +1,14 @@
+package org.netquorum.model;
+
+/** The state of a link in the local view. Only {@code UP} links carry new paths. */
+public enum LinkState {
+  /** Neither end reports the link down, and the report of an end is older than the age bound. */
+  STALE,
+  UP,
+  /** An end freshly reports the link down. Only this state reroutes an installed path. */
+  DOWN,
+  /** Up, but it flapped recently. */
+  DAMPED,
+  /** Not down, and the owner of an end cannot reach its switch. */
+  UNREACHABLE
+}

@@ -1,0 +1,14 @@
+package org.netquorum.model;
+
+import java.util.function.Consumer;
+
+/** The committed owner of each switch in the local replica. */
+public interface OwnerTable {
+  /** Returns {@link Owner#NONE} for a switch that never had an owner. Callable from any thread. */
+  Owner getOwner(int switchIndex);
+
+  /**
+   * Calls {@code listener} on the log thread with the switches that an entry or snapshot changed.
+   */
+  void addListener(Consumer<int[]> listener);
+}

@@ -1,0 +1,53 @@
+package org.netquorum.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one reservation; flow rules are a function of these records.
+ *
+ * <p>Every path in {@code paths} has transit and egress rules. An {@code ACTIVE} record's ingress
+ * rule must move to the last path once its other hops are confirmed; any other record must have no
+ * ingress rule. The ingress owner then retires {@code revision}, which removes the older paths, and
+ * the record itself if it is released. A resize that fits the current path changes {@code revision}
+ * and {@code bandwidthMbps} only.
+ *
+ * @param slot a dense index, equal on all replicas and reused after the record is removed
+ * @param createdIndex the log index that created the record
+ * @param bindingLabel unique among the records of the source switch; selects traffic without a
+ *     match
+ * @param revision the log index of the last change that the ingress must reflect
+ * @param retiredRevision the last revision that the ingress is known to reflect, or 0
+ * @param modifiedIndex the log index of the last change of any field
+ * @param originId the controller that proposed {@code revision}
+ * @param paths the paths that are not retired, oldest first
+ */
+public record ReservationRecord(
+    String id,
+    int slot,
+    long createdIndex,
+    Demand demand,
+    int bindingLabel,
+    Phase phase,
+    long bandwidthMbps,
+    long revision,
+    long retiredRevision,
+    long modifiedIndex,
+    int originId,
+    List<PathVersion> paths) {
+  /** What the ingress must do with the reservation's traffic. Ordinals are stored on disk. */
+  public enum Phase {
+    ACTIVE,
+    DOWN,
+    RELEASED
+  }
+
+  /** Returns the path that the ingress must use, or null if it must forward nothing. */
+  public @Nullable PathVersion getCurrentPath() {
+    return phase == Phase.ACTIVE ? paths.getLast() : null;
+  }
+
+  public boolean isSettled() {
+    return retiredRevision == revision;
+  }
+}

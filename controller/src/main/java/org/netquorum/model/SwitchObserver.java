@@ -1,0 +1,29 @@
+package org.netquorum.model;
+
+/**
+ * Receives what the switches owned by this controller report, on the switch thread. The observer
+ * treats an owned switch as unreachable from {@link #onUnreachable} until {@link #onPortsRead}.
+ */
+public interface SwitchObserver {
+  /**
+   * The switch accepted {@code epoch} and listed its ports in reply to a request sent at {@code
+   * requestNanos}.
+   */
+  void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos);
+
+  void onPortChanged(int switchIndex, int port, boolean up);
+
+  /**
+   * The switch answered a request sent at {@code requestNanos}; all earlier port changes were
+   * delivered.
+   */
+  void onVouched(int switchIndex, long requestNanos);
+
+  /** This controller owns the switch in {@code epoch} and has no working connection to it. */
+  void onUnreachable(int switchIndex, long epoch);
+
+  /** This controller lost ownership, or the switch demoted it. */
+  void onReleased(int switchIndex);
+
+  void onPortStatistics(int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes);
+}
