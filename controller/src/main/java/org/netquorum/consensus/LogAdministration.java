@@ -1,0 +1,75 @@
+package org.netquorum.consensus;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.model.Member;
+import org.netquorum.model.QuorumSize;
+import org.netquorum.model.StateClass;
+
+/**
+ * The log as the policy, the status and operators use it. Log thread only.
+ *
+ * <p>Any controller takes a request and forwards it to the leader. The future completes on the log
+ * thread once the change has taken effect, or fails with a {@code NetquorumException}: {@code
+ * INVALID_ARGUMENT} for a refused change, {@code NO_QUORUM} without a leader, {@code OVERLOADED}
+ * while a conflicting change is in progress, and {@code OUTCOME_UNKNOWN} after a timeout.
+ */
+public interface LogAdministration {
+  /**
+   * The replicated quorum setting of a strong class.
+   *
+   * @param adaptive false if an operator pinned the size
+   * @param index the log entry that made the setting; 0 for the initial one
+   */
+  record QuorumSetting(QuorumSize size, boolean adaptive, String reason, long index) {}
+
+  /**
+   * This controller's knowledge of the log.
+   *
+   * @param confirmedIds the members whose newest known incarnation is confirmed
+   * @param awaitedIds without a leader, the members that did not answer the last election round
+   * @param queuedBytes proposals that wait here, plus the entries that are not committed yet
+   */
+  record LogStatus(
+      long term,
+      long commitIndex,
+      long lastIndex,
+      long snapshotIndex,
+      boolean confirmed,
+      List<Integer> confirmedIds,
+      List<Integer> awaitedIds,
+      long queuedBytes) {}
+
+  LogStatus getStatus();
+
+  /** Returns the applied setting of a strong class. {@code onProgress} follows every change. */
+  QuorumSetting getQuorum(StateClass stateClass);
+
+  /**
+   * Requests {@code size} for the policy. It is refused if the class is pinned, or with the
+   * violated inequality if it is unsafe. A newer request for the class supersedes an unfinished
+   * one.
+   */
+  CompletableFuture<Void> adaptQuorum(StateClass stateClass, QuorumSize size, String reason);
+
+  /** Requests {@code size} for an operator, and takes the class from the policy. */
+  CompletableFuture<Void> pinQuorum(StateClass stateClass, QuorumSize size, String reason);
+
+  /** Returns the class to the policy, at its current size. */
+  CompletableFuture<Void> unpinQuorum(StateClass stateClass, String reason);
+
+  CompletableFuture<Void> transferLeadership(int controllerId);
+
+  /**
+   * Replaces the members through joint consensus. Both strong classes return to majority quorums
+   * and to the policy. A joining controller must already run, with an empty data directory.
+   */
+  CompletableFuture<Void> changeMembers(List<Member> members);
+
+  /**
+   * Declares that no disk of a running controller was rolled back, so that a majority of them can
+   * elect a leader after a full restart. Acknowledged writes are lost if that is untrue. Needs no
+   * leader, and lapses once one is elected or after 10 seconds.
+   */
+  CompletableFuture<Void> acceptDisks();
+}
