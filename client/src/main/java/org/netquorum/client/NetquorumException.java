@@ -4,6 +4,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import org.netquorum.api.Reason;
 
 /**
@@ -44,8 +45,16 @@ public final class NetquorumException extends RuntimeException {
     return status.withDescription(getMessage()).asRuntimeException(trailers);
   }
 
+  /** Returns whether {@code trailers} come from a controller that gave a reason. */
+  public static boolean hasReason(Metadata trailers) {
+    return trailers.containsKey(REASON_KEY);
+  }
+
   /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */
   public static NetquorumException fromThrowable(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return fromThrowable(failure.getCause());
+    }
     if (failure instanceof NetquorumException known) {
       return known;
     }

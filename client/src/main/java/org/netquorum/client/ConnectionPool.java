@@ -1,0 +1,111 @@
+package org.netquorum.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientInterceptors;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One channel per controller, on a shared event loop group. */
+final class ConnectionPool {
+  private static final int MAX_RESPONSE_BYTES = 256 << 20;
+  private static final long HEALTH_CHECK_INTERVAL_MILLIS = 250;
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final Map<URI, Endpoint> endpoints = new LinkedHashMap<>();
+  private final EventLoopGroup eventLoops;
+  private volatile boolean closed;
+
+  ConnectionPool(
+      List<URI> urls, @Nullable Path authority, @Nullable String token, int threadCount) {
+    ChannelCredentials tls = createTlsCredentials(authority);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("netquorum-client", true),
+            NioIoHandler.newFactory());
+    for (URI url : urls) {
+      endpoints.computeIfAbsent(url, key -> createEndpoint(key, tls, token));
+    }
+    eventLoops.scheduleWithFixedDelay(
+        () -> endpoints.values().forEach(Endpoint::checkHealth),
+        HEALTH_CHECK_INTERVAL_MILLIS,
+        HEALTH_CHECK_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private static ChannelCredentials createTlsCredentials(@Nullable Path authority) {
+    if (authority == null) {
+      return TlsChannelCredentials.create();
+    }
+    try {
+      return TlsChannelCredentials.newBuilder().trustManager(authority.toFile()).build();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot read authority certificate " + authority, failure);
+    }
+  }
+
+  private Endpoint createEndpoint(URI url, ChannelCredentials tls, @Nullable String token) {
+    ChannelCredentials credentials =
+        url.getScheme().equals("https") ? tls : InsecureChannelCredentials.create();
+    ManagedChannel channel =
+        NettyChannelBuilder.forTarget("dns:///" + url.getRawAuthority(), credentials)
+            .eventLoopGroup(eventLoops)
+            .channelType(NioSocketChannel.class)
+            .directExecutor()
+            .disableRetry()
+            .disableServiceConfigLookUp()
+            .maxInboundMessageSize(MAX_RESPONSE_BYTES)
+            .build();
+    if (token == null) {
+      return new Endpoint(url, channel, channel);
+    }
+    Metadata headers = new Metadata();
+    headers.put(AUTHORIZATION, "Bearer " + token);
+    return new Endpoint(
+        url,
+        channel,
+        ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers)));
+  }
+
+  List<Endpoint> getEndpoints(List<URI> urls) {
+    List<Endpoint> selected = new ArrayList<>();
+    for (URI url : urls) {
+      Endpoint endpoint = endpoints.get(url);
+      if (endpoint == null) {
+        throw new IllegalArgumentException("url " + url + " is not in " + endpoints.keySet());
+      }
+      selected.add(endpoint);
+    }
+    return selected;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    endpoints.values().forEach(Endpoint::close);
+    eventLoops.shutdownGracefully(100, 1_000, TimeUnit.MILLISECONDS);
+  }
+}

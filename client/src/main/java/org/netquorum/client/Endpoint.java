@@ -1,0 +1,128 @@
+package org.netquorum.client;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.GetStatusRequest;
+
+/**
+ * The connection to one controller, and its health.
+ *
+ * <p>A paused or partitioned controller closes no connection, so a controller that has calls in
+ * flight and sends nothing is probed with a status request. It is suspended from a failure until a
+ * probe finds it ready.
+ */
+final class Endpoint {
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+
+  /** A call in flight. */
+  interface ActiveCall {
+    /** Cancels this call if another controller can take it over. */
+    void failOver();
+  }
+
+  private final URI url;
+  private final ManagedChannel channel;
+  private final Channel authenticatedChannel;
+  private final Set<ActiveCall> activeCalls = ConcurrentHashMap.newKeySet();
+  private volatile long lastActivityNanos = System.nanoTime();
+  private volatile boolean suspended;
+  private volatile boolean probing;
+
+  Endpoint(URI url, ManagedChannel channel, Channel authenticatedChannel) {
+    this.url = url;
+    this.channel = channel;
+    this.authenticatedChannel = authenticatedChannel;
+  }
+
+  URI getUrl() {
+    return url;
+  }
+
+  Channel getChannel() {
+    return authenticatedChannel;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  void suspend() {
+    suspended = true;
+  }
+
+  void addCall(ActiveCall call) {
+    if (activeCalls.isEmpty()) {
+      recordActivity();
+    }
+    activeCalls.add(call);
+  }
+
+  void removeCall(ActiveCall call) {
+    activeCalls.remove(call);
+  }
+
+  void recordActivity() {
+    lastActivityNanos = System.nanoTime();
+  }
+
+  /** Starts a probe if the controller is suspended or silent. Called periodically. */
+  void checkHealth() {
+    long startNanos = System.nanoTime();
+    boolean silent = !activeCalls.isEmpty() && startNanos - lastActivityNanos > SILENCE_NANOS;
+    if (probing || !(suspended || silent)) {
+      return;
+    }
+    probing = true;
+    channel.resetConnectBackoff();
+    ClientCall<GetStatusRequest, ClusterStatus> probe =
+        authenticatedChannel.newCall(
+            ClusterServiceGrpc.getGetStatusMethod(),
+            CallOptions.DEFAULT.withDeadlineAfter(PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    ClientCalls.asyncUnaryCall(
+        probe,
+        GetStatusRequest.getDefaultInstance(),
+        new StreamObserver<>() {
+          @Override
+          public void onNext(ClusterStatus status) {
+            recordActivity();
+            setSuspended(!status.getReady());
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            // A response to another call during the probe shows a slow controller, not a dead one.
+            if (lastActivityNanos - startNanos <= 0) {
+              setSuspended(true);
+            }
+            probing = false;
+          }
+
+          @Override
+          public void onCompleted() {
+            probing = false;
+          }
+        });
+  }
+
+  private void setSuspended(boolean value) {
+    suspended = value;
+    if (value) {
+      activeCalls.forEach(ActiveCall::failOver);
+    }
+  }
+
+  void close() {
+    channel.shutdownNow();
+  }
+}

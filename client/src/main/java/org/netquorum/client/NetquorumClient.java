@@ -1,0 +1,360 @@
+package org.netquorum.client;
+
+import io.grpc.MethodDescriptor;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.GetInventoryRequest;
+import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.GetQuorumsRequest;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListLinksResponse;
+import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.LoadTopologyResponse;
+import org.netquorum.api.LoadView;
+import org.netquorum.api.OwnerEvents;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Quorum;
+import org.netquorum.api.QuorumServiceGrpc;
+import org.netquorum.api.Quorums;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.SetQuorumRequest;
+import org.netquorum.api.SwitchOwner;
+import org.netquorum.api.Topology;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.api.WatchOwnersRequest;
+import org.netquorum.api.WatchReservationsRequest;
+
+/**
+ * A thread-safe client of a netquorum cluster.
+ *
+ * <p>Calls go round-robin to the healthy controllers and are retried on others until the timeout.
+ * They fail with {@link NetquorumException}. Futures complete on an I/O thread, so their callbacks
+ * must not block. The {@code with} methods return clients that share this one's connections and
+ * session tokens; closing one closes all.
+ */
+public final class NetquorumClient implements AutoCloseable {
+  private final RetryingCall.Settings settings;
+  private final ViewSession<TopologyView> topologySession;
+  private final ViewSession<LoadView> loadSession;
+
+  NetquorumClient(RetryingCall.Settings settings) {
+    this(
+        settings,
+        new ViewSession<>(TopologyView::getSessionToken),
+        new ViewSession<>(LoadView::getSessionToken));
+  }
+
+  private NetquorumClient(
+      RetryingCall.Settings settings,
+      ViewSession<TopologyView> topologySession,
+      ViewSession<LoadView> loadSession) {
+    this.settings = settings;
+    this.topologySession = topologySession;
+    this.loadSession = loadSession;
+  }
+
+  /** Returns a builder for the controllers at {@code urls}, such as {@code https://host:8440}. */
+  public static ClientBuilder newBuilder(List<URI> urls) {
+    return new ClientBuilder(urls);
+  }
+
+  /** Returns a client that uses other controllers only while none of {@code urls} is healthy. */
+  public NetquorumClient withPreferredControllers(List<URI> urls) {
+    return derive(
+        new EndpointSelector(
+            settings.pool().getEndpoints(urls), settings.selector().getEndpoints()),
+        settings.timeoutNanos(),
+        settings.singleAttempt());
+  }
+
+  /** Returns a client that uses only the controller at {@code url}. */
+  public NetquorumClient withController(URI url) {
+    List<Endpoint> endpoints = settings.pool().getEndpoints(List.of(url));
+    return derive(
+        new EndpointSelector(endpoints, endpoints),
+        settings.timeoutNanos(),
+        settings.singleAttempt());
+  }
+
+  /** Returns a client that never retries a call. */
+  public NetquorumClient withSingleAttempt() {
+    return derive(settings.selector(), settings.timeoutNanos(), true);
+  }
+
+  /** Returns a client whose calls, with all their attempts, end after {@code timeout}. */
+  public NetquorumClient withTimeout(Duration timeout) {
+    if (!timeout.isPositive()) {
+      throw new IllegalArgumentException("timeout must be positive, but is " + timeout);
+    }
+    return derive(settings.selector(), timeout.toNanos(), settings.singleAttempt());
+  }
+
+  private NetquorumClient derive(
+      EndpointSelector selector, long timeoutNanos, boolean singleAttempt) {
+    return new NetquorumClient(
+        new RetryingCall.Settings(settings.pool(), selector, timeoutNanos, singleAttempt),
+        topologySession,
+        loadSession);
+  }
+
+  /** Books and installs a path. */
+  public CompletableFuture<Reservation> reserveAsync(ReserveRequest request) {
+    return callForValue(ReservationServiceGrpc.getReserveMethod(), request);
+  }
+
+  public Reservation reserve(ReserveRequest request) {
+    return await(reserveAsync(request));
+  }
+
+  /** Changes the bandwidth of a reservation. */
+  public CompletableFuture<Reservation> resizeAsync(ResizeRequest request) {
+    return callForValue(ReservationServiceGrpc.getResizeMethod(), request);
+  }
+
+  public Reservation resize(ResizeRequest request) {
+    return await(resizeAsync(request));
+  }
+
+  /** Deletes a reservation. */
+  public CompletableFuture<ReleaseResponse> releaseAsync(ReleaseRequest request) {
+    return callForValue(ReservationServiceGrpc.getReleaseMethod(), request);
+  }
+
+  public ReleaseResponse release(ReleaseRequest request) {
+    return await(releaseAsync(request));
+  }
+
+  /** Reads a reservation, linearizably. */
+  public CompletableFuture<Reservation> getReservationAsync(GetReservationRequest request) {
+    return callForValue(ReservationServiceGrpc.getGetReservationMethod(), request);
+  }
+
+  public Reservation getReservation(GetReservationRequest request) {
+    return await(getReservationAsync(request));
+  }
+
+  /** Reads one page of reservations. */
+  public CompletableFuture<ListReservationsResponse> listReservationsAsync(
+      ListReservationsRequest request) {
+    return callForValue(ReservationServiceGrpc.getListReservationsMethod(), request);
+  }
+
+  public ListReservationsResponse listReservations(ListReservationsRequest request) {
+    return await(listReservationsAsync(request));
+  }
+
+  /** Reads one page of link bookings. */
+  public CompletableFuture<ListLinksResponse> listLinksAsync(ListLinksRequest request) {
+    return callForValue(InventoryServiceGrpc.getListLinksMethod(), request);
+  }
+
+  public ListLinksResponse listLinks(ListLinksRequest request) {
+    return await(listLinksAsync(request));
+  }
+
+  /** Adds or changes switches and links. */
+  public CompletableFuture<LoadTopologyResponse> loadTopologyAsync(Topology request) {
+    return callForValue(InventoryServiceGrpc.getLoadTopologyMethod(), request);
+  }
+
+  public LoadTopologyResponse loadTopology(Topology request) {
+    return await(loadTopologyAsync(request));
+  }
+
+  /** Reads all switches and links. */
+  public CompletableFuture<Topology> getInventoryAsync() {
+    return callForValue(
+        InventoryServiceGrpc.getGetInventoryMethod(), GetInventoryRequest.getDefaultInstance());
+  }
+
+  public Topology getInventory() {
+    return await(getInventoryAsync());
+  }
+
+  /** Reads the owner of a switch, linearizably. */
+  public CompletableFuture<SwitchOwner> getOwnerAsync(GetOwnerRequest request) {
+    return callForValue(OwnershipServiceGrpc.getGetOwnerMethod(), request);
+  }
+
+  public SwitchOwner getOwner(GetOwnerRequest request) {
+    return await(getOwnerAsync(request));
+  }
+
+  /** Reads link states, at least as new as those of the previous call. */
+  public CompletableFuture<TopologyView> getTopologyAsync(ViewRequest request) {
+    return topologySession.readView(
+        request, next -> callForValue(ViewServiceGrpc.getGetTopologyMethod(), next));
+  }
+
+  public TopologyView getTopology(ViewRequest request) {
+    return await(getTopologyAsync(request));
+  }
+
+  /** Reads link loads, at least as new as those of the previous call. */
+  public CompletableFuture<LoadView> getLoadAsync(ViewRequest request) {
+    return loadSession.readView(
+        request, next -> callForValue(ViewServiceGrpc.getGetLoadMethod(), next));
+  }
+
+  public LoadView getLoad(ViewRequest request) {
+    return await(getLoadAsync(request));
+  }
+
+  /** Reads the quorum sizes and their history. */
+  public CompletableFuture<Quorums> getQuorumsAsync() {
+    return callForValue(
+        QuorumServiceGrpc.getGetQuorumsMethod(), GetQuorumsRequest.getDefaultInstance());
+  }
+
+  public Quorums getQuorums() {
+    return await(getQuorumsAsync());
+  }
+
+  /** Pins or unpins the quorum sizes of a class. */
+  public CompletableFuture<Quorum> setQuorumAsync(SetQuorumRequest request) {
+    return callForValue(QuorumServiceGrpc.getSetQuorumMethod(), request);
+  }
+
+  public Quorum setQuorum(SetQuorumRequest request) {
+    return await(setQuorumAsync(request));
+  }
+
+  /** Reads one controller's knowledge of the cluster. */
+  public CompletableFuture<ClusterStatus> getStatusAsync() {
+    return callForValue(
+        ClusterServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+  }
+
+  public ClusterStatus getStatus() {
+    return await(getStatusAsync());
+  }
+
+  /** Passes all reservations to {@code consumer}. Each page is linearizable by itself. */
+  public void forEachReservation(Consumer<Reservation> consumer) {
+    ListReservationsRequest.Builder request =
+        ListReservationsRequest.newBuilder().setPageSize(10_000);
+    do {
+      ListReservationsResponse page = listReservations(request.build());
+      page.getReservationsList().forEach(consumer);
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+  }
+
+  /** Passes the link bookings of all pages of {@code firstRequest} to {@code consumer}. */
+  public void forEachLink(ListLinksRequest firstRequest, Consumer<LinkBooking> consumer) {
+    ListLinksRequest.Builder request = firstRequest.toBuilder();
+    do {
+      ListLinksResponse page = listLinks(request.build());
+      page.getLinksList().forEach(consumer);
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+  }
+
+  /** Streams the changes after {@code resumeIndex}; 0 starts with all reservations. */
+  public Watch watchReservations(long resumeIndex, Consumer<ReservationEvents> consumer) {
+    return Watch.start(
+        settings,
+        ReservationServiceGrpc.getWatchReservationsMethod(),
+        WatchReservationsRequest.newBuilder().setResumeIndex(resumeIndex).build(),
+        (request, events) -> request.toBuilder().setResumeIndex(events.getResumeIndex()).build(),
+        consumer);
+  }
+
+  /** Streams the changes after {@code resumeIndex}; 0 starts with all owners. */
+  public Watch watchOwners(long resumeIndex, Consumer<OwnerEvents> consumer) {
+    return Watch.start(
+        settings,
+        OwnershipServiceGrpc.getWatchOwnersMethod(),
+        WatchOwnersRequest.newBuilder().setResumeIndex(resumeIndex).build(),
+        (request, events) -> request.toBuilder().setResumeIndex(events.getResumeIndex()).build(),
+        consumer);
+  }
+
+  /** Streams the whole {@code scope}, then its changes. A failover repeats the whole scope. */
+  public Watch watchTopology(ViewRequest scope, Consumer<TopologyView> consumer) {
+    return Watch.start(
+        settings,
+        ViewServiceGrpc.getWatchTopologyMethod(),
+        scope,
+        (request, view) ->
+            view.getSessionToken().isEmpty()
+                ? request
+                : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
+        consumer);
+  }
+
+  /**
+   * Calls any unary method with retries, and reports which controller answered. It fills in a
+   * missing request_id, but no session_token.
+   */
+  @SuppressWarnings("unchecked") // Each branch rebuilds a message of the type of request.
+  public <Q, R> CompletableFuture<Reply<R>> call(MethodDescriptor<Q, R> method, Q request) {
+    Object identified =
+        switch (request) {
+          case ReserveRequest write ->
+              write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();
+          case ResizeRequest write ->
+              write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();
+          case ReleaseRequest write ->
+              write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();
+          default -> null;
+        };
+    if (identified != null) {
+      return new RetryingCall<>(
+              settings, method, (Q) identified, RetryingCall.Kind.IDEMPOTENT_WRITE)
+          .start();
+    }
+    String name = Objects.requireNonNull(method.getBareMethodName());
+    boolean read = name.startsWith("Get") || name.startsWith("List");
+    return new RetryingCall<>(
+            settings, method, request, read ? RetryingCall.Kind.READ : RetryingCall.Kind.WRITE)
+        .start();
+  }
+
+  /** Waits for a future of this client, and throws its {@link NetquorumException} unwrapped. */
+  public static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException failure) {
+      throw NetquorumException.fromThrowable(Objects.requireNonNull(failure.getCause()));
+    } catch (InterruptedException failure) {
+      Thread.currentThread().interrupt();
+      throw new NetquorumException(Reason.OUTCOME_UNKNOWN, "the calling thread was interrupted");
+    }
+  }
+
+  private <Q, R> CompletableFuture<R> callForValue(MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request).thenApply(Reply::value);
+  }
+
+  private static long getOrCreateRequestId(long requestId) {
+    return requestId != 0 ? requestId : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  }
+
+  @Override
+  public void close() {
+    settings.pool().close();
+  }
+}

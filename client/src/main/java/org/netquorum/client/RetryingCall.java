@@ -1,0 +1,204 @@
+package org.netquorum.client;
+
+import io.grpc.Attributes;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+
+/**
+ * The sequential attempts of one unary call.
+ *
+ * <p>Invariant: a write fails with a reason other than {@code OUTCOME_UNKNOWN} only if no attempt
+ * took effect or still can.
+ */
+final class RetryingCall<Q, R> {
+  /** A controller answers within 5 s. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  enum Kind {
+    READ,
+    /** A write with a request_id, of which at most one attempt takes effect. */
+    IDEMPOTENT_WRITE,
+    /** A write that is never repeated after an attempt with an unknown outcome. */
+    WRITE
+  }
+
+  record Settings(
+      ConnectionPool pool, EndpointSelector selector, long timeoutNanos, boolean singleAttempt) {}
+
+  private final Settings settings;
+  private final MethodDescriptor<Q, R> method;
+  private final Q request;
+  private final Kind kind;
+  private final long deadlineNanos;
+  private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
+  private int attemptCount;
+  private boolean outcomeUnknown;
+  private @Nullable NetquorumException lastRefusal;
+
+  RetryingCall(Settings settings, MethodDescriptor<Q, R> method, Q request, Kind kind) {
+    this.settings = settings;
+    this.method = method;
+    this.request = request;
+    this.kind = kind;
+    deadlineNanos = System.nanoTime() + settings.timeoutNanos();
+  }
+
+  CompletableFuture<Reply<R>> start() {
+    startAttempt(null);
+    return result;
+  }
+
+  /** Returns whether another controller, or a later attempt, may give a different answer. */
+  static boolean isTransient(Reason reason) {
+    return switch (reason) {
+      case NO_QUORUM, OVERLOADED, STALE_VIEW, OUTCOME_UNKNOWN -> true;
+      default -> false;
+    };
+  }
+
+  private void startAttempt(@Nullable Endpoint previous) {
+    attemptCount++;
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    long timeoutNanos =
+        kind == Kind.WRITE ? remainingNanos : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS);
+    // A retry must not inherit the cancellation of the call whose callback started it.
+    Context.ROOT.run(
+        () -> new Attempt(settings.selector().selectEndpoint(previous), timeoutNanos).send());
+  }
+
+  private void handleFailure(Endpoint endpoint, NetquorumException failure) {
+    Reason reason = failure.getReason();
+    outcomeUnknown |= reason == Reason.OUTCOME_UNKNOWN && kind != Kind.READ;
+    long maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L << Math.min(attemptCount, 10));
+    long backoffNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            ThreadLocalRandom.current().nextLong(maxBackoffMillis / 2, maxBackoffMillis));
+    boolean retry =
+        isTransient(reason)
+            && !settings.singleAttempt()
+            && !(outcomeUnknown && kind == Kind.WRITE)
+            && !settings.pool().isClosed()
+            && !result.isDone()
+            && deadlineNanos - System.nanoTime() > 2 * backoffNanos;
+    if (retry) {
+      CompletableFuture.delayedExecutor(backoffNanos, TimeUnit.NANOSECONDS)
+          .execute(() -> startAttempt(endpoint));
+    } else {
+      result.completeExceptionally(getFinalFailure(failure));
+    }
+  }
+
+  private NetquorumException getFinalFailure(NetquorumException failure) {
+    Reason reason = failure.getReason();
+    boolean undecided =
+        isTransient(reason)
+            || reason == Reason.UNAUTHENTICATED
+            || reason == Reason.PERMISSION_DENIED;
+    if (outcomeUnknown && undecided && reason != Reason.OUTCOME_UNKNOWN) {
+      return new NetquorumException(
+          Reason.OUTCOME_UNKNOWN,
+          "an earlier attempt may have taken effect; the last one failed with %s: %s"
+              .formatted(reason, failure.getMessage()));
+    }
+    // A controller's explanation says more than a later connection failure.
+    return outcomeUnknown || lastRefusal == null ? failure : lastRefusal;
+  }
+
+  private final class Attempt extends ClientCall.Listener<R> implements Endpoint.ActiveCall {
+    private final Endpoint endpoint;
+    private final TransmissionTracer tracer = new TransmissionTracer();
+    private final ClientCall<Q, R> call;
+    private @Nullable R response;
+    private boolean started;
+
+    Attempt(Endpoint endpoint, long timeoutNanos) {
+      this.endpoint = endpoint;
+      call =
+          endpoint
+              .getChannel()
+              .newCall(
+                  method,
+                  CallOptions.DEFAULT
+                      .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
+                      .withStreamTracerFactory(tracer));
+    }
+
+    synchronized void send() {
+      endpoint.addCall(this);
+      call.start(this, new Metadata());
+      call.request(2);
+      call.sendMessage(request);
+      call.halfClose();
+      started = true;
+    }
+
+    @Override
+    public synchronized void failOver() {
+      if (started
+          && !settings.singleAttempt()
+          && (kind != Kind.WRITE || !tracer.transmitted)
+          && settings.selector().hasAlternative(endpoint)) {
+        call.cancel("the controller is unresponsive or not ready", null);
+      }
+    }
+
+    @Override
+    public void onMessage(R message) {
+      response = message;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      endpoint.removeCall(this);
+      if (status.isOk() && response != null) {
+        endpoint.recordActivity();
+        result.complete(new Reply<>(response, endpoint.getUrl()));
+      } else if (NetquorumException.hasReason(trailers)) {
+        endpoint.recordActivity();
+        lastRefusal = NetquorumException.fromThrowable(status.asRuntimeException(trailers));
+        if (lastRefusal.getReason() == Reason.NO_QUORUM) {
+          endpoint.suspend();
+        }
+        handleFailure(endpoint, lastRefusal);
+      } else {
+        endpoint.suspend();
+        Throwable cause = status.getCause();
+        String detail = cause == null ? status.getDescription() : cause.getMessage();
+        handleFailure(
+            endpoint,
+            new NetquorumException(
+                tracer.transmitted && kind != Kind.READ ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
+                "no answer from %s: %s: %s"
+                    .formatted(endpoint.getUrl(), status.getCode(), detail)));
+      }
+    }
+  }
+
+  /** Records whether a call was given to a connection; otherwise no controller can have seen it. */
+  private static final class TransmissionTracer extends ClientStreamTracer.Factory {
+    volatile boolean transmitted;
+
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void streamCreated(Attributes attributes, Metadata streamHeaders) {
+          transmitted = true;
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.netquorum.client;
+
+import io.grpc.CallOptions;
+import io.grpc.Context;
+import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream of changes that resumes on another controller after a failure. The consumer runs on the
+ * watch's own thread and may block; the stream is flow-controlled.
+ */
+public final class Watch implements AutoCloseable {
+  private static final long RECONNECT_DELAY_MILLIS = 200;
+
+  private final RetryingCall.Settings settings;
+  private final Context.CancellableContext context = Context.ROOT.withCancellation();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+
+  private Watch(RetryingCall.Settings settings) {
+    this.settings = settings;
+  }
+
+  /** Starts a watch; {@code resume} returns the request that continues after a message. */
+  static <Q, R> Watch start(
+      RetryingCall.Settings settings,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      BiFunction<Q, R, Q> resume,
+      Consumer<R> consumer) {
+    Watch watch = new Watch(settings);
+    Thread.startVirtualThread(() -> {
+      try {
+        watch.receiveMessages(method, request, resume, consumer);
+        watch.termination.complete(null);
+      } catch (InterruptedException | RuntimeException | Error failure) {
+        watch.termination.completeExceptionally(failure);
+      }
+    });
+    return watch;
+  }
+
+  /** Completes after {@link #close}, or with a permanent error or the consumer's exception. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    context.cancel(null);
+  }
+
+  private <Q, R> void receiveMessages(
+      MethodDescriptor<Q, R> method,
+      Q firstRequest,
+      BiFunction<Q, R, Q> resume,
+      Consumer<R> consumer)
+      throws InterruptedException {
+    Q request = firstRequest;
+    Endpoint previous = null;
+    while (!context.isCancelled() && !settings.pool().isClosed()) {
+      Endpoint endpoint = settings.selector().selectEndpoint(previous);
+      Context.CancellableContext attempt = context.withCancellation();
+      Endpoint.ActiveCall activeCall =
+          () -> {
+            if (settings.selector().hasAlternative(endpoint)) {
+              attempt.cancel(null);
+            }
+          };
+      endpoint.addCall(activeCall);
+      Context outer = attempt.attach();
+      try {
+        Iterator<R> messages =
+            ClientCalls.blockingServerStreamingCall(
+                endpoint.getChannel(), method, CallOptions.DEFAULT, request);
+        while (messages.hasNext() && !context.isCancelled()) {
+          R message = messages.next();
+          endpoint.recordActivity();
+          consumer.accept(message);
+          request = resume.apply(request, message);
+        }
+      } catch (StatusRuntimeException failure) {
+        NetquorumException converted = NetquorumException.fromThrowable(failure);
+        if (!RetryingCall.isTransient(converted.getReason())) {
+          throw converted;
+        }
+      } finally {
+        attempt.detachAndCancel(outer, null);
+        endpoint.removeCall(activeCall);
+      }
+      previous = endpoint;
+      Thread.sleep(RECONNECT_DELAY_MILLIS);
+    }
+  }
+}
