@@ -1,0 +1,264 @@
+package org.netquorum.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections of one state thread, at most one per peer. Confined to that thread.
+ *
+ * <p>Both sides dial, so that a restarted or joining controller need not wait for a peer's retry
+ * timer. A new connection replaces an established one, which may be half-open. If two handshakes
+ * cross, the one that the lower id dialed is kept.
+ */
+final class PeerEndpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerEndpoint.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final long MIN_BACKOFF_NANOS = 20_000_000;
+  private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
+
+  /** Added for the higher id of a pair, so that handshakes rarely cross. */
+  private static final long HIGHER_ID_BACKOFF_NANOS = 250_000_000;
+
+  private static final long ERROR_LOG_INTERVAL_NANOS = 10_000_000_000L;
+
+  /** Observes connections and traffic, on the endpoint's thread. */
+  interface Observer {
+    default void onConnected(int peerId) {}
+
+    default void onDisconnected(int peerId) {}
+
+    default void onSent(int peerId) {}
+
+    default void onReceived(int peerId) {}
+  }
+
+  private static final class Peer {
+    @Nullable Member member;
+    @Nullable PeerConnection established;
+    @Nullable PeerConnection dialed;
+
+    /** A retry timer, a name lookup or a TCP connect is in progress. */
+    boolean dialPending;
+
+    long backoffNanos = MIN_BACKOFF_NANOS;
+  }
+
+  private final PeerSettings settings;
+  private final EventLoopScheduler scheduler;
+  private final byte selector;
+  private final Peer[] peers = new Peer[Member.MAX_ID + 1];
+  private final PeerChannel.@Nullable Receiver[] receivers = new PeerChannel.Receiver[256];
+  private final Bootstrap bootstrap;
+  private Observer observer = new Observer() {};
+  private long nextErrorLogNanos;
+  private boolean closed;
+
+  PeerEndpoint(PeerSettings settings, EventLoopScheduler scheduler, byte selector) {
+    this.settings = settings;
+    this.scheduler = scheduler;
+    this.selector = selector;
+    Arrays.setAll(peers, _ -> new Peer());
+    bootstrap =
+        new Bootstrap()
+            .group(scheduler.getEventLoop())
+            .channel(SocketTransport.getChannelClass())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            // An ephemeral port must not prevent a restarted controller from binding it.
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+  }
+
+  PeerSettings getSettings() {
+    return settings;
+  }
+
+  EventLoopScheduler getScheduler() {
+    return scheduler;
+  }
+
+  byte getSelector() {
+    return selector;
+  }
+
+  void setObserver(Observer observer) {
+    this.observer = observer;
+  }
+
+  void setReceiver(int topic, PeerChannel.Receiver receiver) {
+    receivers[topic] = receiver;
+  }
+
+  /** Dials {@code members} from now on. Connections to other controllers stay open. */
+  void setMembers(List<Member> members) {
+    for (Peer peer : peers) {
+      peer.member = null;
+    }
+    for (Member member : members) {
+      if (member.id() != settings.localId()) {
+        peers[member.id()].member = member;
+        dial(peers[member.id()]);
+      }
+    }
+  }
+
+  void send(int peerId, int topic, byte[] message) {
+    PeerConnection connection = peers[peerId].established;
+    if (connection != null && !isBlocked(peerId)) {
+      connection.send(topic, message);
+      observer.onSent(peerId);
+    }
+  }
+
+  void disconnect(int peerId) {
+    PeerConnection connection = peers[peerId].established;
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  void close() {
+    closed = true;
+    for (int peerId = 1; peerId < peers.length; peerId++) {
+      disconnect(peerId);
+    }
+  }
+
+  boolean shouldAccept(int peerId) {
+    PeerConnection dialed = peers[peerId].dialed;
+    boolean ownDialWins = settings.localId() < peerId && dialed != null && dialed.isAwaitingHello();
+    return !closed && !ownDialWins && !isBlocked(peerId);
+  }
+
+  void onEstablished(PeerConnection connection) {
+    if (closed) {
+      connection.close();
+      return;
+    }
+    Peer peer = peers[connection.getPeerId()];
+    PeerConnection[] superseded = {peer.established, peer.dialed};
+    peer.established = connection;
+    peer.dialed = null;
+    peer.backoffNanos = MIN_BACKOFF_NANOS;
+    for (PeerConnection other : superseded) {
+      if (other != null && !other.equals(connection)) {
+        other.close();
+      }
+    }
+    observer.onConnected(connection.getPeerId());
+  }
+
+  void onClosed(PeerConnection connection) {
+    Peer peer = peers[connection.getPeerId()];
+    if (connection.equals(peer.established)) {
+      peer.established = null;
+      observer.onDisconnected(connection.getPeerId());
+    } else if (connection.equals(peer.dialed)) {
+      peer.dialed = null;
+    }
+    scheduleDial(peer);
+  }
+
+  void onBytesReceived(int peerId) {
+    if (!isBlocked(peerId)) {
+      observer.onReceived(peerId);
+    }
+  }
+
+  /** Ignores a topic without a receiver, which a later version may have added. */
+  void deliver(int peerId, int topic, byte[] message) throws IOException {
+    PeerChannel.Receiver receiver = receivers[topic];
+    if (receiver != null && !isBlocked(peerId)) {
+      receiver.receive(peerId, message);
+    }
+  }
+
+  void logProtocolError(@Nullable SocketAddress address, Throwable cause) {
+    if (scheduler.getNanos() >= nextErrorLogNanos) {
+      nextErrorLogNanos = scheduler.getNanos() + ERROR_LOG_INTERVAL_NANOS;
+      LOGGER.warn("closing the peer connection with {}: {}", address, cause.getMessage());
+    }
+  }
+
+  private boolean isBlocked(int peerId) {
+    return settings.conditions().isBlocked(peerId);
+  }
+
+  /** Returns the member to dial, or null if no new connection is needed. */
+  private @Nullable Member getDialTarget(Peer peer) {
+    return closed || peer.established != null || peer.dialed != null ? null : peer.member;
+  }
+
+  private void scheduleDial(Peer peer) {
+    Member member = getDialTarget(peer);
+    if (member == null || peer.dialPending) {
+      return;
+    }
+    long delayNanos =
+        ThreadLocalRandom.current().nextLong(peer.backoffNanos / 2, peer.backoffNanos)
+            + (settings.localId() > member.id() ? HIGHER_ID_BACKOFF_NANOS : 0);
+    peer.backoffNanos = Math.min(2 * peer.backoffNanos, MAX_BACKOFF_NANOS);
+    peer.dialPending = true;
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          peer.dialPending = false;
+          dial(peer);
+        });
+  }
+
+  private void dial(Peer peer) {
+    Member member = getDialTarget(peer);
+    if (member == null || peer.dialPending) {
+      return;
+    }
+    if (isBlocked(member.id())) {
+      scheduleDial(peer);
+      return;
+    }
+    peer.dialPending = true;
+    // The name lookup blocks, so it cannot run on the state thread.
+    Thread.startVirtualThread(() -> {
+      var address = new InetSocketAddress(member.host(), member.peerPort());
+      scheduler.execute(() -> connect(peer, member, address));
+    });
+  }
+
+  private void connect(Peer peer, Member member, InetSocketAddress address) {
+    ChannelFuture future =
+        bootstrap
+            .clone()
+            .disableResolver()
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    future.addListener(_ -> scheduler.runGuarded(() -> finishConnect(peer, member, future)));
+  }
+
+  private void finishConnect(Peer peer, Member member, ChannelFuture future) {
+    peer.dialPending = false;
+    Channel channel = future.channel();
+    if (future.isSuccess() && member.equals(getDialTarget(peer))) {
+      peer.dialed = new PeerConnection(this, channel, member);
+      peer.dialed.start();
+      return;
+    }
+    if (future.isSuccess()) {
+      channel.close();
+    }
+    scheduleDial(peer);
+  }
+}

@@ -1,0 +1,154 @@
+package org.netquorum.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.Scheduler;
+
+/**
+ * The connections between controllers: one listening port, and per peer one connection for the log
+ * thread and one for the switch thread. Each message is read and handled on its own thread.
+ */
+public final class PeerNetwork implements AutoCloseable {
+  static final byte LOG_SELECTOR = (byte) 0xe1;
+  static final byte SWITCH_SELECTOR = (byte) 0xe2;
+  private static final int MAX_TOPIC = 127;
+
+  private record TopicChannel(PeerEndpoint endpoint, int topic) implements PeerChannel {
+    @Override
+    public void send(int controllerId, byte[] message) {
+      if (message.length > MAX_MESSAGE_BYTES) {
+        throw new IllegalArgumentException(
+            "message length %d on topic %d exceeds %d bytes"
+                .formatted(message.length, topic, MAX_MESSAGE_BYTES));
+      }
+      if (endpoint.getScheduler().getEventLoop().inEventLoop()) {
+        endpoint.send(controllerId, topic, message);
+      } else {
+        endpoint.getScheduler().execute(() -> endpoint.send(controllerId, topic, message));
+      }
+    }
+
+    @Override
+    public void setReceiver(Receiver receiver) {
+      endpoint.getScheduler().execute(() -> endpoint.setReceiver(topic, receiver));
+    }
+  }
+
+  private final List<PeerEndpoint> endpoints;
+  private final EventLoopScheduler switchScheduler;
+  private final FailureDetector failureDetector;
+  private final Set<TopicChannel> openChannels = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Channel listener;
+
+  /**
+   * The two contexts enable mutual TLS; {@code serverContext} must require a client certificate.
+   */
+  public PeerNetwork(
+      String clusterId,
+      int localId,
+      EventLoopScheduler logScheduler,
+      EventLoopScheduler switchScheduler,
+      @Nullable SslContext serverContext,
+      @Nullable SslContext clientContext,
+      LinkConditions conditions) {
+    var settings = new PeerSettings(clusterId, localId, serverContext, clientContext, conditions);
+    var logEndpoint = new PeerEndpoint(settings, logScheduler, LOG_SELECTOR);
+    var switchEndpoint = new PeerEndpoint(settings, switchScheduler, SWITCH_SELECTOR);
+    this.switchScheduler = switchScheduler;
+    endpoints = List.of(logEndpoint, switchEndpoint);
+    failureDetector =
+        new FailureDetector(
+            localId,
+            switchScheduler,
+            new TopicChannel(switchEndpoint, PeerConnection.CONTROL_TOPIC),
+            peerId -> {
+              switchEndpoint.disconnect(peerId);
+              logScheduler.execute(() -> logEndpoint.disconnect(peerId));
+            });
+    switchEndpoint.setObserver(failureDetector);
+  }
+
+  /** Returns the channel of {@code topic}, 1 to 127, on the thread of {@code scheduler}. */
+  public PeerChannel openChannel(Scheduler scheduler, int topic) {
+    for (PeerEndpoint endpoint : endpoints) {
+      if (endpoint.getScheduler().equals(scheduler)) {
+        var channel = new TopicChannel(endpoint, topic);
+        if (topic < 1 || topic > MAX_TOPIC || !openChannels.add(channel)) {
+          throw new IllegalArgumentException(
+              "topic " + topic + " must be unused and in the range 1 to " + MAX_TOPIC);
+        }
+        return channel;
+      }
+    }
+    throw new IllegalArgumentException("scheduler must be the log or the switch scheduler");
+  }
+
+  public PeerHealth getHealth() {
+    return failureDetector;
+  }
+
+  /** Starts listening and returns the bound port. Blocks, so no state thread may call it. */
+  public int start(String bindAddress, int port) throws IOException {
+    failureDetector.start();
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(switchScheduler.getEventLoop())
+            .channel(SocketTransport.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new EndpointSelector(endpoints));
+                  }
+                })
+            .bind(bindAddress, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen for peers on %s:%d: %s"
+              .formatted(bindAddress, port, bound.cause().getMessage()),
+          bound.cause());
+    }
+    listener = bound.channel();
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Sets the controllers to dial. Any other controller of this cluster may still connect. Callable
+   * from any thread.
+   */
+  public void setMembers(List<Member> members) {
+    List<Member> copy = List.copyOf(members);
+    for (PeerEndpoint endpoint : endpoints) {
+      endpoint.getScheduler().execute(() -> endpoint.setMembers(copy));
+    }
+  }
+
+  /** Starts closing the listener and all connections. */
+  @Override
+  public void close() {
+    Channel channel = listener;
+    if (channel != null) {
+      switchScheduler.execute(channel::close);
+    }
+    for (PeerEndpoint endpoint : endpoints) {
+      endpoint.getScheduler().execute(endpoint::close);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.netquorum.transport;
+
+import static org.junit.jupiter.api.Assertions.*;
+import static org.netquorum.transport.TestNode.waitUntil;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+
+class PeerNetworkTest {
+  private final List<TestNode> nodes = new ArrayList<>();
+  private TestNode first;
+  private TestNode second;
+
+  private TestNode startNode(int id) throws IOException {
+    nodes.add(new TestNode("cluster", id, null, null));
+    return nodes.getLast();
+  }
+
+  @BeforeEach
+  void connectTwoNodes() throws IOException {
+    first = startNode(1);
+    second = startNode(2);
+    second.network.setMembers(List.of(first.member, second.member));
+    first.waitUntilConnected(second);
+    first.network.setMembers(List.of(first.member, second.member));
+  }
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(TestNode::close);
+  }
+
+  @Test
+  void messagesArriveOnTheThreadOfTheirChannel() throws Exception {
+    first.logChannel.send(2, new byte[] {1});
+    assertTrue(second.takeMessage().threadName().startsWith("log"));
+    second.switchChannel.send(1, new byte[] {2});
+    TestNode.Message message = first.takeMessage();
+    assertTrue(message.threadName().startsWith("switch"));
+    assertEquals(2, message.senderId());
+  }
+
+  @Test
+  void largestMessageArrivesIntactAndALargerOneIsRefused() throws Exception {
+    byte[] payload = new byte[PeerChannel.MAX_MESSAGE_BYTES];
+    new Random(1).nextBytes(payload);
+    payload[0] = 0;
+    first.logChannel.send(2, payload);
+    assertArrayEquals(payload, second.takeMessage().payload());
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> first.logChannel.send(2, new byte[payload.length + 1]));
+  }
+
+  @Test
+  void orderIsKeptWhileTheDelayChanges() throws Exception {
+    for (int sequence = 0; sequence < 2_000; sequence++) {
+      first.delayNanos = (2_000 - sequence) % 500 * 40_000L;
+      first.logChannel.send(2, ByteBuffer.allocate(4).putInt(sequence).array());
+    }
+    for (int sequence = 0; sequence < 2_000; sequence++) {
+      assertEquals(sequence, ByteBuffer.wrap(second.takeMessage().payload()).getInt());
+    }
+  }
+
+  @Test
+  void roundTripTimeReflectsTheDelay() {
+    first.delayNanos = 10_000_000;
+    second.delayNanos = 10_000_000;
+    waitUntil(() -> first.network.getHealth().getRoundTripNanos(2) > 3_000_000);
+  }
+
+  @Test
+  void partitionDiscardsMessagesAndHealsUnaided() throws Exception {
+    second.blocked = true;
+    first.logChannel.send(2, new byte[] {1});
+    waitUntil(() -> !first.isAlive(second) && !second.isAlive(first));
+    second.blocked = false;
+    first.waitUntilConnected(second);
+    first.logChannel.send(2, new byte[] {2});
+    assertArrayEquals(new byte[] {2}, second.takeMessage().payload());
+  }
+
+  @Test
+  void restartedPeerReconnectsFromANewAddress() throws Exception {
+    second.close();
+    waitUntil(() -> !first.isAlive(second));
+    TestNode restarted = startNode(2);
+    restarted.network.setMembers(List.of(first.member));
+    first.waitUntilConnected(restarted);
+  }
+
+  @Test
+  void simultaneousDialsConvergeToAFullMesh() throws Exception {
+    for (int id = 3; id <= 8; id++) {
+      startNode(id);
+    }
+    List<Member> members = nodes.stream().map(node -> node.member).toList();
+    nodes.forEach(node -> node.network.setMembers(members));
+    for (TestNode sender : nodes) {
+      nodes.stream().filter(node -> !node.equals(sender)).forEach(sender::waitUntilConnected);
+    }
+  }
+
+  @Test
+  void sendQueueDiscardsMessagesBeyondItsBound() throws Exception {
+    byte[] payload = new byte[1 << 20];
+    first.delayNanos = 200_000_000;
+    first.logScheduler.execute(() -> {
+      for (int count = 0; count < 100; count++) {
+        first.logChannel.send(2, payload);
+      }
+    });
+    first.waitUntilConnected(second);
+    second.takeMessage();
+    first.waitUntilConnected(second);
+    waitUntil(() -> second.messages.size() == FrameWriter.MAX_QUEUED_BYTES / payload.length - 1);
+  }
+
+  @Test
+  void exceptionInATaskReachesTheFailureHandler() {
+    first.logScheduler.schedule(1, () -> List.of().getFirst());
+    waitUntil(() -> first.failures.size() == 1);
+    first.failures.clear();
+  }
+}

@@ -1,0 +1,106 @@
+package org.netquorum.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+
+/** A peer network on a loopback port. It rejects messages whose first byte is -1 as malformed. */
+final class TestNode implements AutoCloseable, LinkConditions {
+  static final int DATA_TOPIC = 1;
+  private static final int PROBE_TOPIC = 2;
+
+  record Message(int senderId, byte[] payload, String threadName) {}
+
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final EventLoopScheduler logScheduler = new EventLoopScheduler("log", failures::add);
+  final EventLoopScheduler switchScheduler = new EventLoopScheduler("switch", failures::add);
+  final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+  final PeerNetwork network;
+  final PeerChannel logChannel;
+  final PeerChannel switchChannel;
+  final Member member;
+  volatile boolean blocked;
+  volatile long delayNanos;
+  private final PeerChannel probeChannel;
+  private final Set<Integer> probeSenders = ConcurrentHashMap.newKeySet();
+
+  TestNode(String clusterId, int id, SslContext serverContext, SslContext clientContext)
+      throws IOException {
+    network =
+        new PeerNetwork(
+            clusterId, id, logScheduler, switchScheduler, serverContext, clientContext, this);
+    logChannel = network.openChannel(logScheduler, DATA_TOPIC);
+    switchChannel = network.openChannel(switchScheduler, DATA_TOPIC);
+    probeChannel = network.openChannel(logScheduler, PROBE_TOPIC);
+    logChannel.setReceiver(this::receive);
+    switchChannel.setReceiver(this::receive);
+    probeChannel.setReceiver((senderId, _) -> probeSenders.add(senderId));
+    member = new Member(id, "region", "127.0.0.1", network.start("127.0.0.1", 0), 0, 0);
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      assertTrue(System.nanoTime() < deadlineNanos, "condition is false after 60 s");
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  /** Waits until both connections carry messages from this node to {@code other}. */
+  void waitUntilConnected(TestNode other) {
+    other.probeSenders.clear();
+    waitUntil(() -> {
+      probeChannel.send(other.member.id(), new byte[0]);
+      return other.probeSenders.contains(member.id()) && isAlive(other) && other.isAlive(this);
+    });
+  }
+
+  boolean isAlive(TestNode other) {
+    return network.getHealth().isAlive(other.member.id());
+  }
+
+  Message takeMessage() throws InterruptedException {
+    Message message = messages.poll(60, TimeUnit.SECONDS);
+    assertNotNull(message, "no message within 60 s");
+    return message;
+  }
+
+  @Override
+  public long getDelayNanos(int peerId) {
+    return delayNanos;
+  }
+
+  @Override
+  public boolean isBlocked(int peerId) {
+    return blocked;
+  }
+
+  @Override
+  public void close() {
+    network.close();
+    logScheduler.close();
+    switchScheduler.close();
+    assertEquals(List.of(), failures);
+  }
+
+  private void receive(int senderId, byte[] payload) throws IOException {
+    if (payload.length > 0 && payload[0] == -1) {
+      throw new IOException("first byte is -1");
+    }
+    messages.add(new Message(senderId, payload, Thread.currentThread().getName()));
+  }
+}
