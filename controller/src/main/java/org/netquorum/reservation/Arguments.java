@@ -1,0 +1,41 @@
+package org.netquorum.reservation;
+
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import java.nio.charset.StandardCharsets;
+
+/** Checks of request fields. Each throws {@code INVALID_ARGUMENT} with the field and its value. */
+public final class Arguments {
+  /** {@code OFPP_MAX}; larger port numbers are reserved by OpenFlow. */
+  public static final long MAX_PORT = 0xffffff00L;
+  private static final int MAX_NAME_BYTES = 128;
+
+  private Arguments() {}
+
+  public static NetquorumException createError(String message) {
+    return new NetquorumException(Reason.INVALID_ARGUMENT, message);
+  }
+
+  public static long checkRange(String field, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw createError(field + " " + value + " must be in the range " + minimum + " to " + maximum);
+    }
+    return value;
+  }
+
+  public static String checkName(String field, String value) {
+    if (value.isEmpty()) {
+      throw createError(field + " is required");
+    }
+    int byteCount = value.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > MAX_NAME_BYTES) {
+      throw createError(field + " has " + byteCount + " bytes; the limit is " + MAX_NAME_BYTES);
+    }
+    for (int index = 0; index < value.length(); index++) {
+      if (Character.isISOControl(value.charAt(index))) {
+        throw createError(String.format("%s contains the control character U+%04X at index %d", field, (int) value.charAt(index), index));
+      }
+    }
+    return value;
+  }
+}

@@ -1,0 +1,191 @@
+package org.netquorum.reservation;
+
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.Member;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.model.ReservationRecord.Phase;
+
+/**
+ * Finds the reservations that need a new path, from the current state alone, so that restoration
+ * survives any failover. The live controllers divide the slots among themselves, and each also
+ * samples another's share in case that controller is alive but makes no progress.
+ */
+final class FailureScanner implements ReservationTable.Listener {
+  private static final long POLL_NANOS = 10_000_000L;
+  private static final long RESCAN_NANOS = 300_000_000L;
+  private static final int SLOTS_PER_TASK = 4096;
+
+  /** The slots equal to {@code rank} modulo {@code count}. */
+  record Share(int rank, int count) {}
+
+  private final ReplicatedLog log;
+  private final ReservationStateMachine state;
+  private final Scheduler scheduler;
+  private final LinkStateTable linkStates;
+  private final PeerHealth health;
+  private final RandomGenerator random;
+  private final IntConsumer onAffected;
+
+  /** The links that were unusable and carried a reservation at the last poll. */
+  private BitSet failedLinks = new BitSet();
+
+  private Share share = new Share(0, 1);
+  private long polledChangeCount = -1;
+  private long nextRescanNanos;
+  private int runningScanCount;
+  private boolean needsScan;
+  private boolean foundAffected;
+
+  FailureScanner(ReplicatedLog log, ReservationStateMachine state, Scheduler scheduler, LinkStateTable linkStates, PeerHealth health, RandomGenerator random, IntConsumer onAffected) {
+    this.log = log;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.linkStates = linkStates;
+    this.health = health;
+    this.random = random;
+    this.onAffected = onAffected;
+    nextRescanNanos = scheduler.getNanos();
+    scheduler.repeat(POLL_NANOS, this::poll);
+  }
+
+  int getLiveControllerCount() { return share.count(); }
+
+  /** Returns whether the record's path cannot carry its traffic as promised. */
+  boolean isBroken(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    if (path == null) {
+      return false;
+    }
+    Inventory inventory = state.getInventory();
+    return hasLinkInState(path, LinkState.DOWN) || (inventory.getRevision() > path.revision() && inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros());
+  }
+
+  /** Returns whether the record is down, broken, or cannot be installed since a switch is unreachable. */
+  boolean needsPath(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return record.phase() == Phase.DOWN || isBroken(record) || (path != null && path.revision() > record.retiredRevision() && hasLinkInState(path, LinkState.UNREACHABLE));
+  }
+
+  @Override
+  public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (after != null && after.slot() % share.count() == share.rank() && after.phase() == Phase.ACTIVE && !after.isSettled() && needsPath(after)) {
+      report(after.slot());
+    }
+  }
+
+  @Override
+  public void onInventoryChanged(Inventory inventory) {
+    // A longer delay may break paths in any share, so the next scans must not be skipped.
+    needsScan = true;
+    foundAffected = true;
+  }
+
+  @Override
+  public void onSnapshotLoaded() { needsScan = true; }
+
+  private void poll() {
+    if (!log.isReady() || runningScanCount > 0) {
+      return;
+    }
+    boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
+    if (isRescanDue || linkStates.getChangeCount() != polledChangeCount) {
+      polledChangeCount = linkStates.getChangeCount();
+      Share current = computeShare();
+      needsScan |= updateFailedLinks() || !current.equals(share);
+      share = current;
+    }
+    if (isRescanDue) {
+      nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
+      if (foundAffected || !failedLinks.isEmpty() || state.getCounts().down() > 0) {
+        foundAffected = false;
+        needsScan = true;
+        startScan(new Share(random.nextInt(share.count()), share.count()), false);
+      }
+    }
+    if (needsScan) {
+      needsScan = false;
+      startScan(share, true);
+    }
+  }
+
+  /** Returns whether a link that carries a reservation has become unusable. */
+  private boolean updateFailedLinks() {
+    LinkBookings bookings = state.getBookings();
+    BitSet currentFailedLinks = new BitSet();
+    boolean foundNew = false;
+    int linkCount = bookings.getInventory().getDirectedLinkCount();
+    for (int link = 0; link < linkCount; link += 2) {
+      LinkState linkState = linkStates.getState(link);
+      if ((linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE) && bookings.getReservedMbps(link) + bookings.getReservedMbps(link + 1) > 0) {
+        // Each state has its own bit, so that a link that is first unreachable and then down counts twice.
+        int bit = linkState == LinkState.DOWN ? link : link + 1;
+        foundNew |= !failedLinks.get(bit);
+        currentFailedLinks.set(bit);
+      }
+    }
+    failedLinks = currentFailedLinks;
+    return foundNew;
+  }
+
+
+  private Share computeShare() {
+    int rank = 0;
+    int count = 1;
+    for (Member member : log.getMembers()) {
+      if (member.id() != log.getLocalId() && health.isAlive(member.id())) {
+        rank += member.id() < log.getLocalId() ? 1 : 0;
+        count++;
+      }
+    }
+    return new Share(rank, count);
+  }
+
+  private void startScan(Share scanned, boolean isOwn) {
+    if (isOwn || !scanned.equals(share)) {
+      runningScanCount++;
+      scan(scanned.rank(), scanned.count());
+    }
+  }
+
+  private void scan(int firstSlot, int stride) {
+    int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
+    for (int slot = firstSlot; slot < endSlot; slot += stride) {
+      ReservationRecord record = state.getRecord(slot);
+      if (record != null && needsPath(record)) {
+        report(slot);
+      }
+    }
+    if (endSlot < state.getSlotLimit()) {
+      scheduler.schedule(1, () -> scan(endSlot, stride));
+    } else {
+      runningScanCount--;
+    }
+  }
+
+  private void report(int slot) {
+    foundAffected = true;
+    onAffected.accept(slot);
+  }
+
+  private boolean hasLinkInState(PathVersion path, LinkState expected) {
+    for (int link : path.links()) {
+      if (linkStates.getState(link) == expected) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

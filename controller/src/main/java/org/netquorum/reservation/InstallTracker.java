@@ -1,0 +1,142 @@
+package org.netquorum.reservation;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.wire.Revisions;
+
+/**
+ * Holds replies until the ingress switch reflects their revision. The log reports that with the
+ * retirement; if the retirement frees nothing, the ingress owner's direct notice is enough, and saves
+ * one commit.
+ */
+final class InstallTracker implements ReservationTable.Listener {
+  private static final class Waiter {
+    ReservationRecord record;
+    long dependencyIndex;
+    final long deadlineNanos;
+    final Consumer<ReservationView> callback;
+
+    Waiter(ReservationRecord record, long dependencyIndex, long deadlineNanos, Consumer<ReservationView> callback) {
+      this.record = record;
+      this.dependencyIndex = dependencyIndex;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+  }
+
+  private final ReservationLog log;
+  private final ReservationStateMachine state;
+  private final Scheduler scheduler;
+  private final LinkStateTable linkStates;
+  private final Int2ObjectOpenHashMap<List<Waiter>> waitersBySlot = new Int2ObjectOpenHashMap<>();
+
+  /** The noticed revision by slot, until it is retired. A notice can overtake its log entry. */
+  private final Int2LongOpenHashMap notices = new Int2LongOpenHashMap();
+
+  InstallTracker(ReservationLog log, ReservationStateMachine state, Scheduler scheduler, LinkStateTable linkStates) {
+    this.log = log;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.linkStates = linkStates;
+    scheduler.repeat(50_000_000L, this::checkDeadlines);
+  }
+
+  /** Returns whether the retirement of the record's revision frees bandwidth or labels. */
+  static boolean holdsRetiringState(ReservationRecord record) {
+    return record.phase() != Phase.ACTIVE || record.paths().size() > 1 || record.paths().getLast().bookedMbps() != record.bandwidthMbps();
+  }
+
+  /**
+   * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed, down or
+   * past the deadline, and {@code dependencyIndex} is visible.
+   */
+  void awaitInstall(ReservationRecord record, long dependencyIndex, long deadlineNanos, Consumer<ReservationView> callback) {
+    Waiter waiter = new Waiter(record, dependencyIndex, deadlineNanos, callback);
+    if (record.isSettled() || record.phase() == Phase.DOWN || hasNotice(record)) {
+      complete(waiter, true);
+    } else {
+      waitersBySlot.computeIfAbsent(record.slot(), _ -> new ArrayList<>(1)).add(waiter);
+    }
+  }
+
+  void receiveNotices(Revisions received) {
+    for (int position = 0; position < Math.min(received.getSlotsCount(), received.getRevisionsCount()); position++) {
+      int slot = received.getSlots(position);
+      notices.mergeLong(slot, received.getRevisions(position), Math::max);
+      removeWaiters(slot, waiter -> hasNotice(waiter.record) && complete(waiter, true));
+    }
+  }
+
+  @Override
+  public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (before != null && waitersBySlot.containsKey(before.slot())) {
+      removeWaiters(before.slot(), waiter -> advance(waiter, after));
+    }
+  }
+
+  /** Returns whether the change completed the waiter. */
+  private boolean advance(Waiter waiter, @Nullable ReservationRecord after) {
+    waiter.dependencyIndex = Math.max(waiter.dependencyIndex, state.getLastIndex());
+    if (after == null || after.phase() == Phase.RELEASED) {
+      return (after == null || waiter.record.phase() != Phase.RELEASED) && complete(waiter, false);
+    }
+    if (after.bandwidthMbps() == waiter.record.bandwidthMbps()) {
+      waiter.record = after;
+    }
+    boolean installed = after.retiredRevision() >= waiter.record.revision();
+    return (installed || after.phase() == Phase.DOWN) && complete(waiter, installed);
+  }
+
+  @Override
+  public void onSnapshotLoaded() {
+    waitersBySlot.values().forEach(waiters -> waiters.forEach(waiter -> complete(waiter, false)));
+    waitersBySlot.clear();
+  }
+
+  private void checkDeadlines() {
+    long nowNanos = scheduler.getNanos();
+    for (int slot : waitersBySlot.keySet().toIntArray()) {
+      removeWaiters(slot, waiter -> (nowNanos >= waiter.deadlineNanos || isReleaseBlocked(waiter.record)) && complete(waiter, false));
+    }
+    notices.int2LongEntrySet().removeIf(notice -> {
+      ReservationRecord record = state.getRecord(notice.getIntKey());
+      return notice.getLongValue() <= log.getAppliedIndex() && (record == null || record.revision() != notice.getLongValue() || record.isSettled());
+    });
+  }
+
+  /** Returns whether the record is released and its ingress switch has failed or is unreachable. */
+  private boolean isReleaseBlocked(ReservationRecord record) {
+    return record.phase() == Phase.RELEASED && Arrays.stream(state.getInventory().getOutgoingLinks(record.demand().source())).mapToObj(linkStates::getState).allMatch(link -> link == LinkState.DOWN || link == LinkState.UNREACHABLE);
+  }
+
+  private boolean hasNotice(ReservationRecord record) {
+    return notices.get(record.slot()) == record.revision() && !holdsRetiringState(record);
+  }
+
+  private void removeWaiters(int slot, Predicate<Waiter> isComplete) {
+    List<Waiter> waiters = waitersBySlot.get(slot);
+    if (waiters != null && waiters.removeIf(isComplete) && waiters.isEmpty()) {
+      waitersBySlot.remove(slot);
+    }
+  }
+
+  /** Returns true, for use in the predicates of {@link #removeWaiters}. */
+  private boolean complete(Waiter waiter, boolean installed) {
+    ReservationView view = new ReservationView(waiter.record, state.getInventory(), installed);
+    log.runWhenVisible(waiter.dependencyIndex, () -> waiter.callback.accept(view));
+    return true;
+  }
+}

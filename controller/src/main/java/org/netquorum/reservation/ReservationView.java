@@ -1,0 +1,11 @@
+package org.netquorum.reservation;
+
+import org.netquorum.model.Inventory;
+import org.netquorum.model.ReservationRecord;
+
+/**
+ * A reservation as a reply shows it.
+ *
+ * @param installed whether the ingress switch is known to reflect the record's revision
+ */
+public record ReservationView(ReservationRecord record, Inventory inventory, boolean installed) {}

@@ -1,0 +1,107 @@
+package org.netquorum.reservation;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import org.netquorum.model.Inventory;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
+import org.netquorum.api.Topology;
+import org.netquorum.reservation.wire.InventoryChange;
+
+/** Validates a topology against the inventory, and computes the change that adds it. */
+final class TopologyMerger {
+  private static final int MAX_SWITCHES = 1_000_000;
+  private static final int MAX_LINKS = 4_000_000;
+  private static final long MAX_CAPACITY_MBPS = 1_000_000_000;
+  private static final long MAX_DELAY_MICROS = 10_000_000;
+
+  private final Inventory base;
+  private final InventoryChange.Builder change = InventoryChange.newBuilder();
+  private final Object2IntOpenHashMap<String> listedSwitches = new Object2IntOpenHashMap<>();
+  private final LongOpenHashSet listedDpids = new LongOpenHashSet();
+  private final LongOpenHashSet listedPorts = new LongOpenHashSet();
+  private int switchCount;
+  private int linkCount;
+
+  private TopologyMerger(Inventory base) {
+    this.base = base;
+    switchCount = base.getSwitchCount();
+    linkCount = base.getDirectedLinkCount() / 2;
+  }
+
+  /** Throws {@code INVALID_ARGUMENT}, naming the element and value, if the topology does not fit {@code base}. */
+  static InventoryChange computeChange(Inventory base, Topology topology) {
+    TopologyMerger merger = new TopologyMerger(base);
+    for (int position = 0; position < topology.getNodesCount(); position++) {
+      merger.addNode("nodes[" + position + "].", topology.getNodes(position));
+    }
+    for (int position = 0; position < topology.getLinksCount(); position++) {
+      merger.addLink("links[" + position + "].", topology.getLinks(position));
+    }
+    Arguments.checkRange("the switch count", merger.switchCount, 0, MAX_SWITCHES);
+    Arguments.checkRange("the link count", merger.linkCount, 0, MAX_LINKS);
+    // The second pass drops the listed elements that are unchanged.
+    return InventoryChanges.computeChange(base, InventoryChanges.applyChange(base, merger.change.build(), 0));
+  }
+
+  private void addNode(String prefix, Node node) {
+    Arguments.checkName(prefix + "id", node.getId());
+    Arguments.checkName(prefix + "region", node.getRegion());
+    int known = base.findSwitch(node.getId());
+    int index = known >= 0 ? known : switchCount++;
+    if (listedSwitches.containsKey(node.getId())) {
+      throw Arguments.createError(prefix + "id \"" + node.getId() + "\" is listed twice");
+    }
+    String dpid = prefix + "dpid " + Long.toUnsignedString(node.getDpid());
+    if (known >= 0 && base.getSwitch(known).dpid() != node.getDpid()) {
+      throw Arguments.createError(dpid + " differs from dpid " + Long.toUnsignedString(base.getSwitch(known).dpid()) + " of switch \"" + node.getId() + "\", which cannot change");
+    }
+    if (!listedDpids.add(node.getDpid()) || base.findSwitchByDpid(node.getDpid()) != known) {
+      throw Arguments.createError(dpid + " of switch \"" + node.getId() + "\" belongs to another switch");
+    }
+    listedSwitches.put(node.getId(), index);
+    change.addSwitchIndexes(index).addSwitchIds(node.getId()).addDpids(node.getDpid()).addRegions(node.getRegion());
+  }
+
+  private void addLink(String prefix, Link link) {
+    int source = resolveEnd(prefix + "source", link.getSource(), link.getSourcePort());
+    int target = resolveEnd(prefix + "target", link.getTarget(), link.getTargetPort());
+    if (source == target) {
+      throw Arguments.createError(prefix + "target \"" + link.getTarget() + "\" equals its source");
+    }
+    Arguments.checkRange(prefix + "capacity_mbps", link.getCapacityMbps(), 0, MAX_CAPACITY_MBPS);
+    Arguments.checkRange(prefix + "delay_us", link.getDelayUs(), 0, MAX_DELAY_MICROS);
+    int forward = findKnownLink(source, link.getSourcePort());
+    int reverse = findKnownLink(target, link.getTargetPort());
+    if (forward < 0 && reverse < 0) {
+      change.addLinkIndexes(linkCount++).addLinkSwitches(source).addLinkSwitches(target).addLinkPorts(link.getSourcePort()).addLinkPorts(link.getTargetPort());
+    } else if (forward == (reverse ^ 1)) {
+      int known = forward & ~1;
+      change.addLinkIndexes(known / 2).addLinkSwitches(base.getSource(known)).addLinkSwitches(base.getTarget(known)).addLinkPorts(base.getSourcePort(known)).addLinkPorts(base.getTargetPort(known));
+    } else {
+      throw Arguments.createError(prefix + (forward >= 0 ? "source_port" : "target_port") + " belongs to the link " + describeLink(base, forward >= 0 ? forward : reverse) + ", whose ends cannot change");
+    }
+    change.addCapacitiesMbps(link.getCapacityMbps()).addDelaysMicros((int) link.getDelayUs());
+  }
+
+  static String describeLink(Inventory inventory, int link) {
+    return "from \"" + inventory.getSwitch(inventory.getSource(link)).id() + "\" port " + Integer.toUnsignedString(inventory.getSourcePort(link)) + " to \"" + inventory.getSwitch(inventory.getTarget(link)).id() + "\" port " + Integer.toUnsignedString(inventory.getTargetPort(link));
+  }
+
+  private int findKnownLink(int switchIndex, int port) {
+    return switchIndex < base.getSwitchCount() ? base.findLink(switchIndex, port) : -1;
+  }
+
+  private int resolveEnd(String field, String id, int port) {
+    int index = listedSwitches.getOrDefault(id, base.findSwitch(id));
+    if (index < 0) {
+      throw Arguments.createError(field + " \"" + id + "\" is neither a listed node nor a switch of the inventory");
+    }
+    Arguments.checkRange(field + "_port", Integer.toUnsignedLong(port), 1, Arguments.MAX_PORT);
+    if (!listedPorts.add((long) index << 32 | Integer.toUnsignedLong(port))) {
+      throw Arguments.createError(field + "_port " + Integer.toUnsignedString(port) + " of switch \"" + id + "\" is used by two links");
+    }
+    return index;
+  }
+}

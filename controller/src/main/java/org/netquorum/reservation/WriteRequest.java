@@ -1,0 +1,39 @@
+package org.netquorum.reservation;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.Request;
+
+/**
+ * A validated reserve, resize or release.
+ *
+ * @param requestId equal in all attempts of one call, and never 0
+ * @param endpoints null unless {@code kind} is {@code RESERVE}
+ * @param isCancelled whether the caller has stopped waiting
+ */
+public record WriteRequest(Request.Kind kind, String id, long requestId, long bandwidthMbps, @Nullable Endpoints endpoints, boolean waitsForInstall, BooleanSupplier isCancelled) {
+  /** A {@link Demand} whose switch ids are not resolved yet. */
+  public record Endpoints(String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+    /** Throws {@code INVALID_ARGUMENT} if a switch is not in the inventory. */
+    Demand resolve(Inventory inventory) {
+      return new Demand(resolveSwitch(inventory, "source", source), resolveSwitch(inventory, "destination", destination), maxDelayMicros, match);
+    }
+
+    boolean isKnown(Inventory inventory) {
+      return inventory.findSwitch(source) >= 0 && inventory.findSwitch(destination) >= 0;
+    }
+
+    private static int resolveSwitch(Inventory inventory, String field, String id) {
+      int index = inventory.findSwitch(id);
+      if (index < 0) {
+        throw new NetquorumException(Reason.INVALID_ARGUMENT, field + " \"" + id + "\" is not a switch of the inventory");
+      }
+      return index;
+    }
+  }
+}

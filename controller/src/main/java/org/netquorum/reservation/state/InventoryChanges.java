@@ -1,0 +1,67 @@
+package org.netquorum.reservation.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.model.Inventory;
+import org.netquorum.reservation.wire.InventoryChange;
+
+/** Computes and applies the difference between two inventory versions. */
+public final class InventoryChanges {
+  private InventoryChanges() {}
+
+  /** Returns the change that turns {@code base} into {@code target}, which must extend it. */
+  public static InventoryChange computeChange(Inventory base, Inventory target) {
+    InventoryChange.Builder change = InventoryChange.newBuilder().setBaseRevision(base.getRevision());
+    for (int index = 0; index < target.getSwitchCount(); index++) {
+      Inventory.Switch value = target.getSwitch(index);
+      if (index >= base.getSwitchCount() || !value.equals(base.getSwitch(index))) {
+        change.addSwitchIndexes(index).addSwitchIds(value.id()).addDpids(value.dpid()).addRegions(value.region());
+      }
+    }
+    for (int link = 0; link < target.getDirectedLinkCount(); link += 2) {
+      if (link >= base.getDirectedLinkCount() || base.getCapacityMbps(link) != target.getCapacityMbps(link) || base.getDelayMicros(link) != target.getDelayMicros(link)) {
+        change.addLinkIndexes(link / 2).addLinkSwitches(target.getSource(link)).addLinkSwitches(target.getTarget(link)).addLinkPorts(target.getSourcePort(link)).addLinkPorts(target.getTargetPort(link)).addCapacitiesMbps(target.getCapacityMbps(link)).addDelaysMicros(target.getDelayMicros(link));
+      }
+    }
+    return change.build();
+  }
+
+  public static Inventory applyChange(Inventory base, InventoryChange change, long revision) {
+    List<Inventory.Switch> switches = new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
+    for (int index = 0; index < base.getSwitchCount(); index++) {
+      switches.add(base.getSwitch(index));
+    }
+    for (int position = 0; position < change.getSwitchIndexesCount(); position++) {
+      Inventory.Switch value = new Inventory.Switch(change.getSwitchIds(position), change.getDpids(position), change.getRegions(position).intern());
+      if (change.getSwitchIndexes(position) < base.getSwitchCount()) {
+        switches.set(change.getSwitchIndexes(position), value);
+      } else {
+        switches.add(value);
+      }
+    }
+    int linkCount = base.getDirectedLinkCount() / 2;
+    for (int position = 0; position < change.getLinkIndexesCount(); position++) {
+      linkCount = Math.max(linkCount, change.getLinkIndexes(position) + 1);
+    }
+    int[] sources = new int[2 * linkCount];
+    int[] ports = new int[2 * linkCount];
+    long[] capacitiesMbps = new long[linkCount];
+    int[] delaysMicros = new int[linkCount];
+    for (int link = 0; link < base.getDirectedLinkCount(); link++) {
+      sources[link] = base.getSource(link);
+      ports[link] = base.getSourcePort(link);
+      capacitiesMbps[link / 2] = base.getCapacityMbps(link);
+      delaysMicros[link / 2] = base.getDelayMicros(link);
+    }
+    for (int position = 0; position < change.getLinkIndexesCount(); position++) {
+      int index = change.getLinkIndexes(position);
+      for (int end = 0; end < 2; end++) {
+        sources[2 * index + end] = change.getLinkSwitches(2 * position + end);
+        ports[2 * index + end] = change.getLinkPorts(2 * position + end);
+      }
+      capacitiesMbps[index] = change.getCapacitiesMbps(position);
+      delaysMicros[index] = change.getDelaysMicros(position);
+    }
+    return new Inventory(revision, switches, sources, ports, capacitiesMbps, delaysMicros);
+  }
+}

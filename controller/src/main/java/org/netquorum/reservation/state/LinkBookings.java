@@ -1,0 +1,95 @@
+package org.netquorum.reservation.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+
+/**
+ * The bandwidth booked on each directed link of one inventory version.
+ *
+ * <p>Only the log thread writes. Path searches read without synchronization: an outdated value can
+ * only produce a candidate or a refusal that the state machine rejects.
+ */
+public final class LinkBookings {
+  // The two values of a link share a cache line.
+  private static final int FREE = 0;
+  private static final int RESERVED = 1;
+
+  private final Inventory inventory;
+  private final int[] valuesMbps;
+
+  /** Carries over the bookings of {@code previous}; a link that they overbook has negative free bandwidth. */
+  LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
+    this.inventory = inventory;
+    valuesMbps = new int[2 * inventory.getDirectedLinkCount()];
+    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
+      valuesMbps[2 * link + FREE] = (int) inventory.getCapacityMbps(link);
+      if (previous != null && link < previous.inventory.getDirectedLinkCount()) {
+        valuesMbps[2 * link + FREE] -= (int) previous.getBookedMbps(link);
+        valuesMbps[2 * link + RESERVED] = (int) previous.getReservedMbps(link);
+      }
+    }
+  }
+
+  public LinkBookings copy() { return new LinkBookings(inventory, this); }
+
+  public Inventory getInventory() { return inventory; }
+
+  public long getFreeMbps(int link) { return valuesMbps[2 * link + FREE]; }
+
+  /** Returns the bandwidth of the current paths on the link. */
+  public long getReservedMbps(int link) { return valuesMbps[2 * link + RESERVED]; }
+
+  /** Returns the bandwidth of all paths on the link that are not retired. */
+  public long getBookedMbps(int link) { return inventory.getCapacityMbps(link) - getFreeMbps(link); }
+
+  /** Returns whether the link can carry {@code bandwidthMbps} for a record that already books {@code heldPaths}. */
+  public boolean hasCapacity(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
+    long freeMbps = getFreeMbps(link);
+    return freeMbps >= bandwidthMbps || freeMbps + getSharedBookingMbps(link, heldPaths) >= bandwidthMbps;
+  }
+
+  public boolean hasCapacity(int[] links, long bandwidthMbps, List<PathVersion> heldPaths) {
+    for (int link : links) {
+      if (!hasCapacity(link, bandwidthMbps, heldPaths)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
+  void update(ReservationRecord record, int sign) {
+    List<PathVersion> paths = record.paths();
+    for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {
+      PathVersion path = paths.get(pathIndex);
+      List<PathVersion> earlierPaths = pathIndex == 0 ? List.of() : paths.subList(0, pathIndex);
+      for (int link : path.links()) {
+        long additionalMbps = Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, earlierPaths));
+        valuesMbps[2 * link + FREE] -= sign * (int) additionalMbps;
+      }
+    }
+    PathVersion current = record.getCurrentPath();
+    if (current != null) {
+      for (int link : current.links()) {
+        valuesMbps[2 * link + RESERVED] += sign * (int) record.bandwidthMbps();
+      }
+    }
+  }
+
+  /** The ingress feeds one path at a time, so paths of one record share a link at the largest booking. */
+  public static long getSharedBookingMbps(int link, List<PathVersion> paths) {
+    long bookedMbps = 0;
+    for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {
+      PathVersion path = paths.get(pathIndex);
+      for (int pathLink : path.links()) {
+        if (pathLink == link) {
+          bookedMbps = Math.max(bookedMbps, path.bookedMbps());
+        }
+      }
+    }
+    return bookedMbps;
+  }
+}

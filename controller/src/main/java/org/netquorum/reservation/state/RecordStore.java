@@ -1,0 +1,132 @@
+package org.netquorum.reservation.state;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.model.ReservationRecord.Phase;
+
+/** The reservation records, with the indexes, bookings and labels that are derived from them. */
+final class RecordStore {
+  private static final int FIRST_LINK_LABEL = 16;
+  private static final int FIRST_BINDING_LABEL = 1 << 19;
+
+  /** The traffic that an ingress rule selects. */
+  private record Selector(int source, TrafficMatch match) {}
+
+  final LabelAllocator linkLabels = new LabelAllocator(FIRST_LINK_LABEL, FIRST_BINDING_LABEL - FIRST_LINK_LABEL, this::findLinkLabels);
+  final LabelAllocator bindingLabels = new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
+  private final Object2IntOpenHashMap<String> slotById = new Object2IntOpenHashMap<>();
+  private final Map<Selector, String> idBySelector = new HashMap<>();
+  private final BitSet usedSlots = new BitSet();
+  private @Nullable ReservationRecord[] records = new ReservationRecord[1024];
+  private volatile LinkBookings bookings = new LinkBookings(Inventory.EMPTY, null);
+  private int downCount;
+  private int unsettledCount;
+
+  LinkBookings getBookings() { return bookings; }
+
+  void setBookings(LinkBookings replacement) {
+    linkLabels.setScopeCount(replacement.getInventory().getDirectedLinkCount());
+    bindingLabels.setScopeCount(replacement.getInventory().getSwitchCount());
+    bookings = replacement;
+  }
+
+  @Nullable ReservationRecord getRecord(int slot) {
+    return slot >= 0 && slot < records.length ? records[slot] : null;
+  }
+
+  /** Returns the record with this id that is not released. */
+  @Nullable ReservationRecord findRecord(String id) { return getRecord(slotById.getOrDefault(id, -1)); }
+
+  /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
+  @Nullable String findIdWithSameMatch(Demand demand) {
+    return demand.match() == null ? null : idBySelector.get(createSelector(demand));
+  }
+
+  @Nullable ReservationRecord[] copyRecords() { return Arrays.copyOf(records, getSlotLimit()); }
+
+  int getSlotLimit() { return usedSlots.length(); }
+
+  int findFreeSlot() { return usedSlots.nextClearBit(0); }
+
+  ReservationCounts getCounts() { return new ReservationCounts(slotById.size(), downCount, unsettledCount); }
+
+  /** Replaces the record in {@code slot}, and returns the previous one. */
+  @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
+    ReservationRecord before = getRecord(slot);
+    if (slot >= records.length) {
+      records = Arrays.copyOf(records, slot + slot / 2);
+    }
+    records[slot] = after;
+    usedSlots.set(slot, after != null);
+    boolean sameBookings = before != null && after != null && before.revision() == after.revision() && before.paths().equals(after.paths());
+    updateTotals(before, -1, sameBookings);
+    updateTotals(after, 1, sameBookings);
+    boolean wasNamed = before != null && before.phase() != Phase.RELEASED;
+    boolean isNamed = after != null && after.phase() != Phase.RELEASED;
+    if (before != null && wasNamed && !isNamed) {
+      slotById.removeInt(before.id());
+      if (before.demand().match() != null) {
+        idBySelector.remove(createSelector(before.demand()));
+      }
+    } else if (after != null && isNamed && !wasNamed) {
+      slotById.put(after.id(), slot);
+      if (after.demand().match() != null) {
+        idBySelector.put(createSelector(after.demand()), after.id());
+      }
+    }
+    return before;
+  }
+
+  private void updateTotals(@Nullable ReservationRecord record, int sign, boolean sameBookings) {
+    if (record == null) {
+      return;
+    }
+    downCount += record.phase() == Phase.DOWN ? sign : 0;
+    unsettledCount += record.isSettled() ? 0 : sign;
+    if (!sameBookings) {
+      bookings.update(record, sign);
+    }
+  }
+
+  private static Selector createSelector(Demand demand) {
+    TrafficMatch match = Objects.requireNonNull(demand.match());
+    return new Selector(demand.source(), new TrafficMatch(match.inPort(), match.vlan(), match.sourceAddress(), match.sourcePrefixLength(), match.destinationAddress(), match.destinationPrefixLength(), 0));
+  }
+
+  private IntSet findLinkLabels(int link) {
+    IntSet labels = new IntOpenHashSet();
+    for (ReservationRecord record : records) {
+      for (PathVersion path : record == null ? List.<PathVersion>of() : record.paths()) {
+        for (int hop = 0; hop < path.links().length; hop++) {
+          if (path.links()[hop] == link) {
+            labels.add(path.labels()[hop]);
+          }
+        }
+      }
+    }
+    return labels;
+  }
+
+  private IntSet findBindingLabels(int switchIndex) {
+    IntSet labels = new IntOpenHashSet();
+    for (ReservationRecord record : records) {
+      if (record != null && record.demand().source() == switchIndex) {
+        labels.add(record.bindingLabel());
+      }
+    }
+    return labels;
+  }
+}

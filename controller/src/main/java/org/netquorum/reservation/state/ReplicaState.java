@@ -1,0 +1,71 @@
+package org.netquorum.reservation.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import com.google.protobuf.ExtensionRegistryLite;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.reservation.wire.SnapshotHeader;
+import org.netquorum.reservation.wire.StoredHistory;
+import org.netquorum.reservation.wire.StoredRecord;
+
+/** Everything that a snapshot of the reservation class contains, and the snapshot format. */
+final class ReplicaState {
+  final RecordStore store = new RecordStore();
+  final RequestHistory history = new RequestHistory();
+  final InventoryUploads uploads = new InventoryUploads();
+  final RecordTransitions transitions;
+  final RequestRules rules;
+
+  ReplicaState(ReservationTable.Listener listener) {
+    transitions = new RecordTransitions(store, listener);
+    rules = new RequestRules(store, history, transitions);
+  }
+
+  StateMachine.Snapshot captureSnapshot() {
+    Inventory inventory = store.getBookings().getInventory();
+    @Nullable ReservationRecord[] records = store.copyRecords();
+    int[] linkCursors = store.linkLabels.copyCursors();
+    int[] bindingCursors = store.bindingLabels.copyCursors();
+    Supplier<StoredHistory> capturedHistory = history.capture();
+    SnapshotHeader.Builder header = SnapshotHeader.newBuilder().addAllUploads(uploads.capture());
+    return output -> {
+      header.setInventoryRevision(inventory.getRevision()).setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
+          .addAllLinkLabelCursors(IntList.of(linkCursors)).addAllBindingLabelCursors(IntList.of(bindingCursors))
+          .setHistory(capturedHistory.get()).setRecordCount((int) Arrays.stream(records).filter(Objects::nonNull).count());
+      CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
+      coded.writeMessageNoTag(header.build());
+      for (ReservationRecord record : records) {
+        if (record != null) {
+          coded.writeMessageNoTag(WireValues.encodeRecord(record));
+        }
+      }
+      coded.flush();
+    };
+  }
+
+  /** Fills this state, which must be new. */
+  void readSnapshot(InputStream input) throws IOException {
+    CodedInputStream coded = CodedInputStream.newInstance(input, 1 << 16);
+    ExtensionRegistryLite extensions = ExtensionRegistryLite.getEmptyRegistry();
+    SnapshotHeader header = coded.readMessage(SnapshotHeader.parser(), extensions);
+    store.setBookings(new LinkBookings(InventoryChanges.applyChange(Inventory.EMPTY, header.getInventory(), header.getInventoryRevision()), null));
+    store.linkLabels.loadCursors(WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
+    store.bindingLabels.loadCursors(WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
+    history.load(header.getHistory());
+    uploads.load(header.getUploadsList());
+    for (int count = header.getRecordCount(); count > 0; count--) {
+      StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);
+      store.replaceRecord(stored.getSlot(), WireValues.decodeRecord(stored));
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package org.netquorum.reservation.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Restore;
+import org.netquorum.reservation.wire.Revisions;
+
+/** Applies the commands of the reservation class, and offers the resulting state to readers. */
+public final class ReservationStateMachine implements StateMachine, ReservationTable {
+  private final int localId;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final List<CommandListener> commandListeners = new ArrayList<>();
+  private volatile ReplicaState state;
+  private long lastIndex;
+
+  public ReservationStateMachine(int localId) {
+    this.localId = localId;
+    state = createState();
+  }
+
+  @Override
+  public void apply(long index, ByteString bytes) {
+    lastIndex = index;
+    try {
+      Command command = Command.parseFrom(bytes);
+      int originId = command.getOriginId();
+      switch (command.getKindCase()) {
+        case REQUEST -> applyRequest(index, originId, command.getRequest());
+        case RESTORE -> applyRestore(index, originId, command.getRestore());
+        case RETIRE -> applyRetire(index, command.getRetire());
+        case INVENTORY_CHUNK -> applyChunk(index, originId, command.getInventoryChunk());
+        case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the command kind is unknown");
+      }
+    } catch (InvalidProtocolBufferException e) {
+      // Skipping the entry could make this replica diverge from one that understands it.
+      throw new IllegalStateException("log entry " + index + " is not a reservation command of this version", e);
+    }
+  }
+
+  private void applyRequest(long index, int originId, Request request) {
+    ReservationRecord before = originId == localId ? findRecord(request.getId()) : null;
+    Outcome outcome = state.rules.applyRequest(index, originId, request);
+    if (originId == localId) {
+      commandListeners.forEach(listener -> listener.onRequestApplied(index, request, outcome, before));
+    }
+  }
+
+  private void applyRestore(long index, int originId, Restore restore) {
+    boolean hasCurrentInventory = restore.getInventoryRevision() == getInventory().getRevision();
+    for (Restore.Change change : restore.getChangesList()) {
+      ReservationRecord record = getRecord(change.getSlot());
+      if (!hasCurrentInventory || record == null || record.revision() != change.getExpectedRevision() || record.phase() == Phase.RELEASED) {
+        continue;
+      }
+      if (change.getCandidatesCount() > 0) {
+        state.transitions.move(index, originId, record, record.bandwidthMbps(), change.getCandidatesList());
+      } else if (record.phase() == Phase.ACTIVE) {
+        state.transitions.deactivate(index, originId, record, Phase.DOWN);
+      }
+    }
+    if (originId == localId) {
+      commandListeners.forEach(listener -> listener.onRestoreApplied(restore));
+    }
+  }
+
+  private void applyRetire(long index, Revisions retire) {
+    for (int position = 0; position < retire.getSlotsCount(); position++) {
+      ReservationRecord record = getRecord(retire.getSlots(position));
+      if (record != null) {
+        state.transitions.retire(index, record, retire.getRevisions(position));
+      }
+    }
+  }
+
+  private void applyChunk(long index, int originId, InventoryChunk chunk) throws InvalidProtocolBufferException {
+    ByteString data = state.uploads.addChunk(chunk);
+    Outcome outcome = data == null ? Outcome.CONFLICT : Outcome.APPLIED;
+    int overbookedLink = -1;
+    if (data != null && chunk.getLast()) {
+      InventoryChange change = InventoryChange.parseFrom(data);
+      if (change.getBaseRevision() == getInventory().getRevision()) {
+        overbookedLink = changeInventory(InventoryChanges.applyChange(getInventory(), change, index));
+        outcome = overbookedLink < 0 ? Outcome.APPLIED : Outcome.NO_CAPACITY;
+      } else {
+        outcome = Outcome.CONFLICT;
+      }
+    }
+    if (originId == localId) {
+      for (CommandListener listener : commandListeners) {
+        listener.onChunkApplied(index, chunk, outcome, overbookedLink);
+      }
+    }
+  }
+
+  /** Returns -1 after the change, or a directed link that it would overbook. */
+  private int changeInventory(Inventory inventory) {
+    LinkBookings bookings = new LinkBookings(inventory, getBookings());
+    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
+      if (bookings.getFreeMbps(link) < 0) {
+        return link;
+      }
+    }
+    state.store.setBookings(bookings);
+    listeners.forEach(listener -> listener.onInventoryChanged(inventory));
+    return -1;
+  }
+
+  @Override
+  public Snapshot captureSnapshot() { return state.captureSnapshot(); }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    ReplicaState loaded = createState();
+    loaded.readSnapshot(input);
+    return () -> {
+      boolean inventoryChanged = loaded.store.getBookings().getInventory().getRevision() != getInventory().getRevision();
+      state = loaded;
+      if (inventoryChanged) {
+        listeners.forEach(listener -> listener.onInventoryChanged(getInventory()));
+      }
+      listeners.forEach(Listener::onSnapshotLoaded);
+    };
+  }
+
+  private ReplicaState createState() {
+    return new ReplicaState(new Listener() {
+      @Override
+      public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+        for (int position = 0; position < listeners.size(); position++) {
+          listeners.get(position).onRecordChanged(before, after);
+        }
+      }
+    });
+  }
+
+  @Override
+  public Inventory getInventory() { return getBookings().getInventory(); }
+
+  /** Callable from any thread. */
+  public LinkBookings getBookings() { return state.store.getBookings(); }
+
+  @Override
+  public @Nullable ReservationRecord getRecord(int slot) { return state.store.getRecord(slot); }
+
+  @Override
+  public @Nullable ReservationRecord[] copyRecords() { return state.store.copyRecords(); }
+
+  /** Returns the reservation with this id, unless it is released. */
+  public @Nullable ReservationRecord findRecord(String id) { return state.store.findRecord(id); }
+
+  /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
+  public @Nullable String findIdWithSameMatch(Demand demand) { return state.store.findIdWithSameMatch(demand); }
+
+  /** Returns an upper bound on the index at which the id was last released. */
+  public long getTombstoneIndex(String id) { return state.history.getTombstoneIndex(ReservationKeys.hashId(id)); }
+
+  /** Returns the highest used slot plus 1. */
+  public int getSlotLimit() { return state.store.getSlotLimit(); }
+
+  public ReservationCounts getCounts() { return state.store.getCounts(); }
+
+  /** Returns the index of the command that is being applied or was applied last. */
+  public long getLastIndex() { return lastIndex; }
+
+  @Override
+  public void addListener(Listener listener) { listeners.add(listener); }
+
+  public void addCommandListener(CommandListener listener) { commandListeners.add(listener); }
+}
