@@ -1,13 +1,14 @@
 package org.netquorum.reservation;
 
+import java.nio.charset.StandardCharsets;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
-import java.nio.charset.StandardCharsets;
 
 /** Checks of request fields. Each throws {@code INVALID_ARGUMENT} with the field and its value. */
 public final class Arguments {
   /** {@code OFPP_MAX}; larger port numbers are reserved by OpenFlow. */
   public static final long MAX_PORT = 0xffffff00L;
+
   private static final int MAX_NAME_BYTES = 128;
 
   private Arguments() {}
@@ -18,7 +19,8 @@ public final class Arguments {
 
   public static long checkRange(String field, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
-      throw createError(field + " " + value + " must be in the range " + minimum + " to " + maximum);
+      throw createError(
+          field + " " + value + " must be in the range " + minimum + " to " + maximum);
     }
     return value;
   }
@@ -33,7 +35,10 @@ public final class Arguments {
     }
     for (int index = 0; index < value.length(); index++) {
       if (Character.isISOControl(value.charAt(index))) {
-        throw createError(String.format("%s contains the control character U+%04X at index %d", field, (int) value.charAt(index), index));
+        throw createError(
+            String.format(
+                "%s contains the control character U+%04X at index %d",
+                field, (int) value.charAt(index), index));
       }
     }
     return value;

@@ -12,11 +12,11 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.model.ReservationRecord.Phase;
 
 /**
  * Finds the reservations that need a new path, from the current state alone, so that restoration
@@ -49,7 +49,14 @@ final class FailureScanner implements ReservationTable.Listener {
   private boolean needsScan;
   private boolean foundAffected;
 
-  FailureScanner(ReplicatedLog log, ReservationStateMachine state, Scheduler scheduler, LinkStateTable linkStates, PeerHealth health, RandomGenerator random, IntConsumer onAffected) {
+  FailureScanner(
+      ReplicatedLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      LinkStateTable linkStates,
+      PeerHealth health,
+      RandomGenerator random,
+      IntConsumer onAffected) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -61,7 +68,9 @@ final class FailureScanner implements ReservationTable.Listener {
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
-  int getLiveControllerCount() { return share.count(); }
+  int getLiveControllerCount() {
+    return share.count();
+  }
 
   /** Returns whether the record's path cannot carry its traffic as promised. */
   boolean isBroken(ReservationRecord record) {
@@ -70,18 +79,32 @@ final class FailureScanner implements ReservationTable.Listener {
       return false;
     }
     Inventory inventory = state.getInventory();
-    return hasLinkInState(path, LinkState.DOWN) || (inventory.getRevision() > path.revision() && inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros());
+    return hasLinkInState(path, LinkState.DOWN)
+        || (inventory.getRevision() > path.revision()
+            && inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros());
   }
 
-  /** Returns whether the record is down, broken, or cannot be installed since a switch is unreachable. */
+  /**
+   * Returns whether the record is down, broken, or cannot be installed since a switch is
+   * unreachable.
+   */
   boolean needsPath(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
-    return record.phase() == Phase.DOWN || isBroken(record) || (path != null && path.revision() > record.retiredRevision() && hasLinkInState(path, LinkState.UNREACHABLE));
+    return record.phase() == Phase.DOWN
+        || isBroken(record)
+        || (path != null
+            && path.revision() > record.retiredRevision()
+            && hasLinkInState(path, LinkState.UNREACHABLE));
   }
 
   @Override
-  public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-    if (after != null && after.slot() % share.count() == share.rank() && after.phase() == Phase.ACTIVE && !after.isSettled() && needsPath(after)) {
+  public void onRecordChanged(
+      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (after != null
+        && after.slot() % share.count() == share.rank()
+        && after.phase() == Phase.ACTIVE
+        && !after.isSettled()
+        && needsPath(after)) {
       report(after.slot());
     }
   }
@@ -94,7 +117,9 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   @Override
-  public void onSnapshotLoaded() { needsScan = true; }
+  public void onSnapshotLoaded() {
+    needsScan = true;
+  }
 
   private void poll() {
     if (!log.isReady() || runningScanCount > 0) {
@@ -129,8 +154,10 @@ final class FailureScanner implements ReservationTable.Listener {
     int linkCount = bookings.getInventory().getDirectedLinkCount();
     for (int link = 0; link < linkCount; link += 2) {
       LinkState linkState = linkStates.getState(link);
-      if ((linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE) && bookings.getReservedMbps(link) + bookings.getReservedMbps(link + 1) > 0) {
-        // Each state has its own bit, so that a link that is first unreachable and then down counts twice.
+      if ((linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE)
+          && bookings.getReservedMbps(link) + bookings.getReservedMbps(link + 1) > 0) {
+        // Each state has its own bit, so that a link that is first unreachable and then down counts
+        // twice.
         int bit = linkState == LinkState.DOWN ? link : link + 1;
         foundNew |= !failedLinks.get(bit);
         currentFailedLinks.set(bit);
@@ -139,7 +166,6 @@ final class FailureScanner implements ReservationTable.Listener {
     failedLinks = currentFailedLinks;
     return foundNew;
   }
-
 
   private Share computeShare() {
     int rank = 0;

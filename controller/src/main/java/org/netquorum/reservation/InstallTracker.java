@@ -1,26 +1,26 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.wire.Revisions;
 
 /**
  * Holds replies until the ingress switch reflects their revision. The log reports that with the
- * retirement; if the retirement frees nothing, the ingress owner's direct notice is enough, and saves
- * one commit.
+ * retirement; if the retirement frees nothing, the ingress owner's direct notice is enough, and
+ * saves one commit.
  */
 final class InstallTracker implements ReservationTable.Listener {
   private static final class Waiter {
@@ -29,7 +29,11 @@ final class InstallTracker implements ReservationTable.Listener {
     final long deadlineNanos;
     final Consumer<ReservationView> callback;
 
-    Waiter(ReservationRecord record, long dependencyIndex, long deadlineNanos, Consumer<ReservationView> callback) {
+    Waiter(
+        ReservationRecord record,
+        long dependencyIndex,
+        long deadlineNanos,
+        Consumer<ReservationView> callback) {
       this.record = record;
       this.dependencyIndex = dependencyIndex;
       this.deadlineNanos = deadlineNanos;
@@ -46,7 +50,11 @@ final class InstallTracker implements ReservationTable.Listener {
   /** The noticed revision by slot, until it is retired. A notice can overtake its log entry. */
   private final Int2LongOpenHashMap notices = new Int2LongOpenHashMap();
 
-  InstallTracker(ReservationLog log, ReservationStateMachine state, Scheduler scheduler, LinkStateTable linkStates) {
+  InstallTracker(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      LinkStateTable linkStates) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -56,14 +64,20 @@ final class InstallTracker implements ReservationTable.Listener {
 
   /** Returns whether the retirement of the record's revision frees bandwidth or labels. */
   static boolean holdsRetiringState(ReservationRecord record) {
-    return record.phase() != Phase.ACTIVE || record.paths().size() > 1 || record.paths().getLast().bookedMbps() != record.bandwidthMbps();
+    return record.phase() != Phase.ACTIVE
+        || record.paths().size() > 1
+        || record.paths().getLast().bookedMbps() != record.bandwidthMbps();
   }
 
   /**
-   * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed, down or
-   * past the deadline, and {@code dependencyIndex} is visible.
+   * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed, down
+   * or past the deadline, and {@code dependencyIndex} is visible.
    */
-  void awaitInstall(ReservationRecord record, long dependencyIndex, long deadlineNanos, Consumer<ReservationView> callback) {
+  void awaitInstall(
+      ReservationRecord record,
+      long dependencyIndex,
+      long deadlineNanos,
+      Consumer<ReservationView> callback) {
     Waiter waiter = new Waiter(record, dependencyIndex, deadlineNanos, callback);
     if (record.isSettled() || record.phase() == Phase.DOWN || hasNotice(record)) {
       complete(waiter, true);
@@ -73,7 +87,9 @@ final class InstallTracker implements ReservationTable.Listener {
   }
 
   void receiveNotices(Revisions received) {
-    for (int position = 0; position < Math.min(received.getSlotsCount(), received.getRevisionsCount()); position++) {
+    for (int position = 0;
+        position < Math.min(received.getSlotsCount(), received.getRevisionsCount());
+        position++) {
       int slot = received.getSlots(position);
       notices.mergeLong(slot, received.getRevisions(position), Math::max);
       removeWaiters(slot, waiter -> hasNotice(waiter.record) && complete(waiter, true));
@@ -81,7 +97,8 @@ final class InstallTracker implements ReservationTable.Listener {
   }
 
   @Override
-  public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+  public void onRecordChanged(
+      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
     if (before != null && waitersBySlot.containsKey(before.slot())) {
       removeWaiters(before.slot(), waiter -> advance(waiter, after));
     }
@@ -109,17 +126,29 @@ final class InstallTracker implements ReservationTable.Listener {
   private void checkDeadlines() {
     long nowNanos = scheduler.getNanos();
     for (int slot : waitersBySlot.keySet().toIntArray()) {
-      removeWaiters(slot, waiter -> (nowNanos >= waiter.deadlineNanos || isReleaseBlocked(waiter.record)) && complete(waiter, false));
+      removeWaiters(
+          slot,
+          waiter ->
+              (nowNanos >= waiter.deadlineNanos || isReleaseBlocked(waiter.record))
+                  && complete(waiter, false));
     }
-    notices.int2LongEntrySet().removeIf(notice -> {
-      ReservationRecord record = state.getRecord(notice.getIntKey());
-      return notice.getLongValue() <= log.getAppliedIndex() && (record == null || record.revision() != notice.getLongValue() || record.isSettled());
-    });
+    notices
+        .int2LongEntrySet()
+        .removeIf(notice -> {
+          ReservationRecord record = state.getRecord(notice.getIntKey());
+          return notice.getLongValue() <= log.getAppliedIndex()
+              && (record == null
+                  || record.revision() != notice.getLongValue()
+                  || record.isSettled());
+        });
   }
 
   /** Returns whether the record is released and its ingress switch has failed or is unreachable. */
   private boolean isReleaseBlocked(ReservationRecord record) {
-    return record.phase() == Phase.RELEASED && Arrays.stream(state.getInventory().getOutgoingLinks(record.demand().source())).mapToObj(linkStates::getState).allMatch(link -> link == LinkState.DOWN || link == LinkState.UNREACHABLE);
+    return record.phase() == Phase.RELEASED
+        && Arrays.stream(state.getInventory().getOutgoingLinks(record.demand().source()))
+            .mapToObj(linkStates::getState)
+            .allMatch(link -> link == LinkState.DOWN || link == LinkState.UNREACHABLE);
   }
 
   private boolean hasNotice(ReservationRecord record) {

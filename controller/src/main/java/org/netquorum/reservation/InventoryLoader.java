@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
@@ -19,9 +20,7 @@ import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.api.Topology;
 import org.netquorum.reservation.wire.Command;
-import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 
 /**
@@ -50,7 +49,14 @@ public final class InventoryLoader implements CommandListener {
     }
 
     void fail(Throwable error) {
-      reply.completeExceptionally(unresolvedCount == 0 ? error : new NetquorumException(Reason.OUTCOME_UNKNOWN, "the topology may have been applied; repeat the request (" + error.getMessage() + ")"));
+      reply.completeExceptionally(
+          unresolvedCount == 0
+              ? error
+              : new NetquorumException(
+                  Reason.OUTCOME_UNKNOWN,
+                  "the topology may have been applied; repeat the request ("
+                      + error.getMessage()
+                      + ")"));
     }
   }
 
@@ -61,7 +67,12 @@ public final class InventoryLoader implements CommandListener {
   private final RandomGenerator random;
   private @Nullable Load current;
 
-  InventoryLoader(ReservationLog log, ReservationStateMachine state, Scheduler scheduler, Executor backgroundPool, RandomGenerator random) {
+  InventoryLoader(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      Executor backgroundPool,
+      RandomGenerator random) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -71,7 +82,9 @@ public final class InventoryLoader implements CommandListener {
 
   public void loadTopology(Topology topology, CompletableFuture<Inventory> reply) {
     if (current != null && !current.reply.isDone()) {
-      reply.completeExceptionally(new NetquorumException(Reason.OVERLOADED, "this controller is loading another topology; retry later"));
+      reply.completeExceptionally(
+          new NetquorumException(
+              Reason.OVERLOADED, "this controller is loading another topology; retry later"));
       return;
     }
     Load load = new Load(topology, reply);
@@ -83,41 +96,63 @@ public final class InventoryLoader implements CommandListener {
   private void startAttempt(Load load) {
     load.awaitedChunk = null;
     if (++load.attemptCount > MAX_ATTEMPTS) {
-      load.fail(log.isReady() ? new NetquorumException(Reason.OVERLOADED, "the inventory change did not apply in " + MAX_ATTEMPTS + " attempts; retry later") : ReservationLog.createNoQuorumError());
+      load.fail(
+          log.isReady()
+              ? new NetquorumException(
+                  Reason.OVERLOADED,
+                  "the inventory change did not apply in "
+                      + MAX_ATTEMPTS
+                      + " attempts; retry later")
+              : ReservationLog.createNoQuorumError());
       return;
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
     log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
-    base.thenApplyAsync(inventory -> TopologyMerger.computeChange(inventory, load.topology), backgroundPool).whenCompleteAsync((change, failure) -> {
-      if (failure != null) {
-        load.fail(Objects.requireNonNullElse(failure.getCause(), failure));
-      } else if (change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
-        complete(load);
-      } else {
-        load.data = change.toByteString();
-        proposeChunk(load, random.nextLong(), 0);
-      }
-    }, scheduler);
+    base.thenApplyAsync(
+            inventory -> TopologyMerger.computeChange(inventory, load.topology), backgroundPool)
+        .whenCompleteAsync(
+            (change, failure) -> {
+              if (failure != null) {
+                load.fail(Objects.requireNonNullElse(failure.getCause(), failure));
+              } else if (change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
+                complete(load);
+              } else {
+                load.data = change.toByteString();
+                proposeChunk(load, random.nextLong(), 0);
+              }
+            },
+            scheduler);
   }
 
   private void proposeChunk(Load load, long uploadId, int sequence) {
     int end = Math.min(load.data.size(), (sequence + 1) * CHUNK_BYTES);
-    InventoryChunk chunk = InventoryChunk.newBuilder().setUploadId(uploadId).setSequence(sequence).setLast(end == load.data.size()).setData(load.data.substring(sequence * CHUNK_BYTES, end)).build();
+    InventoryChunk chunk =
+        InventoryChunk.newBuilder()
+            .setUploadId(uploadId)
+            .setSequence(sequence)
+            .setLast(end == load.data.size())
+            .setData(load.data.substring(sequence * CHUNK_BYTES, end))
+            .build();
     load.awaitedChunk = chunk;
     // A change of delay alters the replies for all reservations on the link.
     long[] keys = chunk.getLast() ? new long[] {ReplicatedLog.ALL_KEYS} : new long[0];
-    if (log.propose(keys, Command.newBuilder().setInventoryChunk(chunk)) == ReplicatedLog.Admission.ACCEPTED && chunk.getLast()) {
+    if (log.propose(keys, Command.newBuilder().setInventoryChunk(chunk))
+            == ReplicatedLog.Admission.ACCEPTED
+        && chunk.getLast()) {
       load.unresolvedCount++;
     }
-    scheduler.schedule(CHUNK_TIMEOUT_NANOS, () -> {
-      if (chunk.equals(load.awaitedChunk) && !load.reply.isDone()) {
-        startAttempt(load);
-      }
-    });
+    scheduler.schedule(
+        CHUNK_TIMEOUT_NANOS,
+        () -> {
+          if (chunk.equals(load.awaitedChunk) && !load.reply.isDone()) {
+            startAttempt(load);
+          }
+        });
   }
 
   @Override
-  public void onChunkApplied(long index, InventoryChunk chunk, Outcome outcome, int overbookedLink) {
+  public void onChunkApplied(
+      long index, InventoryChunk chunk, Outcome outcome, int overbookedLink) {
     Load load = current;
     if (load == null || !chunk.equals(load.awaitedChunk)) {
       return;
@@ -149,7 +184,18 @@ public final class InventoryLoader implements CommandListener {
       }
     }
     String named = ids.stream().limit(MAX_NAMED_RESERVATIONS).collect(Collectors.joining(", "));
-    String others = ids.size() > MAX_NAMED_RESERVATIONS ? " and " + (ids.size() - MAX_NAMED_RESERVATIONS) + " more" : "";
-    return new NetquorumException(Reason.NO_CAPACITY, "capacity_mbps of the link " + TopologyMerger.describeLink(state.getInventory(), link) + " is less than the " + state.getBookings().getBookedMbps(link) + " Mbit/s booked by the reservations " + named + others);
+    String others =
+        ids.size() > MAX_NAMED_RESERVATIONS
+            ? " and " + (ids.size() - MAX_NAMED_RESERVATIONS) + " more"
+            : "";
+    return new NetquorumException(
+        Reason.NO_CAPACITY,
+        "capacity_mbps of the link "
+            + TopologyMerger.describeLink(state.getInventory(), link)
+            + " is less than the "
+            + state.getBookings().getBookedMbps(link)
+            + " Mbit/s booked by the reservations "
+            + named
+            + others);
   }
 }

@@ -3,19 +3,18 @@ package org.netquorum.reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinder;
 import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
-import org.netquorum.reservation.wire.Route;
-import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Finds the candidate paths of a proposal. Searches run on the path search pool. */
 final class PathPlanner {
@@ -34,19 +33,30 @@ final class PathPlanner {
   }
 
   /**
-   * Searches for the minimum-delay path. If concurrent proposals may fill one of its links first, it
-   * adds the best path without such links, which saves the round trip of a conflict.
+   * Searches for the minimum-delay path. If concurrent proposals may fill one of its links first,
+   * it adds the best path without such links, which saves the round trip of a conflict.
    *
    * @param contendedMbps the bandwidth that concurrent proposals may book on a directed link
    */
-  Plan planPath(LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths, IntToLongFunction contendedMbps) {
+  Plan planPath(
+      LinkBookings bookings,
+      Demand demand,
+      long bandwidthMbps,
+      List<PathVersion> heldPaths,
+      IntToLongFunction contendedMbps) {
     PathFinder finder = pathFinders.apply(bookings.getInventory());
-    PathResult result = findPath(finder, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
+    PathResult result =
+        findPath(finder, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
     List<Route> candidates = new ArrayList<>(2);
     if (result instanceof PathResult.Found(int[] links)) {
       candidates.add(createRoute(links));
-      IntPredicate isUncontended = link -> bookings.hasCapacity(link, bandwidthMbps + contendedMbps.applyAsLong(link), heldPaths);
-      if (!Arrays.stream(links).allMatch(isUncontended) && findPath(finder, demand, isUncontended) instanceof PathResult.Found(int[] alternative)) {
+      IntPredicate isUncontended =
+          link ->
+              bookings.hasCapacity(
+                  link, bandwidthMbps + contendedMbps.applyAsLong(link), heldPaths);
+      if (!Arrays.stream(links).allMatch(isUncontended)
+          && findPath(finder, demand, isUncontended)
+              instanceof PathResult.Found(int[] alternative)) {
         candidates.add(createRoute(alternative));
       }
     }
@@ -54,7 +64,9 @@ final class PathPlanner {
   }
 
   private PathResult findPath(PathFinder finder, Demand demand, IntPredicate hasCapacity) {
-    return finder.findPath(new PathQuery(demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity), linkStates);
+    return finder.findPath(
+        new PathQuery(demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity),
+        linkStates);
   }
 
   private static Route createRoute(int[] links) {

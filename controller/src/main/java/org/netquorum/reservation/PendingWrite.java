@@ -23,26 +23,46 @@ final class PendingWrite {
 
   /** The attempt that waits for the state machine, and when it was last sent. */
   @Nullable Request proposal;
+
   long proposalNanos;
 
-  /** Proposals that the log accepted and the state machine has not applied; each may yet take effect. */
+  /**
+   * Proposals that the log accepted and the state machine has not applied; each may yet take
+   * effect.
+   */
   int unresolvedCount;
 
   /** A refusal of this write was applied, so the local state is at least as new as the request. */
   boolean passedBarrier;
+
   boolean decided;
 
-  PendingWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply, long arrivalNanos, long checkedIndex) {
+  PendingWrite(
+      WriteRequest request,
+      CompletableFuture<Optional<ReservationView>> reply,
+      long arrivalNanos,
+      long checkedIndex) {
     this.request = request;
     this.reply = reply;
     this.arrivalNanos = arrivalNanos;
     this.checkedIndex = checkedIndex;
   }
 
-  /** Fails with {@code error} if the write certainly has no effect, otherwise with {@code OUTCOME_UNKNOWN}. */
+  /**
+   * Fails with {@code error} if the write certainly has no effect, otherwise with {@code
+   * OUTCOME_UNKNOWN}.
+   */
   void fail(NetquorumException error) {
-    reply.completeExceptionally(unresolvedCount == 0 && !decided ? error
-        : new NetquorumException(Reason.OUTCOME_UNKNOWN, "the write to id \"" + request.id() + "\" may have taken effect; repeat the request (" + error.getMessage() + ")"));
+    reply.completeExceptionally(
+        unresolvedCount == 0 && !decided
+            ? error
+            : new NetquorumException(
+                Reason.OUTCOME_UNKNOWN,
+                "the write to id \""
+                    + request.id()
+                    + "\" may have taken effect; repeat the request ("
+                    + error.getMessage()
+                    + ")"));
   }
 
   /** Returns the error for a final outcome other than {@code APPLIED}. */
@@ -50,17 +70,43 @@ final class PendingWrite {
     String id = "id \"" + request.id() + "\"";
     return switch (outcome) {
       case NOT_FOUND -> new NetquorumException(Reason.NOT_FOUND, "no reservation has " + id);
-      case ID_IN_USE -> new NetquorumException(Reason.ALREADY_EXISTS, "a reservation with " + id + " and a different body exists");
-      case MATCH_IN_USE -> new NetquorumException(Reason.ALREADY_EXISTS, "the match of " + id + " equals that of reservation \"" + state.findIdWithSameMatch(Objects.requireNonNull(demand)) + "\" on the same source");
-      case NO_PATH -> new NetquorumException(Reason.NO_PATH, "there is no path " + describeDemand(state.getInventory()));
-      case NO_CAPACITY -> new NetquorumException(Reason.NO_CAPACITY, "bandwidth_mbps " + request.bandwidthMbps() + " fits on no path " + describeDemand(state.getInventory()));
-      case LABELS_EXHAUSTED -> new NetquorumException(Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
-      case APPLIED, CONFLICT, SUPERSEDED -> throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
+      case ID_IN_USE ->
+          new NetquorumException(
+              Reason.ALREADY_EXISTS, "a reservation with " + id + " and a different body exists");
+      case MATCH_IN_USE ->
+          new NetquorumException(
+              Reason.ALREADY_EXISTS,
+              "the match of "
+                  + id
+                  + " equals that of reservation \""
+                  + state.findIdWithSameMatch(Objects.requireNonNull(demand))
+                  + "\" on the same source");
+      case NO_PATH ->
+          new NetquorumException(
+              Reason.NO_PATH, "there is no path " + describeDemand(state.getInventory()));
+      case NO_CAPACITY ->
+          new NetquorumException(
+              Reason.NO_CAPACITY,
+              "bandwidth_mbps "
+                  + request.bandwidthMbps()
+                  + " fits on no path "
+                  + describeDemand(state.getInventory()));
+      case LABELS_EXHAUSTED ->
+          new NetquorumException(
+              Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
+      case APPLIED, CONFLICT, SUPERSEDED ->
+          throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };
   }
 
   private String describeDemand(Inventory inventory) {
-    return demand == null ? "of id \"" + request.id() + "\""
-        : "from \"" + inventory.getSwitch(demand.source()).id() + "\" to \"" + inventory.getSwitch(demand.destination()).id() + "\" within max_delay_us " + demand.maxDelayMicros();
+    return demand == null
+        ? "of id \"" + request.id() + "\""
+        : "from \""
+            + inventory.getSwitch(demand.source()).id()
+            + "\" to \""
+            + inventory.getSwitch(demand.destination()).id()
+            + "\" within max_delay_us "
+            + demand.maxDelayMicros();
   }
 }

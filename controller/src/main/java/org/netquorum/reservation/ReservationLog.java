@@ -8,10 +8,15 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.wire.Command;
 
-/** The replicated log as the reservation class uses it, with bounds on the replies that wait for it. */
+/**
+ * The replicated log as the reservation class uses it, with bounds on the replies that wait for it.
+ */
 final class ReservationLog {
-  /** Longer than an election, so that a change of leader delays requests instead of failing them. */
+  /**
+   * Longer than an election, so that a change of leader delays requests instead of failing them.
+   */
   private static final long LEADER_TIMEOUT_NANOS = 1_500_000_000L;
+
   private static final int MAX_HELD_REPLIES = 50_000;
 
   private final ReplicatedLog log;
@@ -27,10 +32,14 @@ final class ReservationLog {
   }
 
   static NetquorumException createNoQuorumError() {
-    return new NetquorumException(Reason.NO_QUORUM, "this controller has no quorum; \"netquorum status\" names the controllers awaited");
+    return new NetquorumException(
+        Reason.NO_QUORUM,
+        "this controller has no quorum; \"netquorum status\" names the controllers awaited");
   }
 
-  boolean isReady() { return log.isReady(); }
+  boolean isReady() {
+    return log.isReady();
+  }
 
   /** Returns whether the log is ready, or was so recently that an election may be in progress. */
   boolean expectsLeader() {
@@ -40,44 +49,63 @@ final class ReservationLog {
     return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS;
   }
 
-  boolean isOverloaded() { return heldReplyCount >= MAX_HELD_REPLIES; }
-
-  long getAppliedIndex() { return log.getAppliedIndex(); }
-
-  ReplicatedLog.Admission propose(long[] keys, Command.Builder command) {
-    return log.propose(StateClass.RESERVATION, keys, command.setOriginId(log.getLocalId()).build().toByteString());
+  boolean isOverloaded() {
+    return heldReplyCount >= MAX_HELD_REPLIES;
   }
 
-  /** Runs {@code action} once the local state is linearizable for {@code key}, or fails {@code reply}. */
+  long getAppliedIndex() {
+    return log.getAppliedIndex();
+  }
+
+  ReplicatedLog.Admission propose(long[] keys, Command.Builder command) {
+    return log.propose(
+        StateClass.RESERVATION, keys, command.setOriginId(log.getLocalId()).build().toByteString());
+  }
+
+  /**
+   * Runs {@code action} once the local state is linearizable for {@code key}, or fails {@code
+   * reply}.
+   */
   void read(long key, CompletableFuture<?> reply, Runnable action) {
     if (isOverloaded()) {
-      reply.completeExceptionally(new NetquorumException(Reason.OVERLOADED, MAX_HELD_REPLIES + " replies already wait for a quorum"));
+      reply.completeExceptionally(
+          new NetquorumException(
+              Reason.OVERLOADED, MAX_HELD_REPLIES + " replies already wait for a quorum"));
       return;
     }
     heldReplyCount++;
-    log.read(StateClass.RESERVATION, key, confirmed -> {
-      heldReplyCount--;
-      if (confirmed) {
-        action.run();
-      } else {
-        reply.completeExceptionally(createNoQuorumError());
-      }
-    });
+    log.read(
+        StateClass.RESERVATION,
+        key,
+        confirmed -> {
+          heldReplyCount--;
+          if (confirmed) {
+            action.run();
+          } else {
+            reply.completeExceptionally(createNoQuorumError());
+          }
+        });
   }
 
   /** Runs {@code action} once the write quorum holds {@code index}. */
   void runWhenVisible(long index, Runnable action) {
     heldReplyCount++;
-    log.runWhenVisible(StateClass.RESERVATION, index, () -> {
-      heldReplyCount--;
-      action.run();
-    });
+    log.runWhenVisible(
+        StateClass.RESERVATION,
+        index,
+        () -> {
+          heldReplyCount--;
+          action.run();
+        });
   }
 
   void addLeaderListener(Runnable listener) {
-    log.addListener(new ReplicatedLog.Listener() {
-      @Override
-      public void onLeaderChanged() { scheduler.execute(listener); }
-    });
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onLeaderChanged() {
+            scheduler.execute(listener);
+          }
+        });
   }
 }

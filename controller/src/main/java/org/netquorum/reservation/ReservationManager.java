@@ -13,51 +13,93 @@ import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.routing.PathFinder;
 import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.routing.PathFinder;
 
 /** Assembles the reservation logic of one controller. Construct and call it on the log thread. */
 public final class ReservationManager {
   /**
    * The means of path computation.
    *
-   * @param pathFinders returns the path finder of an inventory version; called on {@code searchPool}
+   * @param pathFinders returns the path finder of an inventory version; called on {@code
+   *     searchPool}
    */
-  public record Routing(Function<Inventory, PathFinder> pathFinders, LinkStateTable linkStates, Executor searchPool) {}
+  public record Routing(
+      Function<Inventory, PathFinder> pathFinders,
+      LinkStateTable linkStates,
+      Executor searchPool) {}
 
   private final WriteCoordinator writes;
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
 
-  public ReservationManager(ReplicatedLog replicatedLog, ReservationStateMachine state, Scheduler scheduler, PeerChannel channel, PeerHealth health, Routing routing, Executor backgroundPool, RandomGenerator random) {
+  public ReservationManager(
+      ReplicatedLog replicatedLog,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      PeerChannel channel,
+      PeerHealth health,
+      Routing routing,
+      Executor backgroundPool,
+      RandomGenerator random) {
     ReservationLog log = new ReservationLog(replicatedLog, scheduler);
     PathPlanner planner = new PathPlanner(routing.pathFinders(), routing.linkStates());
     InstallTracker installs = new InstallTracker(log, state, scheduler, routing.linkStates());
     writes = new WriteCoordinator(log, state, scheduler, routing.searchPool(), planner, installs);
     reader = new ReservationReader(log, state, scheduler, installs);
     inventoryLoader = new InventoryLoader(log, state, scheduler, backgroundPool, random);
-    retirements = new RetirementProposer(log, state, scheduler, (originId, notices) -> {
-      if (originId == replicatedLog.getLocalId()) {
-        installs.receiveNotices(notices);
-      } else {
-        channel.send(originId, notices.toByteArray());
-      }
-    });
+    retirements =
+        new RetirementProposer(
+            log,
+            state,
+            scheduler,
+            (originId, notices) -> {
+              if (originId == replicatedLog.getLocalId()) {
+                installs.receiveNotices(notices);
+              } else {
+                channel.send(originId, notices.toByteArray());
+              }
+            });
     channel.setReceiver((_, message) -> installs.receiveNotices(Revisions.parseFrom(message)));
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);
-    state.addCommandListener(new Restorer(log, state, scheduler, routing.searchPool(), planner,
-        onAffected -> new FailureScanner(replicatedLog, state, scheduler, routing.linkStates(), health, random, onAffected)));
+    state.addCommandListener(
+        new Restorer(
+            log,
+            state,
+            scheduler,
+            routing.searchPool(),
+            planner,
+            onAffected ->
+                new FailureScanner(
+                    replicatedLog,
+                    state,
+                    scheduler,
+                    routing.linkStates(),
+                    health,
+                    random,
+                    onAffected)));
   }
 
-  /** Completes {@code reply} within 5 seconds; its value is present unless the write is a release. */
-  public void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) { writes.submitWrite(request, reply); }
+  /**
+   * Completes {@code reply} within 5 seconds; its value is present unless the write is a release.
+   */
+  public void submitWrite(
+      WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
+    writes.submitWrite(request, reply);
+  }
 
-  public ReservationReader getReader() { return reader; }
+  public ReservationReader getReader() {
+    return reader;
+  }
 
-  public InventoryLoader getInventoryLoader() { return inventoryLoader; }
+  public InventoryLoader getInventoryLoader() {
+    return inventoryLoader;
+  }
 
-  public InstallListener getInstallListener() { return retirements; }
+  public InstallListener getInstallListener() {
+    return retirements;
+  }
 }

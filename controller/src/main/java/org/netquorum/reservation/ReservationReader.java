@@ -8,15 +8,21 @@ import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.model.ReservationRecord.Phase;
 
-/** Linearizable reads of the reservation class. Each reply is held until the state that it shows is visible. */
+/**
+ * Linearizable reads of the reservation class. Each reply is held until the state that it shows is
+ * visible.
+ */
 public final class ReservationReader {
-  /** A write's caller may already know that its record is installed, so a read briefly awaits that news. */
+  /**
+   * A write's caller may already know that its record is installed, so a read briefly awaits that
+   * news.
+   */
   private static final long INSTALL_TIMEOUT_NANOS = 250_000_000L;
 
   /** A page of reservations; {@code nextSlot} is 0 on the last page. */
@@ -27,7 +33,11 @@ public final class ReservationReader {
   private final Scheduler scheduler;
   private final InstallTracker installs;
 
-  ReservationReader(ReservationLog log, ReservationStateMachine state, Scheduler scheduler, InstallTracker installs) {
+  ReservationReader(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      InstallTracker installs) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -35,54 +45,85 @@ public final class ReservationReader {
   }
 
   public void getReservation(String id, CompletableFuture<ReservationView> reply) {
-    log.read(ReservationKeys.hashId(id), reply, () -> {
-      ReservationRecord record = state.findRecord(id);
-      if (record == null) {
-        log.runWhenVisible(state.getTombstoneIndex(id), () -> reply.completeExceptionally(new NetquorumException(Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
-      } else {
-        installs.awaitInstall(record, Math.max(record.revision(), state.getInventory().getRevision()), scheduler.getNanos() + INSTALL_TIMEOUT_NANOS, reply::complete);
-      }
-    });
-  }
-
-  /** Lists in slot order, so a reservation that exists throughout a listing is on exactly one page. */
-  public void listReservations(int firstSlot, int pageSize, CompletableFuture<Page> reply) {
-    log.read(ReplicatedLog.ALL_KEYS, reply, () -> {
-      List<ReservationView> views = new ArrayList<>();
-      List<CompletableFuture<?>> updates = new ArrayList<>();
-      int slot = firstSlot;
-      for (; slot < state.getSlotLimit() && views.size() < pageSize; slot++) {
-        ReservationRecord record = state.getRecord(slot);
-        if (record != null && record.phase() != Phase.RELEASED) {
-          views.add(new ReservationView(record, state.getInventory(), record.isSettled()));
-          if (!record.isSettled()) {
-            updates.add(awaitInstall(views, views.size() - 1));
+    log.read(
+        ReservationKeys.hashId(id),
+        reply,
+        () -> {
+          ReservationRecord record = state.findRecord(id);
+          if (record == null) {
+            log.runWhenVisible(
+                state.getTombstoneIndex(id),
+                () ->
+                    reply.completeExceptionally(
+                        new NetquorumException(
+                            Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
+          } else {
+            installs.awaitInstall(
+                record,
+                Math.max(record.revision(), state.getInventory().getRevision()),
+                scheduler.getNanos() + INSTALL_TIMEOUT_NANOS,
+                reply::complete);
           }
-        }
-      }
-      Page page = new Page(views, slot < state.getSlotLimit() ? slot : 0);
-      log.runWhenVisible(log.getAppliedIndex(), () -> CompletableFuture.allOf(updates.toArray(CompletableFuture[]::new)).thenRun(() -> reply.complete(page)));
-    });
+        });
   }
 
-  /** Updates the installation progress of one view; its record stays that of the page's log index. */
+  /**
+   * Lists in slot order, so a reservation that exists throughout a listing is on exactly one page.
+   */
+  public void listReservations(int firstSlot, int pageSize, CompletableFuture<Page> reply) {
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () -> {
+          List<ReservationView> views = new ArrayList<>();
+          List<CompletableFuture<?>> updates = new ArrayList<>();
+          int slot = firstSlot;
+          for (; slot < state.getSlotLimit() && views.size() < pageSize; slot++) {
+            ReservationRecord record = state.getRecord(slot);
+            if (record != null && record.phase() != Phase.RELEASED) {
+              views.add(new ReservationView(record, state.getInventory(), record.isSettled()));
+              if (!record.isSettled()) {
+                updates.add(awaitInstall(views, views.size() - 1));
+              }
+            }
+          }
+          Page page = new Page(views, slot < state.getSlotLimit() ? slot : 0);
+          log.runWhenVisible(
+              log.getAppliedIndex(),
+              () ->
+                  CompletableFuture.allOf(updates.toArray(CompletableFuture[]::new))
+                      .thenRun(() -> reply.complete(page)));
+        });
+  }
+
+  /**
+   * Updates the installation progress of one view; its record stays that of the page's log index.
+   */
   private CompletableFuture<?> awaitInstall(List<ReservationView> views, int position) {
     ReservationView listed = views.get(position);
     CompletableFuture<ReservationView> update = new CompletableFuture<>();
-    installs.awaitInstall(listed.record(), 0, scheduler.getNanos() + INSTALL_TIMEOUT_NANOS, update::complete);
-    return update.thenAccept(view -> views.set(position, new ReservationView(listed.record(), listed.inventory(), view.installed())));
+    installs.awaitInstall(
+        listed.record(), 0, scheduler.getNanos() + INSTALL_TIMEOUT_NANOS, update::complete);
+    return update.thenAccept(view ->
+        views.set(
+            position, new ReservationView(listed.record(), listed.inventory(), view.installed())));
   }
 
-
-  /** Replies with the result of {@code query}, which runs on the log thread and may throw a {@link NetquorumException}. */
+  /**
+   * Replies with the result of {@code query}, which runs on the log thread and may throw a {@link
+   * NetquorumException}.
+   */
   public <T> void readClass(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
-    log.read(ReplicatedLog.ALL_KEYS, reply, () -> {
-      try {
-        T result = query.apply(state.getBookings());
-        log.runWhenVisible(log.getAppliedIndex(), () -> reply.complete(result));
-      } catch (NetquorumException error) {
-        reply.completeExceptionally(error);
-      }
-    });
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () -> {
+          try {
+            T result = query.apply(state.getBookings());
+            log.runWhenVisible(log.getAppliedIndex(), () -> reply.complete(result));
+          } catch (NetquorumException error) {
+            reply.completeExceptionally(error);
+          }
+        });
   }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,16 +14,21 @@ import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
 
-/** Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in batches. */
+/**
+ * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
+ * batches.
+ */
 final class Restorer implements CommandListener {
-  /** One batch at a time uses the search pool, so that new requests wait for at most this many searches. */
+  /**
+   * One batch at a time uses the search pool, so that new requests wait for at most this many
+   * searches.
+   */
   private static final int BATCH_SIZE = 64;
+
   private static final long RESEND_NANOS = 700_000_000L;
   private static final long NO_PATH_BACKOFF_NANOS = 250_000_000L;
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
@@ -37,13 +44,21 @@ final class Restorer implements CommandListener {
   /** The time before which a slot is not planned again. */
   private final Int2LongOpenHashMap backoffNanos = new Int2LongOpenHashMap();
 
-  /** Estimates by directed link what all controllers are about to book; used by one batch at a time. */
+  /**
+   * Estimates by directed link what all controllers are about to book; used by one batch at a time.
+   */
   private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
 
   private long contentionExpiryNanos;
   private boolean isPlanning;
 
-  Restorer(ReservationLog log, ReservationStateMachine state, Scheduler scheduler, Executor searchPool, PathPlanner planner, Function<IntConsumer, FailureScanner> createScanner) {
+  Restorer(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      Executor searchPool,
+      PathPlanner planner,
+      Function<IntConsumer, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -52,7 +67,9 @@ final class Restorer implements CommandListener {
     scanner = createScanner.apply(this::enqueue);
     state.addListener(scanner);
     contentionExpiryNanos = scheduler.getNanos();
-    scheduler.repeat(RESEND_NANOS, () -> backoffNanos.values().removeIf((long dueNanos) -> dueNanos <= scheduler.getNanos()));
+    scheduler.repeat(
+        RESEND_NANOS,
+        () -> backoffNanos.values().removeIf((long dueNanos) -> dueNanos <= scheduler.getNanos()));
     log.addLeaderListener(backoffNanos::clear);
   }
 
@@ -93,7 +110,8 @@ final class Restorer implements CommandListener {
     LinkBookings bookings = state.getBookings();
     int controllerCount = scanner.getLiveControllerCount();
     searchPool.execute(() -> {
-      List<List<Route>> candidates = records.stream().map(record -> planRecord(bookings, record, controllerCount)).toList();
+      List<List<Route>> candidates =
+          records.stream().map(record -> planRecord(bookings, record, controllerCount)).toList();
       scheduler.execute(() -> {
         proposeBatch(bookings.getInventory().getRevision(), records, candidates);
         planBatch();
@@ -101,8 +119,17 @@ final class Restorer implements CommandListener {
     });
   }
 
-  private List<Route> planRecord(LinkBookings bookings, ReservationRecord record, int controllerCount) {
-    List<Route> candidates = planner.planPath(bookings, record.demand(), record.bandwidthMbps(), record.paths(), contendedMbps::get).candidates();
+  private List<Route> planRecord(
+      LinkBookings bookings, ReservationRecord record, int controllerCount) {
+    List<Route> candidates =
+        planner
+            .planPath(
+                bookings,
+                record.demand(),
+                record.bandwidthMbps(),
+                record.paths(),
+                contendedMbps::get)
+            .candidates();
     if (!candidates.isEmpty()) {
       // The other controllers restore similar reservations onto the same links at the same time.
       Route route = candidates.getLast();
@@ -113,7 +140,8 @@ final class Restorer implements CommandListener {
     return candidates;
   }
 
-  private void proposeBatch(long inventoryRevision, List<ReservationRecord> records, List<List<Route>> candidates) {
+  private void proposeBatch(
+      long inventoryRevision, List<ReservationRecord> records, List<List<Route>> candidates) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     LongArrayList keys = new LongArrayList();
     for (int position = 0; position < records.size(); position++) {
@@ -121,7 +149,11 @@ final class Restorer implements CommandListener {
       if (candidates.get(position).isEmpty() && !scanner.isBroken(record)) {
         backoffNanos.put(record.slot(), scheduler.getNanos() + NO_PATH_BACKOFF_NANOS);
       } else {
-        restore.addChanges(Restore.Change.newBuilder().setSlot(record.slot()).setExpectedRevision(record.revision()).addAllCandidates(candidates.get(position)));
+        restore.addChanges(
+            Restore.Change.newBuilder()
+                .setSlot(record.slot())
+                .setExpectedRevision(record.revision())
+                .addAllCandidates(candidates.get(position)));
         keys.add(ReservationKeys.hashId(record.id()));
       }
     }

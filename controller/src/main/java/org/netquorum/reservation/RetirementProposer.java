@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,16 +10,19 @@ import org.netquorum.model.InstallListener;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Revisions;
 
-/** Reports confirmed ingress rules: by a notice to the origin, and in batches to the log until they are applied. */
+/**
+ * Reports confirmed ingress rules: by a notice to the origin, and in batches to the log until they
+ * are applied.
+ */
 final class RetirementProposer implements InstallListener {
   private static final int MAX_BATCH_SIZE = 4096;
 
   /** A reply waits for a retirement that frees bandwidth; other retirements only need batching. */
   private static final long URGENT_DELAY_NANOS = 1_000_000L;
+
   private static final long BATCH_DELAY_NANOS = 30_000_000L;
   private static final long RESEND_NANOS = 500_000_000L;
 
@@ -32,7 +36,11 @@ final class RetirementProposer implements InstallListener {
   private Int2LongOpenHashMap overdue = new Int2LongOpenHashMap();
   private long flushNanos = Long.MAX_VALUE;
 
-  RetirementProposer(ReservationLog log, ReservationTable table, Scheduler scheduler, BiConsumer<Integer, Revisions> sendNotices) {
+  RetirementProposer(
+      ReservationLog log,
+      ReservationTable table,
+      Scheduler scheduler,
+      BiConsumer<Integer, Revisions> sendNotices) {
     this.log = log;
     this.table = table;
     this.scheduler = scheduler;
@@ -55,7 +63,10 @@ final class RetirementProposer implements InstallListener {
       if (noticesByOrigin.isEmpty()) {
         scheduler.execute(this::flushNotices);
       }
-      noticesByOrigin.computeIfAbsent(record.originId(), _ -> Revisions.newBuilder()).addSlots(slot).addRevisions(revision);
+      noticesByOrigin
+          .computeIfAbsent(record.originId(), _ -> Revisions.newBuilder())
+          .addSlots(slot)
+          .addRevisions(revision);
     }
     enqueue(slot, revision, isUrgent ? URGENT_DELAY_NANOS : BATCH_DELAY_NANOS);
   }
@@ -67,7 +78,9 @@ final class RetirementProposer implements InstallListener {
 
   private void enqueue(int slot, long revision, long delayNanos) {
     ReservationRecord record = table.getRecord(slot);
-    if (record == null || revision < record.createdIndex() || revision <= record.retiredRevision()) {
+    if (record == null
+        || revision < record.createdIndex()
+        || revision <= record.retiredRevision()) {
       return;
     }
     queued.mergeLong(slot, revision, Math::max);
@@ -81,7 +94,8 @@ final class RetirementProposer implements InstallListener {
   private void flushRetirements() {
     flushNanos = Long.MAX_VALUE;
     Revisions.Builder batch = Revisions.newBuilder();
-    for (Iterator<Int2LongMap.Entry> entries = queued.int2LongEntrySet().fastIterator(); entries.hasNext(); ) {
+    for (Iterator<Int2LongMap.Entry> entries = queued.int2LongEntrySet().fastIterator();
+        entries.hasNext(); ) {
       Int2LongMap.Entry entry = entries.next();
       batch.addSlots(entry.getIntKey()).addRevisions(entry.getLongValue());
       recentlyProposed.mergeLong(entry.getIntKey(), entry.getLongValue(), Math::max);
@@ -96,7 +110,9 @@ final class RetirementProposer implements InstallListener {
   }
 
   private void resendOverdue() {
-    overdue.int2LongEntrySet().fastForEach(entry -> enqueue(entry.getIntKey(), entry.getLongValue(), URGENT_DELAY_NANOS));
+    overdue
+        .int2LongEntrySet()
+        .fastForEach(entry -> enqueue(entry.getIntKey(), entry.getLongValue(), URGENT_DELAY_NANOS));
     overdue = recentlyProposed;
     recentlyProposed = new Int2LongOpenHashMap();
   }

@@ -2,11 +2,11 @@ package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import org.netquorum.model.Inventory;
-import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
+import org.netquorum.model.Inventory;
+import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 
 /** Validates a topology against the inventory, and computes the change that adds it. */
@@ -30,7 +30,10 @@ final class TopologyMerger {
     linkCount = base.getDirectedLinkCount() / 2;
   }
 
-  /** Throws {@code INVALID_ARGUMENT}, naming the element and value, if the topology does not fit {@code base}. */
+  /**
+   * Throws {@code INVALID_ARGUMENT}, naming the element and value, if the topology does not fit
+   * {@code base}.
+   */
   static InventoryChange computeChange(Inventory base, Topology topology) {
     TopologyMerger merger = new TopologyMerger(base);
     for (int position = 0; position < topology.getNodesCount(); position++) {
@@ -42,7 +45,8 @@ final class TopologyMerger {
     Arguments.checkRange("the switch count", merger.switchCount, 0, MAX_SWITCHES);
     Arguments.checkRange("the link count", merger.linkCount, 0, MAX_LINKS);
     // The second pass drops the listed elements that are unchanged.
-    return InventoryChanges.computeChange(base, InventoryChanges.applyChange(base, merger.change.build(), 0));
+    return InventoryChanges.computeChange(
+        base, InventoryChanges.applyChange(base, merger.change.build(), 0));
   }
 
   private void addNode(String prefix, Node node) {
@@ -55,13 +59,24 @@ final class TopologyMerger {
     }
     String dpid = prefix + "dpid " + Long.toUnsignedString(node.getDpid());
     if (known >= 0 && base.getSwitch(known).dpid() != node.getDpid()) {
-      throw Arguments.createError(dpid + " differs from dpid " + Long.toUnsignedString(base.getSwitch(known).dpid()) + " of switch \"" + node.getId() + "\", which cannot change");
+      throw Arguments.createError(
+          dpid
+              + " differs from dpid "
+              + Long.toUnsignedString(base.getSwitch(known).dpid())
+              + " of switch \""
+              + node.getId()
+              + "\", which cannot change");
     }
     if (!listedDpids.add(node.getDpid()) || base.findSwitchByDpid(node.getDpid()) != known) {
-      throw Arguments.createError(dpid + " of switch \"" + node.getId() + "\" belongs to another switch");
+      throw Arguments.createError(
+          dpid + " of switch \"" + node.getId() + "\" belongs to another switch");
     }
     listedSwitches.put(node.getId(), index);
-    change.addSwitchIndexes(index).addSwitchIds(node.getId()).addDpids(node.getDpid()).addRegions(node.getRegion());
+    change
+        .addSwitchIndexes(index)
+        .addSwitchIds(node.getId())
+        .addDpids(node.getDpid())
+        .addRegions(node.getRegion());
   }
 
   private void addLink(String prefix, Link link) {
@@ -75,18 +90,40 @@ final class TopologyMerger {
     int forward = findKnownLink(source, link.getSourcePort());
     int reverse = findKnownLink(target, link.getTargetPort());
     if (forward < 0 && reverse < 0) {
-      change.addLinkIndexes(linkCount++).addLinkSwitches(source).addLinkSwitches(target).addLinkPorts(link.getSourcePort()).addLinkPorts(link.getTargetPort());
+      change
+          .addLinkIndexes(linkCount++)
+          .addLinkSwitches(source)
+          .addLinkSwitches(target)
+          .addLinkPorts(link.getSourcePort())
+          .addLinkPorts(link.getTargetPort());
     } else if (forward == (reverse ^ 1)) {
       int known = forward & ~1;
-      change.addLinkIndexes(known / 2).addLinkSwitches(base.getSource(known)).addLinkSwitches(base.getTarget(known)).addLinkPorts(base.getSourcePort(known)).addLinkPorts(base.getTargetPort(known));
+      change
+          .addLinkIndexes(known / 2)
+          .addLinkSwitches(base.getSource(known))
+          .addLinkSwitches(base.getTarget(known))
+          .addLinkPorts(base.getSourcePort(known))
+          .addLinkPorts(base.getTargetPort(known));
     } else {
-      throw Arguments.createError(prefix + (forward >= 0 ? "source_port" : "target_port") + " belongs to the link " + describeLink(base, forward >= 0 ? forward : reverse) + ", whose ends cannot change");
+      throw Arguments.createError(
+          prefix
+              + (forward >= 0 ? "source_port" : "target_port")
+              + " belongs to the link "
+              + describeLink(base, forward >= 0 ? forward : reverse)
+              + ", whose ends cannot change");
     }
     change.addCapacitiesMbps(link.getCapacityMbps()).addDelaysMicros((int) link.getDelayUs());
   }
 
   static String describeLink(Inventory inventory, int link) {
-    return "from \"" + inventory.getSwitch(inventory.getSource(link)).id() + "\" port " + Integer.toUnsignedString(inventory.getSourcePort(link)) + " to \"" + inventory.getSwitch(inventory.getTarget(link)).id() + "\" port " + Integer.toUnsignedString(inventory.getTargetPort(link));
+    return "from \""
+        + inventory.getSwitch(inventory.getSource(link)).id()
+        + "\" port "
+        + Integer.toUnsignedString(inventory.getSourcePort(link))
+        + " to \""
+        + inventory.getSwitch(inventory.getTarget(link)).id()
+        + "\" port "
+        + Integer.toUnsignedString(inventory.getTargetPort(link));
   }
 
   private int findKnownLink(int switchIndex, int port) {
@@ -96,11 +133,18 @@ final class TopologyMerger {
   private int resolveEnd(String field, String id, int port) {
     int index = listedSwitches.getOrDefault(id, base.findSwitch(id));
     if (index < 0) {
-      throw Arguments.createError(field + " \"" + id + "\" is neither a listed node nor a switch of the inventory");
+      throw Arguments.createError(
+          field + " \"" + id + "\" is neither a listed node nor a switch of the inventory");
     }
     Arguments.checkRange(field + "_port", Integer.toUnsignedLong(port), 1, Arguments.MAX_PORT);
     if (!listedPorts.add((long) index << 32 | Integer.toUnsignedLong(port))) {
-      throw Arguments.createError(field + "_port " + Integer.toUnsignedString(port) + " of switch \"" + id + "\" is used by two links");
+      throw Arguments.createError(
+          field
+              + "_port "
+              + Integer.toUnsignedString(port)
+              + " of switch \""
+              + id
+              + "\" is used by two links");
     }
     return index;
   }

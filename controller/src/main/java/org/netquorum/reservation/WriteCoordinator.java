@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,19 +21,17 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
-import org.netquorum.routing.PathResult;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.routing.PathResult;
 
 /**
- * Takes a reserve, resize or release from its arrival to its reply: plans a path, proposes it, plans
- * again after a conflict, and replies once the outcome is visible.
+ * Takes a reserve, resize or release from its arrival to its reply: plans a path, proposes it,
+ * plans again after a conflict, and replies once the outcome is visible.
  *
- * <p>Refusals go through the log too. That makes them as new as the request, and leaves the tombstone
- * that stops a delayed attempt of the same call.
+ * <p>Refusals go through the log too. That makes them as new as the request, and leaves the
+ * tombstone that stops a delayed attempt of the same call.
  */
 final class WriteCoordinator implements CommandListener {
   private static final int MAX_PENDING_WRITES = 4096;
@@ -43,7 +43,10 @@ final class WriteCoordinator implements CommandListener {
   private static final long RETRY_NANOS = 20_000_000L;
   private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
 
-  /** A tombstone that a request meets this soon after its arrival precedes it or is concurrent with it. */
+  /**
+   * A tombstone that a request meets this soon after its arrival precedes it or is concurrent with
+   * it.
+   */
   private static final long RECHECK_NANOS = 1_000_000_000L;
 
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
@@ -55,10 +58,17 @@ final class WriteCoordinator implements CommandListener {
   private final Executor searchPool;
   private final PathPlanner planner;
   private final InstallTracker installs;
-  private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
+      new Long2ObjectLinkedOpenHashMap<>();
   private int pendingSearchCount;
 
-  WriteCoordinator(ReservationLog log, ReservationStateMachine state, Scheduler scheduler, Executor searchPool, PathPlanner planner, InstallTracker installs) {
+  WriteCoordinator(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      Executor searchPool,
+      PathPlanner planner,
+      InstallTracker installs) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -72,14 +82,25 @@ final class WriteCoordinator implements CommandListener {
   void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
     PendingWrite earlier = writes.get(request.requestId());
     if (earlier != null && !earlier.reply.isDone()) {
-      reply.completeExceptionally(new NetquorumException(Reason.OUTCOME_UNKNOWN, "another attempt with request_id " + Long.toUnsignedString(request.requestId()) + " is in progress; repeat the request"));
+      reply.completeExceptionally(
+          new NetquorumException(
+              Reason.OUTCOME_UNKNOWN,
+              "another attempt with request_id "
+                  + Long.toUnsignedString(request.requestId())
+                  + " is in progress; repeat the request"));
       return;
     }
-    if (writes.size() >= MAX_PENDING_WRITES || pendingSearchCount >= MAX_PENDING_SEARCHES || log.isOverloaded()) {
-      reply.completeExceptionally(new NetquorumException(Reason.OVERLOADED, "this controller has " + writes.size() + " writes in progress; retry later"));
+    if (writes.size() >= MAX_PENDING_WRITES
+        || pendingSearchCount >= MAX_PENDING_SEARCHES
+        || log.isOverloaded()) {
+      reply.completeExceptionally(
+          new NetquorumException(
+              Reason.OVERLOADED,
+              "this controller has " + writes.size() + " writes in progress; retry later"));
       return;
     }
-    PendingWrite write = new PendingWrite(request, reply, scheduler.getNanos(), log.getAppliedIndex());
+    PendingWrite write =
+        new PendingWrite(request, reply, scheduler.getNanos(), log.getAppliedIndex());
     // Attempt numbers continue, so that a result for the earlier call is not taken for this one's.
     write.attempt = earlier == null ? 0 : earlier.attempt;
     writes.put(request.requestId(), write);
@@ -98,13 +119,23 @@ final class WriteCoordinator implements CommandListener {
     }
     ReservationRecord record = state.findRecord(request.id());
     try {
-      write.demand = request.endpoints() != null ? request.endpoints().resolve(state.getInventory()) : record == null ? null : record.demand();
+      write.demand =
+          request.endpoints() != null
+              ? request.endpoints().resolve(state.getInventory())
+              : record == null ? null : record.demand();
     } catch (NetquorumException unknownSwitch) {
       write.fail(unknownSwitch);
       return;
     }
     Demand demand = write.demand;
-    Request.Builder attempt = Request.newBuilder().setKind(request.kind()).setId(request.id()).setRequestId(request.requestId()).setAttempt(++write.attempt).setCheckedIndex(write.checkedIndex).setBandwidthMbps(request.bandwidthMbps());
+    Request.Builder attempt =
+        Request.newBuilder()
+            .setKind(request.kind())
+            .setId(request.id())
+            .setRequestId(request.requestId())
+            .setAttempt(++write.attempt)
+            .setCheckedIndex(write.checkedIndex)
+            .setBandwidthMbps(request.bandwidthMbps());
     boolean needsSearch = needsSearch(request, record);
     if (demand != null && (needsSearch || request.kind() == Request.Kind.RESERVE)) {
       attempt.setDemand(WireValues.encodeDemand(demand));
@@ -116,7 +147,13 @@ final class WriteCoordinator implements CommandListener {
     LinkBookings bookings = state.getBookings();
     pendingSearchCount++;
     searchPool.execute(() -> {
-      PathPlanner.Plan plan = planner.planPath(bookings, demand, request.bandwidthMbps(), record == null ? List.of() : record.paths(), link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR);
+      PathPlanner.Plan plan =
+          planner.planPath(
+              bookings,
+              demand,
+              request.bandwidthMbps(),
+              record == null ? List.of() : record.paths(),
+              link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR);
       scheduler.execute(() -> {
         pendingSearchCount--;
         boolean hasPath = record != null && record.getCurrentPath() != null;
@@ -130,16 +167,23 @@ final class WriteCoordinator implements CommandListener {
       return record == null && request.kind() == Request.Kind.RESERVE;
     }
     PathVersion current = record.getCurrentPath();
-    return current == null || !state.getBookings().hasCapacity(current.links(), request.bandwidthMbps(), record.paths());
+    return current == null
+        || !state
+            .getBookings()
+            .hasCapacity(current.links(), request.bandwidthMbps(), record.paths());
   }
 
-  /** {@code hasPath} is true for a resize of a reservation that has a path within its delay bound. */
-  private void proposePlan(PendingWrite write, Request.Builder attempt, PathPlanner.Plan plan, boolean hasPath) {
+  /**
+   * {@code hasPath} is true for a resize of a reservation that has a path within its delay bound.
+   */
+  private void proposePlan(
+      PendingWrite write, Request.Builder attempt, PathPlanner.Plan plan, boolean hasPath) {
     switch (plan.result()) {
       case PathResult.Found _ -> attempt.addAllCandidates(plan.candidates());
       case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(!hasPath));
       case PathResult.NoCapacity(int[] fullLinks) -> {
-        // The links prove a refusal that was computed on older state. After a barrier none are needed.
+        // The links prove a refusal that was computed on older state. After a barrier none are
+        // needed.
         if (write.passedBarrier) {
           attempt.setRefusal(Refusal.getDefaultInstance());
         } else if (fullLinks.length <= MAX_REFUSAL_LINKS) {
@@ -150,7 +194,14 @@ final class WriteCoordinator implements CommandListener {
         if (getAgeNanos(write) < STALE_VIEW_TIMEOUT_NANOS) {
           scheduler.schedule(5 * RETRY_NANOS, () -> startAttempt(write));
         } else {
-          write.fail(log.isReady() ? new NetquorumException(Reason.STALE_VIEW, "links whose state is older than 500 ms might hold a path for id \"" + write.request.id() + "\"") : ReservationLog.createNoQuorumError());
+          write.fail(
+              log.isReady()
+                  ? new NetquorumException(
+                      Reason.STALE_VIEW,
+                      "links whose state is older than 500 ms might hold a path for id \""
+                          + write.request.id()
+                          + "\"")
+                  : ReservationLog.createNoQuorumError());
         }
         return;
       }
@@ -163,19 +214,25 @@ final class WriteCoordinator implements CommandListener {
     if (!isActive(write) || !requireLeader(write, () -> propose(write, attempt))) {
       return;
     }
-    switch (log.propose(new long[] {ReservationKeys.hashId(attempt.getId())}, Command.newBuilder().setRequest(attempt))) {
+    switch (log.propose(
+        new long[] {ReservationKeys.hashId(attempt.getId())},
+        Command.newBuilder().setRequest(attempt))) {
       case ACCEPTED -> {
         write.proposal = attempt;
         write.proposalNanos = scheduler.getNanos();
         write.unresolvedCount++;
       }
       case NO_QUORUM -> scheduler.schedule(RETRY_NANOS, () -> propose(write, attempt));
-      case OVERLOADED -> write.fail(new NetquorumException(Reason.OVERLOADED, "the log's proposal queue is full; retry later"));
+      case OVERLOADED ->
+          write.fail(
+              new NetquorumException(
+                  Reason.OVERLOADED, "the log's proposal queue is full; retry later"));
     }
   }
 
   @Override
-  public void onRequestApplied(long index, Request attempt, Outcome outcome, @Nullable ReservationRecord before) {
+  public void onRequestApplied(
+      long index, Request attempt, Outcome outcome, @Nullable ReservationRecord before) {
     PendingWrite write = writes.get(attempt.getRequestId());
     if (write == null || write.decided || write.reply.isDone()) {
       return;
@@ -194,7 +251,12 @@ final class WriteCoordinator implements CommandListener {
     write.passedBarrier |= attempt.getCandidatesCount() == 0;
     if (outcome == Outcome.SUPERSEDED) {
       if (getAgeNanos(write) > RECHECK_NANOS) {
-        write.fail(new NetquorumException(Reason.OVERLOADED, "the request was delayed past a later release or refusal of id \"" + attempt.getId() + "\", and was discarded"));
+        write.fail(
+            new NetquorumException(
+                Reason.OVERLOADED,
+                "the request was delayed past a later release or refusal of id \""
+                    + attempt.getId()
+                    + "\", and was discarded"));
         return;
       }
       write.checkedIndex = index;
@@ -202,22 +264,39 @@ final class WriteCoordinator implements CommandListener {
     scheduler.execute(() -> startAttempt(write));
   }
 
-  private void reply(PendingWrite write, long index, Outcome outcome, @Nullable ReservationRecord before) {
+  private void reply(
+      PendingWrite write, long index, Outcome outcome, @Nullable ReservationRecord before) {
     WriteRequest request = write.request;
     Inventory inventory = state.getInventory();
     boolean isRelease = request.kind() == Request.Kind.RELEASE;
-    ReservationRecord record = isRelease && before != null ? state.getRecord(before.slot()) : state.findRecord(request.id());
+    ReservationRecord record =
+        isRelease && before != null
+            ? state.getRecord(before.slot())
+            : state.findRecord(request.id());
     if (outcome != Outcome.APPLIED) {
       NetquorumException refusal = write.createRefusal(outcome, state);
       log.runWhenVisible(index, () -> finish(write).completeExceptionally(refusal));
-    } else if (isRelease && (record == null || record.phase() != ReservationRecord.Phase.RELEASED)) {
+    } else if (isRelease
+        && (record == null || record.phase() != ReservationRecord.Phase.RELEASED)) {
       log.runWhenVisible(index, () -> finish(write).complete(Optional.empty()));
     } else if (record == null) {
-      write.fail(new NetquorumException(Reason.NOT_FOUND, "an earlier attempt took effect, and the reservation has since been released"));
+      write.fail(
+          new NetquorumException(
+              Reason.NOT_FOUND,
+              "an earlier attempt took effect, and the reservation has since been released"));
     } else if (request.waitsForInstall()) {
-      installs.awaitInstall(record, index, write.arrivalNanos + INSTALL_TIMEOUT_NANOS, view -> finish(write).complete(Optional.of(view)));
+      installs.awaitInstall(
+          record,
+          index,
+          write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
+          view -> finish(write).complete(Optional.of(view)));
     } else {
-      log.runWhenVisible(index, () -> finish(write).complete(Optional.of(new ReservationView(record, inventory, record.isSettled()))));
+      log.runWhenVisible(
+          index,
+          () ->
+              finish(write)
+                  .complete(
+                      Optional.of(new ReservationView(record, inventory, record.isSettled()))));
     }
   }
 
@@ -229,7 +308,8 @@ final class WriteCoordinator implements CommandListener {
   /** Returns whether the write may make a proposal; one whose caller has gone must not. */
   private static boolean isActive(PendingWrite write) {
     if (!write.decided && write.request.isCancelled().getAsBoolean()) {
-      write.fail(new NetquorumException(Reason.OUTCOME_UNKNOWN, "the caller cancelled the request"));
+      write.fail(
+          new NetquorumException(Reason.OUTCOME_UNKNOWN, "the caller cancelled the request"));
     }
     return !write.decided && !write.reply.isDone();
   }
@@ -250,15 +330,21 @@ final class WriteCoordinator implements CommandListener {
   private void checkTimeouts(long resendNanos) {
     for (PendingWrite write : List.copyOf(writes.values())) {
       if (getAgeNanos(write) > TIMEOUT_NANOS) {
-        write.fail(new NetquorumException(Reason.OVERLOADED, "the write did not complete within " + TIMEOUT_NANOS / 1_000_000 + " ms"));
+        write.fail(
+            new NetquorumException(
+                Reason.OVERLOADED,
+                "the write did not complete within " + TIMEOUT_NANOS / 1_000_000 + " ms"));
       }
       if (write.reply.isDone()) {
         finish(write);
-      } else if (write.proposal != null && scheduler.getNanos() - write.proposalNanos >= resendNanos) {
+      } else if (write.proposal != null
+          && scheduler.getNanos() - write.proposalNanos >= resendNanos) {
         propose(write, write.proposal);
       }
     }
   }
 
-  private long getAgeNanos(PendingWrite write) { return scheduler.getNanos() - write.arrivalNanos; }
+  private long getAgeNanos(PendingWrite write) {
+    return scheduler.getNanos() - write.arrivalNanos;
+  }
 }

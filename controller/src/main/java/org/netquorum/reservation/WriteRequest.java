@@ -16,12 +16,24 @@ import org.netquorum.reservation.wire.Request;
  * @param endpoints null unless {@code kind} is {@code RESERVE}
  * @param isCancelled whether the caller has stopped waiting
  */
-public record WriteRequest(Request.Kind kind, String id, long requestId, long bandwidthMbps, @Nullable Endpoints endpoints, boolean waitsForInstall, BooleanSupplier isCancelled) {
+public record WriteRequest(
+    Request.Kind kind,
+    String id,
+    long requestId,
+    long bandwidthMbps,
+    @Nullable Endpoints endpoints,
+    boolean waitsForInstall,
+    BooleanSupplier isCancelled) {
   /** A {@link Demand} whose switch ids are not resolved yet. */
-  public record Endpoints(String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+  public record Endpoints(
+      String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
     /** Throws {@code INVALID_ARGUMENT} if a switch is not in the inventory. */
     Demand resolve(Inventory inventory) {
-      return new Demand(resolveSwitch(inventory, "source", source), resolveSwitch(inventory, "destination", destination), maxDelayMicros, match);
+      return new Demand(
+          resolveSwitch(inventory, "source", source),
+          resolveSwitch(inventory, "destination", destination),
+          maxDelayMicros,
+          match);
     }
 
     boolean isKnown(Inventory inventory) {
@@ -31,7 +43,8 @@ public record WriteRequest(Request.Kind kind, String id, long requestId, long ba
     private static int resolveSwitch(Inventory inventory, String field, String id) {
       int index = inventory.findSwitch(id);
       if (index < 0) {
-        throw new NetquorumException(Reason.INVALID_ARGUMENT, field + " \"" + id + "\" is not a switch of the inventory");
+        throw new NetquorumException(
+            Reason.INVALID_ARGUMENT, field + " \"" + id + "\" is not a switch of the inventory");
       }
       return index;
     }

@@ -9,10 +9,12 @@ import org.netquorum.reservation.wire.Restore;
 /** Receives the results of the commands that this controller proposed, on the log thread. */
 public interface CommandListener {
   /** {@code before} is the record that had the request's id before the command. */
-  default void onRequestApplied(long index, Request request, Outcome outcome, @Nullable ReservationRecord before) {}
+  default void onRequestApplied(
+      long index, Request request, Outcome outcome, @Nullable ReservationRecord before) {}
 
   default void onRestoreApplied(Restore restore) {}
 
   /** {@code overbookedLink} is the directed link that caused {@code NO_CAPACITY}, otherwise -1. */
-  default void onChunkApplied(long index, InventoryChunk chunk, Outcome outcome, int overbookedLink) {}
+  default void onChunkApplied(
+      long index, InventoryChunk chunk, Outcome outcome, int overbookedLink) {}
 }

@@ -11,28 +11,47 @@ public final class InventoryChanges {
 
   /** Returns the change that turns {@code base} into {@code target}, which must extend it. */
   public static InventoryChange computeChange(Inventory base, Inventory target) {
-    InventoryChange.Builder change = InventoryChange.newBuilder().setBaseRevision(base.getRevision());
+    InventoryChange.Builder change =
+        InventoryChange.newBuilder().setBaseRevision(base.getRevision());
     for (int index = 0; index < target.getSwitchCount(); index++) {
       Inventory.Switch value = target.getSwitch(index);
       if (index >= base.getSwitchCount() || !value.equals(base.getSwitch(index))) {
-        change.addSwitchIndexes(index).addSwitchIds(value.id()).addDpids(value.dpid()).addRegions(value.region());
+        change
+            .addSwitchIndexes(index)
+            .addSwitchIds(value.id())
+            .addDpids(value.dpid())
+            .addRegions(value.region());
       }
     }
     for (int link = 0; link < target.getDirectedLinkCount(); link += 2) {
-      if (link >= base.getDirectedLinkCount() || base.getCapacityMbps(link) != target.getCapacityMbps(link) || base.getDelayMicros(link) != target.getDelayMicros(link)) {
-        change.addLinkIndexes(link / 2).addLinkSwitches(target.getSource(link)).addLinkSwitches(target.getTarget(link)).addLinkPorts(target.getSourcePort(link)).addLinkPorts(target.getTargetPort(link)).addCapacitiesMbps(target.getCapacityMbps(link)).addDelaysMicros(target.getDelayMicros(link));
+      if (link >= base.getDirectedLinkCount()
+          || base.getCapacityMbps(link) != target.getCapacityMbps(link)
+          || base.getDelayMicros(link) != target.getDelayMicros(link)) {
+        change
+            .addLinkIndexes(link / 2)
+            .addLinkSwitches(target.getSource(link))
+            .addLinkSwitches(target.getTarget(link))
+            .addLinkPorts(target.getSourcePort(link))
+            .addLinkPorts(target.getTargetPort(link))
+            .addCapacitiesMbps(target.getCapacityMbps(link))
+            .addDelaysMicros(target.getDelayMicros(link));
       }
     }
     return change.build();
   }
 
   public static Inventory applyChange(Inventory base, InventoryChange change, long revision) {
-    List<Inventory.Switch> switches = new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
+    List<Inventory.Switch> switches =
+        new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
     for (int index = 0; index < base.getSwitchCount(); index++) {
       switches.add(base.getSwitch(index));
     }
     for (int position = 0; position < change.getSwitchIndexesCount(); position++) {
-      Inventory.Switch value = new Inventory.Switch(change.getSwitchIds(position), change.getDpids(position), change.getRegions(position).intern());
+      Inventory.Switch value =
+          new Inventory.Switch(
+              change.getSwitchIds(position),
+              change.getDpids(position),
+              change.getRegions(position).intern());
       if (change.getSwitchIndexes(position) < base.getSwitchCount()) {
         switches.set(change.getSwitchIndexes(position), value);
       } else {

@@ -14,15 +14,21 @@ final class InventoryUploads {
   /** The data so far and the next sequence number of each upload, least recently extended first. */
   private final LinkedHashMap<Long, InventoryChunk> uploads = new LinkedHashMap<>();
 
-  /** Returns the upload's data up to and including {@code chunk}, or null if it is out of sequence. */
+  /**
+   * Returns the upload's data up to and including {@code chunk}, or null if it is out of sequence.
+   */
   @Nullable ByteString addChunk(InventoryChunk chunk) {
-    InventoryChunk earlier = Objects.requireNonNullElse(uploads.remove(chunk.getUploadId()), InventoryChunk.getDefaultInstance());
+    InventoryChunk earlier =
+        Objects.requireNonNullElse(
+            uploads.remove(chunk.getUploadId()), InventoryChunk.getDefaultInstance());
     if (earlier.getSequence() != chunk.getSequence()) {
       return null;
     }
     ByteString data = earlier.getData().concat(chunk.getData());
     if (!chunk.getLast()) {
-      uploads.put(chunk.getUploadId(), chunk.toBuilder().setSequence(chunk.getSequence() + 1).setData(data).build());
+      uploads.put(
+          chunk.getUploadId(),
+          chunk.toBuilder().setSequence(chunk.getSequence() + 1).setData(data).build());
       if (uploads.size() > MAX_UPLOADS) {
         uploads.pollFirstEntry();
       }
@@ -30,7 +36,11 @@ final class InventoryUploads {
     return data;
   }
 
-  List<InventoryChunk> capture() { return List.copyOf(uploads.values()); }
+  List<InventoryChunk> capture() {
+    return List.copyOf(uploads.values());
+  }
 
-  void load(List<InventoryChunk> stored) { stored.forEach(upload -> uploads.put(upload.getUploadId(), upload)); }
+  void load(List<InventoryChunk> stored) {
+    stored.forEach(upload -> uploads.put(upload.getUploadId(), upload));
+  }
 }

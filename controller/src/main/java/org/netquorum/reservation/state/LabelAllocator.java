@@ -6,8 +6,9 @@ import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
- * Allocates MPLS labels cyclically within each scope (a directed link or a switch), skipping those in
- * use. Only a scope whose cursor has wrapped can meet a label in use, so only such a scope keeps a set.
+ * Allocates MPLS labels cyclically within each scope (a directed link or a switch), skipping those
+ * in use. Only a scope whose cursor has wrapped can meet a label in use, so only such a scope keeps
+ * a set.
  */
 final class LabelAllocator {
   private final int firstLabel;
@@ -24,11 +25,17 @@ final class LabelAllocator {
     this.findLabelsInUse = findLabelsInUse;
   }
 
-  void setScopeCount(int scopeCount) { cursors = Arrays.copyOf(cursors, scopeCount); }
+  void setScopeCount(int scopeCount) {
+    cursors = Arrays.copyOf(cursors, scopeCount);
+  }
 
-  int[] copyCursors() { return cursors.clone(); }
+  int[] copyCursors() {
+    return cursors.clone();
+  }
 
-  void loadCursors(int[] stored) { cursors = stored; }
+  void loadCursors(int[] stored) {
+    cursors = stored;
+  }
 
   boolean isExhausted(int scope) {
     return cursors[scope] >= labelCount && getLabelsInUse(scope).size() == labelCount;

@@ -20,7 +20,10 @@ public final class LinkBookings {
   private final Inventory inventory;
   private final int[] valuesMbps;
 
-  /** Carries over the bookings of {@code previous}; a link that they overbook has negative free bandwidth. */
+  /**
+   * Carries over the bookings of {@code previous}; a link that they overbook has negative free
+   * bandwidth.
+   */
   LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
     this.inventory = inventory;
     valuesMbps = new int[2 * inventory.getDirectedLinkCount()];
@@ -33,22 +36,36 @@ public final class LinkBookings {
     }
   }
 
-  public LinkBookings copy() { return new LinkBookings(inventory, this); }
+  public LinkBookings copy() {
+    return new LinkBookings(inventory, this);
+  }
 
-  public Inventory getInventory() { return inventory; }
+  public Inventory getInventory() {
+    return inventory;
+  }
 
-  public long getFreeMbps(int link) { return valuesMbps[2 * link + FREE]; }
+  public long getFreeMbps(int link) {
+    return valuesMbps[2 * link + FREE];
+  }
 
   /** Returns the bandwidth of the current paths on the link. */
-  public long getReservedMbps(int link) { return valuesMbps[2 * link + RESERVED]; }
+  public long getReservedMbps(int link) {
+    return valuesMbps[2 * link + RESERVED];
+  }
 
   /** Returns the bandwidth of all paths on the link that are not retired. */
-  public long getBookedMbps(int link) { return inventory.getCapacityMbps(link) - getFreeMbps(link); }
+  public long getBookedMbps(int link) {
+    return inventory.getCapacityMbps(link) - getFreeMbps(link);
+  }
 
-  /** Returns whether the link can carry {@code bandwidthMbps} for a record that already books {@code heldPaths}. */
+  /**
+   * Returns whether the link can carry {@code bandwidthMbps} for a record that already books {@code
+   * heldPaths}.
+   */
   public boolean hasCapacity(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
     long freeMbps = getFreeMbps(link);
-    return freeMbps >= bandwidthMbps || freeMbps + getSharedBookingMbps(link, heldPaths) >= bandwidthMbps;
+    return freeMbps >= bandwidthMbps
+        || freeMbps + getSharedBookingMbps(link, heldPaths) >= bandwidthMbps;
   }
 
   public boolean hasCapacity(int[] links, long bandwidthMbps, List<PathVersion> heldPaths) {
@@ -67,7 +84,8 @@ public final class LinkBookings {
       PathVersion path = paths.get(pathIndex);
       List<PathVersion> earlierPaths = pathIndex == 0 ? List.of() : paths.subList(0, pathIndex);
       for (int link : path.links()) {
-        long additionalMbps = Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, earlierPaths));
+        long additionalMbps =
+            Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, earlierPaths));
         valuesMbps[2 * link + FREE] -= sign * (int) additionalMbps;
       }
     }
@@ -79,7 +97,10 @@ public final class LinkBookings {
     }
   }
 
-  /** The ingress feeds one path at a time, so paths of one record share a link at the largest booking. */
+  /**
+   * The ingress feeds one path at a time, so paths of one record share a link at the largest
+   * booking.
+   */
   public static long getSharedBookingMbps(int link, List<PathVersion> paths) {
     long bookedMbps = 0;
     for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-
 /** The result of applying one attempt of a request. Ordinals are stored on disk. */
 public enum Outcome {
   APPLIED,
@@ -10,11 +9,15 @@ public enum Outcome {
   NO_PATH,
   NO_CAPACITY,
   LABELS_EXHAUSTED,
-  /** The state differs from the one on which the attempt was computed; the origin computes again. */
+  /**
+   * The state differs from the one on which the attempt was computed; the origin computes again.
+   */
   CONFLICT,
   /** The attempt is older than a tombstone of its id or than the retention horizon. */
   SUPERSEDED;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
-  public boolean isFinal() { return this != CONFLICT && this != SUPERSEDED; }
+  public boolean isFinal() {
+    return this != CONFLICT && this != SUPERSEDED;
+  }
 }

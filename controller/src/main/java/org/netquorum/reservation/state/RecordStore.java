@@ -14,8 +14,8 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.TrafficMatch;
 
 /** The reservation records, with the indexes, bookings and labels that are derived from them. */
 final class RecordStore {
@@ -25,8 +25,11 @@ final class RecordStore {
   /** The traffic that an ingress rule selects. */
   private record Selector(int source, TrafficMatch match) {}
 
-  final LabelAllocator linkLabels = new LabelAllocator(FIRST_LINK_LABEL, FIRST_BINDING_LABEL - FIRST_LINK_LABEL, this::findLinkLabels);
-  final LabelAllocator bindingLabels = new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
+  final LabelAllocator linkLabels =
+      new LabelAllocator(
+          FIRST_LINK_LABEL, FIRST_BINDING_LABEL - FIRST_LINK_LABEL, this::findLinkLabels);
+  final LabelAllocator bindingLabels =
+      new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
   private final Object2IntOpenHashMap<String> slotById = new Object2IntOpenHashMap<>();
   private final Map<Selector, String> idBySelector = new HashMap<>();
   private final BitSet usedSlots = new BitSet();
@@ -35,7 +38,9 @@ final class RecordStore {
   private int downCount;
   private int unsettledCount;
 
-  LinkBookings getBookings() { return bookings; }
+  LinkBookings getBookings() {
+    return bookings;
+  }
 
   void setBookings(LinkBookings replacement) {
     linkLabels.setScopeCount(replacement.getInventory().getDirectedLinkCount());
@@ -48,20 +53,30 @@ final class RecordStore {
   }
 
   /** Returns the record with this id that is not released. */
-  @Nullable ReservationRecord findRecord(String id) { return getRecord(slotById.getOrDefault(id, -1)); }
+  @Nullable ReservationRecord findRecord(String id) {
+    return getRecord(slotById.getOrDefault(id, -1));
+  }
 
   /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
   @Nullable String findIdWithSameMatch(Demand demand) {
     return demand.match() == null ? null : idBySelector.get(createSelector(demand));
   }
 
-  @Nullable ReservationRecord[] copyRecords() { return Arrays.copyOf(records, getSlotLimit()); }
+  @Nullable ReservationRecord[] copyRecords() {
+    return Arrays.copyOf(records, getSlotLimit());
+  }
 
-  int getSlotLimit() { return usedSlots.length(); }
+  int getSlotLimit() {
+    return usedSlots.length();
+  }
 
-  int findFreeSlot() { return usedSlots.nextClearBit(0); }
+  int findFreeSlot() {
+    return usedSlots.nextClearBit(0);
+  }
 
-  ReservationCounts getCounts() { return new ReservationCounts(slotById.size(), downCount, unsettledCount); }
+  ReservationCounts getCounts() {
+    return new ReservationCounts(slotById.size(), downCount, unsettledCount);
+  }
 
   /** Replaces the record in {@code slot}, and returns the previous one. */
   @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
@@ -71,7 +86,11 @@ final class RecordStore {
     }
     records[slot] = after;
     usedSlots.set(slot, after != null);
-    boolean sameBookings = before != null && after != null && before.revision() == after.revision() && before.paths().equals(after.paths());
+    boolean sameBookings =
+        before != null
+            && after != null
+            && before.revision() == after.revision()
+            && before.paths().equals(after.paths());
     updateTotals(before, -1, sameBookings);
     updateTotals(after, 1, sameBookings);
     boolean wasNamed = before != null && before.phase() != Phase.RELEASED;
@@ -103,7 +122,16 @@ final class RecordStore {
 
   private static Selector createSelector(Demand demand) {
     TrafficMatch match = Objects.requireNonNull(demand.match());
-    return new Selector(demand.source(), new TrafficMatch(match.inPort(), match.vlan(), match.sourceAddress(), match.sourcePrefixLength(), match.destinationAddress(), match.destinationPrefixLength(), 0));
+    return new Selector(
+        demand.source(),
+        new TrafficMatch(
+            match.inPort(),
+            match.vlan(),
+            match.sourceAddress(),
+            match.sourcePrefixLength(),
+            match.destinationAddress(),
+            match.destinationPrefixLength(),
+            0));
   }
 
   private IntSet findLinkLabels(int link) {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationTable;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.Route;
 
 /**
@@ -26,7 +26,13 @@ final class RecordTransitions {
     this.listener = listener;
   }
 
-  Outcome create(long index, int originId, String id, Demand demand, long bandwidthMbps, List<Route> candidates) {
+  Outcome create(
+      long index,
+      int originId,
+      String id,
+      Demand demand,
+      long bandwidthMbps,
+      List<Route> candidates) {
     int[] links = selectCandidate(candidates, bandwidthMbps, List.of());
     if (links == null) {
       return Outcome.CONFLICT;
@@ -35,26 +41,47 @@ final class RecordTransitions {
       return Outcome.LABELS_EXHAUSTED;
     }
     int slot = store.findFreeSlot();
-    publish(slot, new ReservationRecord(id, slot, index, demand, store.bindingLabels.allocateLabel(demand.source()), Phase.ACTIVE, bandwidthMbps, index, 0, index, originId, List.of(createPath(index, links, bandwidthMbps))));
+    publish(
+        slot,
+        new ReservationRecord(
+            id,
+            slot,
+            index,
+            demand,
+            store.bindingLabels.allocateLabel(demand.source()),
+            Phase.ACTIVE,
+            bandwidthMbps,
+            index,
+            0,
+            index,
+            originId,
+            List.of(createPath(index, links, bandwidthMbps))));
     return Outcome.APPLIED;
   }
 
   /** Changes the bandwidth on the current path, and returns whether it fits there. */
   boolean resizeInPlace(long index, int originId, ReservationRecord record, long bandwidthMbps) {
     PathVersion current = record.getCurrentPath();
-    if (current == null || !store.getBookings().hasCapacity(current.links(), bandwidthMbps, record.paths())) {
+    if (current == null
+        || !store.getBookings().hasCapacity(current.links(), bandwidthMbps, record.paths())) {
       return false;
     }
     if (bandwidthMbps != record.bandwidthMbps()) {
       List<PathVersion> paths = new ArrayList<>(record.paths());
-      paths.set(paths.size() - 1, withBooking(current, Math.max(current.bookedMbps(), bandwidthMbps)));
+      paths.set(
+          paths.size() - 1, withBooking(current, Math.max(current.bookedMbps(), bandwidthMbps)));
       revise(index, originId, record, Phase.ACTIVE, bandwidthMbps, paths);
     }
     return true;
   }
 
   /** Adds the first candidate that fits as the current path. The older paths stay booked. */
-  Outcome move(long index, int originId, ReservationRecord record, long bandwidthMbps, List<Route> candidates) {
+  Outcome move(
+      long index,
+      int originId,
+      ReservationRecord record,
+      long bandwidthMbps,
+      List<Route> candidates) {
     int[] links = selectCandidate(candidates, bandwidthMbps, record.paths());
     if (links == null || record.paths().size() >= MAX_PATHS) {
       return Outcome.CONFLICT;
@@ -75,7 +102,9 @@ final class RecordTransitions {
 
   /** Frees what the ingress can no longer use, given that it reflects {@code revision}. */
   void retire(long index, ReservationRecord record, long revision) {
-    if (revision < record.createdIndex() || revision <= record.retiredRevision() || revision > record.revision()) {
+    if (revision < record.createdIndex()
+        || revision <= record.retiredRevision()
+        || revision > record.revision()) {
       return;
     }
     List<PathVersion> paths = record.paths();
@@ -99,22 +128,58 @@ final class RecordTransitions {
       publish(record.slot(), null);
       return;
     }
-    List<PathVersion> kept = firstKept == 0 ? paths : List.copyOf(paths.subList(firstKept, paths.size()));
+    List<PathVersion> kept =
+        firstKept == 0 ? paths : List.copyOf(paths.subList(firstKept, paths.size()));
     if (settles && !kept.isEmpty() && kept.getLast().bookedMbps() != record.bandwidthMbps()) {
       kept = List.of(withBooking(kept.getLast(), record.bandwidthMbps()));
     }
-    publish(record.slot(), new ReservationRecord(record.id(), record.slot(), record.createdIndex(), record.demand(), record.bindingLabel(), record.phase(), record.bandwidthMbps(), record.revision(), revision, index, record.originId(), kept));
+    publish(
+        record.slot(),
+        new ReservationRecord(
+            record.id(),
+            record.slot(),
+            record.createdIndex(),
+            record.demand(),
+            record.bindingLabel(),
+            record.phase(),
+            record.bandwidthMbps(),
+            record.revision(),
+            revision,
+            index,
+            record.originId(),
+            kept));
   }
 
-  private void revise(long index, int originId, ReservationRecord record, Phase phase, long bandwidthMbps, List<PathVersion> paths) {
-    publish(record.slot(), new ReservationRecord(record.id(), record.slot(), record.createdIndex(), record.demand(), record.bindingLabel(), phase, bandwidthMbps, index, record.retiredRevision(), index, originId, List.copyOf(paths)));
+  private void revise(
+      long index,
+      int originId,
+      ReservationRecord record,
+      Phase phase,
+      long bandwidthMbps,
+      List<PathVersion> paths) {
+    publish(
+        record.slot(),
+        new ReservationRecord(
+            record.id(),
+            record.slot(),
+            record.createdIndex(),
+            record.demand(),
+            record.bindingLabel(),
+            phase,
+            bandwidthMbps,
+            index,
+            record.retiredRevision(),
+            index,
+            originId,
+            List.copyOf(paths)));
   }
 
   private void publish(int slot, @Nullable ReservationRecord record) {
     listener.onRecordChanged(store.replaceRecord(slot, record), record);
   }
 
-  private int @Nullable [] selectCandidate(List<Route> candidates, long bandwidthMbps, List<PathVersion> heldPaths) {
+  private int @Nullable [] selectCandidate(
+      List<Route> candidates, long bandwidthMbps, List<PathVersion> heldPaths) {
     for (Route candidate : candidates) {
       int[] links = WireValues.toArray(candidate.getLinksCount(), candidate::getLinks);
       if (store.getBookings().hasCapacity(links, bandwidthMbps, heldPaths)) {

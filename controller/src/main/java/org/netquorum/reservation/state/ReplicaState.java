@@ -2,18 +2,18 @@ package org.netquorum.reservation.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import com.google.protobuf.ExtensionRegistryLite;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
-import it.unimi.dsi.fastutil.ints.IntList;
-import org.netquorum.consensus.StateMachine;
 import org.netquorum.reservation.wire.SnapshotHeader;
 import org.netquorum.reservation.wire.StoredHistory;
 import org.netquorum.reservation.wire.StoredRecord;
@@ -39,9 +39,13 @@ final class ReplicaState {
     Supplier<StoredHistory> capturedHistory = history.capture();
     SnapshotHeader.Builder header = SnapshotHeader.newBuilder().addAllUploads(uploads.capture());
     return output -> {
-      header.setInventoryRevision(inventory.getRevision()).setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
-          .addAllLinkLabelCursors(IntList.of(linkCursors)).addAllBindingLabelCursors(IntList.of(bindingCursors))
-          .setHistory(capturedHistory.get()).setRecordCount((int) Arrays.stream(records).filter(Objects::nonNull).count());
+      header
+          .setInventoryRevision(inventory.getRevision())
+          .setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
+          .addAllLinkLabelCursors(IntList.of(linkCursors))
+          .addAllBindingLabelCursors(IntList.of(bindingCursors))
+          .setHistory(capturedHistory.get())
+          .setRecordCount((int) Arrays.stream(records).filter(Objects::nonNull).count());
       CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
       coded.writeMessageNoTag(header.build());
       for (ReservationRecord record : records) {
@@ -58,9 +62,15 @@ final class ReplicaState {
     CodedInputStream coded = CodedInputStream.newInstance(input, 1 << 16);
     ExtensionRegistryLite extensions = ExtensionRegistryLite.getEmptyRegistry();
     SnapshotHeader header = coded.readMessage(SnapshotHeader.parser(), extensions);
-    store.setBookings(new LinkBookings(InventoryChanges.applyChange(Inventory.EMPTY, header.getInventory(), header.getInventoryRevision()), null));
-    store.linkLabels.loadCursors(WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
-    store.bindingLabels.loadCursors(WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
+    store.setBookings(
+        new LinkBookings(
+            InventoryChanges.applyChange(
+                Inventory.EMPTY, header.getInventory(), header.getInventoryRevision()),
+            null));
+    store.linkLabels.loadCursors(
+        WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
+    store.bindingLabels.loadCursors(
+        WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
     history.load(header.getHistory());
     uploads.load(header.getUploadsList());
     for (int count = header.getRecordCount(); count > 0; count--) {

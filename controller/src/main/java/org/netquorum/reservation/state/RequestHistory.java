@@ -66,7 +66,10 @@ final class RequestHistory {
       byte[] orderedOutcomes = new byte[size];
       for (int offset = 0; offset < size; offset++) {
         int position = (int) ((first + offset) % CAPACITY);
-        stored.addRequestIds(capturedIds[position]).addTombstoneKeys(capturedKeys[position]).addIndexes(capturedIndexes[position]);
+        stored
+            .addRequestIds(capturedIds[position])
+            .addTombstoneKeys(capturedKeys[position])
+            .addIndexes(capturedIndexes[position]);
         orderedOutcomes[offset] = capturedOutcomes[position];
       }
       return stored.setOutcomes(ByteString.copyFrom(orderedOutcomes)).build();
@@ -76,7 +79,11 @@ final class RequestHistory {
   void load(StoredHistory stored) {
     horizonIndex = stored.getHorizonIndex();
     for (int offset = 0; offset < stored.getRequestIdsCount(); offset++) {
-      add(stored.getRequestIds(offset), stored.getTombstoneKeys(offset), stored.getIndexes(offset), OUTCOMES[stored.getOutcomes().byteAt(offset)]);
+      add(
+          stored.getRequestIds(offset),
+          stored.getTombstoneKeys(offset),
+          stored.getIndexes(offset),
+          OUTCOMES[stored.getOutcomes().byteAt(offset)]);
     }
   }
 }

@@ -29,23 +29,35 @@ final class RequestRules {
     long key = ReservationKeys.hashId(request.getId());
     boolean superseded = request.getCheckedIndex() < history.getTombstoneIndex(key);
     ReservationRecord record = store.findRecord(request.getId());
-    Outcome outcome = switch (request.getKind()) {
-      case RESERVE -> reserve(index, originId, request, record, superseded);
-      case RESIZE -> resize(index, originId, request, record, superseded);
-      case RELEASE -> release(index, originId, record, superseded);
-      case UNRECOGNIZED -> Outcome.CONFLICT;
-    };
+    Outcome outcome =
+        switch (request.getKind()) {
+          case RESERVE -> reserve(index, originId, request, record, superseded);
+          case RESIZE -> resize(index, originId, request, record, superseded);
+          case RELEASE -> release(index, originId, record, superseded);
+          case UNRECOGNIZED -> Outcome.CONFLICT;
+        };
     if (outcome.isFinal()) {
-      boolean needsTombstone = outcome != Outcome.APPLIED || request.getKind() == Request.Kind.RELEASE;
-      history.add(request.getRequestId(), needsTombstone ? key : RequestHistory.NO_TOMBSTONE, index, outcome);
+      boolean needsTombstone =
+          outcome != Outcome.APPLIED || request.getKind() == Request.Kind.RELEASE;
+      history.add(
+          request.getRequestId(),
+          needsTombstone ? key : RequestHistory.NO_TOMBSTONE,
+          index,
+          outcome);
     }
     return outcome;
   }
 
-  private Outcome reserve(long index, int originId, Request request, @Nullable ReservationRecord record, boolean superseded) {
+  private Outcome reserve(
+      long index,
+      int originId,
+      Request request,
+      @Nullable ReservationRecord record,
+      boolean superseded) {
     Demand demand = WireValues.decodeDemand(request.getDemand());
     if (record != null) {
-      boolean sameBody = record.demand().equals(demand) && record.bandwidthMbps() == request.getBandwidthMbps();
+      boolean sameBody =
+          record.demand().equals(demand) && record.bandwidthMbps() == request.getBandwidthMbps();
       return sameBody ? Outcome.APPLIED : Outcome.ID_IN_USE;
     }
     if (store.findIdWithSameMatch(demand) != null) {
@@ -57,10 +69,23 @@ final class RequestRules {
     if (request.hasRefusal()) {
       return checkRefusal(request, List.of());
     }
-    return superseded ? Outcome.SUPERSEDED : transitions.create(index, originId, request.getId(), demand, request.getBandwidthMbps(), request.getCandidatesList());
+    return superseded
+        ? Outcome.SUPERSEDED
+        : transitions.create(
+            index,
+            originId,
+            request.getId(),
+            demand,
+            request.getBandwidthMbps(),
+            request.getCandidatesList());
   }
 
-  private Outcome resize(long index, int originId, Request request, @Nullable ReservationRecord record, boolean superseded) {
+  private Outcome resize(
+      long index,
+      int originId,
+      Request request,
+      @Nullable ReservationRecord record,
+      boolean superseded) {
     if (record == null) {
       return Outcome.NOT_FOUND;
     }
@@ -71,13 +96,18 @@ final class RequestRules {
       return Outcome.APPLIED;
     }
     // A search is valid only for the endpoints and delay bound for which it was made.
-    if (!hasCurrentInventory(request) || !record.demand().equals(WireValues.decodeDemand(request.getDemand()))) {
+    if (!hasCurrentInventory(request)
+        || !record.demand().equals(WireValues.decodeDemand(request.getDemand()))) {
       return Outcome.CONFLICT;
     }
-    return request.hasRefusal() ? checkRefusal(request, record.paths()) : transitions.move(index, originId, record, request.getBandwidthMbps(), request.getCandidatesList());
+    return request.hasRefusal()
+        ? checkRefusal(request, record.paths())
+        : transitions.move(
+            index, originId, record, request.getBandwidthMbps(), request.getCandidatesList());
   }
 
-  private Outcome release(long index, int originId, @Nullable ReservationRecord record, boolean superseded) {
+  private Outcome release(
+      long index, int originId, @Nullable ReservationRecord record, boolean superseded) {
     if (record == null) {
       return Outcome.NOT_FOUND;
     }
@@ -91,7 +121,9 @@ final class RequestRules {
   private Outcome checkRefusal(Request request, List<PathVersion> heldPaths) {
     Refusal refusal = request.getRefusal();
     for (int position = 0; position < refusal.getFullLinksCount(); position++) {
-      if (store.getBookings().hasCapacity(refusal.getFullLinks(position), request.getBandwidthMbps(), heldPaths)) {
+      if (store
+          .getBookings()
+          .hasCapacity(refusal.getFullLinks(position), request.getBandwidthMbps(), heldPaths)) {
         return Outcome.CONFLICT;
       }
     }

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.state;
 
-import it.unimi.dsi.fastutil.HashCommon;
-
 /** Hashes reservation ids. A collision only makes a read wait or an attempt repeat. */
 public final class ReservationKeys {
   private ReservationKeys() {}

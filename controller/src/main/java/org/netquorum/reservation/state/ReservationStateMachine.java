@@ -11,8 +11,8 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationTable;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -44,11 +44,13 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
         case RESTORE -> applyRestore(index, originId, command.getRestore());
         case RETIRE -> applyRetire(index, command.getRetire());
         case INVENTORY_CHUNK -> applyChunk(index, originId, command.getInventoryChunk());
-        case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the command kind is unknown");
+        case KIND_NOT_SET ->
+            throw new InvalidProtocolBufferException("the command kind is unknown");
       }
     } catch (InvalidProtocolBufferException e) {
       // Skipping the entry could make this replica diverge from one that understands it.
-      throw new IllegalStateException("log entry " + index + " is not a reservation command of this version", e);
+      throw new IllegalStateException(
+          "log entry " + index + " is not a reservation command of this version", e);
     }
   }
 
@@ -56,7 +58,8 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     ReservationRecord before = originId == localId ? findRecord(request.getId()) : null;
     Outcome outcome = state.rules.applyRequest(index, originId, request);
     if (originId == localId) {
-      commandListeners.forEach(listener -> listener.onRequestApplied(index, request, outcome, before));
+      commandListeners.forEach(
+          listener -> listener.onRequestApplied(index, request, outcome, before));
     }
   }
 
@@ -64,11 +67,15 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     boolean hasCurrentInventory = restore.getInventoryRevision() == getInventory().getRevision();
     for (Restore.Change change : restore.getChangesList()) {
       ReservationRecord record = getRecord(change.getSlot());
-      if (!hasCurrentInventory || record == null || record.revision() != change.getExpectedRevision() || record.phase() == Phase.RELEASED) {
+      if (!hasCurrentInventory
+          || record == null
+          || record.revision() != change.getExpectedRevision()
+          || record.phase() == Phase.RELEASED) {
         continue;
       }
       if (change.getCandidatesCount() > 0) {
-        state.transitions.move(index, originId, record, record.bandwidthMbps(), change.getCandidatesList());
+        state.transitions.move(
+            index, originId, record, record.bandwidthMbps(), change.getCandidatesList());
       } else if (record.phase() == Phase.ACTIVE) {
         state.transitions.deactivate(index, originId, record, Phase.DOWN);
       }
@@ -87,14 +94,16 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     }
   }
 
-  private void applyChunk(long index, int originId, InventoryChunk chunk) throws InvalidProtocolBufferException {
+  private void applyChunk(long index, int originId, InventoryChunk chunk)
+      throws InvalidProtocolBufferException {
     ByteString data = state.uploads.addChunk(chunk);
     Outcome outcome = data == null ? Outcome.CONFLICT : Outcome.APPLIED;
     int overbookedLink = -1;
     if (data != null && chunk.getLast()) {
       InventoryChange change = InventoryChange.parseFrom(data);
       if (change.getBaseRevision() == getInventory().getRevision()) {
-        overbookedLink = changeInventory(InventoryChanges.applyChange(getInventory(), change, index));
+        overbookedLink =
+            changeInventory(InventoryChanges.applyChange(getInventory(), change, index));
         outcome = overbookedLink < 0 ? Outcome.APPLIED : Outcome.NO_CAPACITY;
       } else {
         outcome = Outcome.CONFLICT;
@@ -121,14 +130,17 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
-  public Snapshot captureSnapshot() { return state.captureSnapshot(); }
+  public Snapshot captureSnapshot() {
+    return state.captureSnapshot();
+  }
 
   @Override
   public Runnable readSnapshot(InputStream input) throws IOException {
     ReplicaState loaded = createState();
     loaded.readSnapshot(input);
     return () -> {
-      boolean inventoryChanged = loaded.store.getBookings().getInventory().getRevision() != getInventory().getRevision();
+      boolean inventoryChanged =
+          loaded.store.getBookings().getInventory().getRevision() != getInventory().getRevision();
       state = loaded;
       if (inventoryChanged) {
         listeners.forEach(listener -> listener.onInventoryChanged(getInventory()));
@@ -138,47 +150,73 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   private ReplicaState createState() {
-    return new ReplicaState(new Listener() {
-      @Override
-      public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-        for (int position = 0; position < listeners.size(); position++) {
-          listeners.get(position).onRecordChanged(before, after);
-        }
-      }
-    });
+    return new ReplicaState(
+        new Listener() {
+          @Override
+          public void onRecordChanged(
+              @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+            for (int position = 0; position < listeners.size(); position++) {
+              listeners.get(position).onRecordChanged(before, after);
+            }
+          }
+        });
   }
 
   @Override
-  public Inventory getInventory() { return getBookings().getInventory(); }
+  public Inventory getInventory() {
+    return getBookings().getInventory();
+  }
 
   /** Callable from any thread. */
-  public LinkBookings getBookings() { return state.store.getBookings(); }
+  public LinkBookings getBookings() {
+    return state.store.getBookings();
+  }
 
   @Override
-  public @Nullable ReservationRecord getRecord(int slot) { return state.store.getRecord(slot); }
+  public @Nullable ReservationRecord getRecord(int slot) {
+    return state.store.getRecord(slot);
+  }
 
   @Override
-  public @Nullable ReservationRecord[] copyRecords() { return state.store.copyRecords(); }
+  public @Nullable ReservationRecord[] copyRecords() {
+    return state.store.copyRecords();
+  }
 
   /** Returns the reservation with this id, unless it is released. */
-  public @Nullable ReservationRecord findRecord(String id) { return state.store.findRecord(id); }
+  public @Nullable ReservationRecord findRecord(String id) {
+    return state.store.findRecord(id);
+  }
 
   /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
-  public @Nullable String findIdWithSameMatch(Demand demand) { return state.store.findIdWithSameMatch(demand); }
+  public @Nullable String findIdWithSameMatch(Demand demand) {
+    return state.store.findIdWithSameMatch(demand);
+  }
 
   /** Returns an upper bound on the index at which the id was last released. */
-  public long getTombstoneIndex(String id) { return state.history.getTombstoneIndex(ReservationKeys.hashId(id)); }
+  public long getTombstoneIndex(String id) {
+    return state.history.getTombstoneIndex(ReservationKeys.hashId(id));
+  }
 
   /** Returns the highest used slot plus 1. */
-  public int getSlotLimit() { return state.store.getSlotLimit(); }
+  public int getSlotLimit() {
+    return state.store.getSlotLimit();
+  }
 
-  public ReservationCounts getCounts() { return state.store.getCounts(); }
+  public ReservationCounts getCounts() {
+    return state.store.getCounts();
+  }
 
   /** Returns the index of the command that is being applied or was applied last. */
-  public long getLastIndex() { return lastIndex; }
+  public long getLastIndex() {
+    return lastIndex;
+  }
 
   @Override
-  public void addListener(Listener listener) { listeners.add(listener); }
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
 
-  public void addCommandListener(CommandListener listener) { commandListeners.add(listener); }
+  public void addCommandListener(CommandListener listener) {
+    commandListeners.add(listener);
+  }
 }

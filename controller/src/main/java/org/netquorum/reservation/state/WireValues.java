@@ -2,15 +2,14 @@ package org.netquorum.reservation.state;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
-import java.util.function.IntUnaryOperator;
 import org.netquorum.reservation.wire.StoredDemand;
 import org.netquorum.reservation.wire.StoredMatch;
 import org.netquorum.reservation.wire.StoredRecord;
-import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Converts model values to and from their protobuf form. */
 public final class WireValues {
@@ -19,24 +18,63 @@ public final class WireValues {
   private WireValues() {}
 
   public static StoredDemand encodeDemand(Demand demand) {
-    StoredDemand.Builder stored = StoredDemand.newBuilder().setSource(demand.source()).setDestination(demand.destination()).setMaxDelayMicros(demand.maxDelayMicros());
+    StoredDemand.Builder stored =
+        StoredDemand.newBuilder()
+            .setSource(demand.source())
+            .setDestination(demand.destination())
+            .setMaxDelayMicros(demand.maxDelayMicros());
     TrafficMatch match = demand.match();
     if (match != null) {
-      stored.setMatch(StoredMatch.newBuilder().setInPort(match.inPort()).setVlan(match.vlan()).setSourceAddress(match.sourceAddress()).setSourcePrefixLength(match.sourcePrefixLength()).setDestinationAddress(match.destinationAddress()).setDestinationPrefixLength(match.destinationPrefixLength()).setEgressPort(match.egressPort()));
+      stored.setMatch(
+          StoredMatch.newBuilder()
+              .setInPort(match.inPort())
+              .setVlan(match.vlan())
+              .setSourceAddress(match.sourceAddress())
+              .setSourcePrefixLength(match.sourcePrefixLength())
+              .setDestinationAddress(match.destinationAddress())
+              .setDestinationPrefixLength(match.destinationPrefixLength())
+              .setEgressPort(match.egressPort()));
     }
     return stored.build();
   }
 
   static Demand decodeDemand(StoredDemand stored) {
     StoredMatch match = stored.getMatch();
-    return new Demand(stored.getSource(), stored.getDestination(), stored.getMaxDelayMicros(),
-        stored.hasMatch() ? new TrafficMatch(match.getInPort(), match.getVlan(), match.getSourceAddress(), match.getSourcePrefixLength(), match.getDestinationAddress(), match.getDestinationPrefixLength(), match.getEgressPort()) : null);
+    return new Demand(
+        stored.getSource(),
+        stored.getDestination(),
+        stored.getMaxDelayMicros(),
+        stored.hasMatch()
+            ? new TrafficMatch(
+                match.getInPort(),
+                match.getVlan(),
+                match.getSourceAddress(),
+                match.getSourcePrefixLength(),
+                match.getDestinationAddress(),
+                match.getDestinationPrefixLength(),
+                match.getEgressPort())
+            : null);
   }
 
   static StoredRecord encodeRecord(ReservationRecord record) {
-    StoredRecord.Builder stored = StoredRecord.newBuilder().setId(record.id()).setSlot(record.slot()).setCreatedIndex(record.createdIndex()).setDemand(encodeDemand(record.demand())).setBindingLabel(record.bindingLabel()).setPhase(record.phase().ordinal()).setBandwidthMbps(record.bandwidthMbps()).setRevision(record.revision()).setRetiredRevision(record.retiredRevision()).setModifiedIndex(record.modifiedIndex()).setOriginId(record.originId());
+    StoredRecord.Builder stored =
+        StoredRecord.newBuilder()
+            .setId(record.id())
+            .setSlot(record.slot())
+            .setCreatedIndex(record.createdIndex())
+            .setDemand(encodeDemand(record.demand()))
+            .setBindingLabel(record.bindingLabel())
+            .setPhase(record.phase().ordinal())
+            .setBandwidthMbps(record.bandwidthMbps())
+            .setRevision(record.revision())
+            .setRetiredRevision(record.retiredRevision())
+            .setModifiedIndex(record.modifiedIndex())
+            .setOriginId(record.originId());
     for (PathVersion path : record.paths()) {
-      StoredRecord.Path.Builder storedPath = StoredRecord.Path.newBuilder().setRevision(path.revision()).setBookedMbps(path.bookedMbps());
+      StoredRecord.Path.Builder storedPath =
+          StoredRecord.Path.newBuilder()
+              .setRevision(path.revision())
+              .setBookedMbps(path.bookedMbps());
       for (int hop = 0; hop < path.links().length; hop++) {
         storedPath.addLinks(path.links()[hop]).addLabels(path.labels()[hop]);
       }
@@ -49,9 +87,26 @@ public final class WireValues {
     PathVersion[] paths = new PathVersion[stored.getPathsCount()];
     for (int pathIndex = 0; pathIndex < paths.length; pathIndex++) {
       StoredRecord.Path path = stored.getPaths(pathIndex);
-      paths[pathIndex] = new PathVersion(path.getRevision(), toArray(path.getLinksCount(), path::getLinks), toArray(path.getLabelsCount(), path::getLabels), path.getBookedMbps());
+      paths[pathIndex] =
+          new PathVersion(
+              path.getRevision(),
+              toArray(path.getLinksCount(), path::getLinks),
+              toArray(path.getLabelsCount(), path::getLabels),
+              path.getBookedMbps());
     }
-    return new ReservationRecord(stored.getId(), stored.getSlot(), stored.getCreatedIndex(), decodeDemand(stored.getDemand()), stored.getBindingLabel(), PHASES[stored.getPhase()], stored.getBandwidthMbps(), stored.getRevision(), stored.getRetiredRevision(), stored.getModifiedIndex(), stored.getOriginId(), List.of(paths));
+    return new ReservationRecord(
+        stored.getId(),
+        stored.getSlot(),
+        stored.getCreatedIndex(),
+        decodeDemand(stored.getDemand()),
+        stored.getBindingLabel(),
+        PHASES[stored.getPhase()],
+        stored.getBandwidthMbps(),
+        stored.getRevision(),
+        stored.getRetiredRevision(),
+        stored.getModifiedIndex(),
+        stored.getOriginId(),
+        List.of(paths));
   }
 
   /** Copies a repeated field without boxing. */

@@ -1,4 +1,7 @@
-/** The deterministic state machine of the reservation class: inventory, records, bookings and labels. */
+/**
+ * The deterministic state machine of the reservation class: inventory, records, bookings and
+ * labels.
+ */
 @NullMarked
 package org.netquorum.reservation.state;
 
