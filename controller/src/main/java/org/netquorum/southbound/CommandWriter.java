@@ -1,0 +1,234 @@
+package org.netquorum.southbound;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.netquorum.model.Scheduler;
+import org.netquorum.southbound.TableEntry.Stage;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.SwitchMessage;
+
+/**
+ * Sends the commands of one reconciled session in batches that each end with a barrier.
+ *
+ * <p>A barrier reply means processed, not succeeded: a command has succeeded if no error with its
+ * xid came before the reply. The number of unanswered commands adapts so that the switch answers
+ * well within the age bound of the view, also if it changes rules slowly.
+ */
+final class CommandWriter {
+  private static final int MIN_WINDOW = 16;
+  private static final int INITIAL_WINDOW = 256;
+  private static final int MAX_WINDOW = 8192;
+  private static final long GROW_BELOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final class SentCommand {
+    final int xid;
+    final TableEntry entry;
+    final Command command;
+    boolean refused;
+
+    SentCommand(int xid, TableEntry entry, Command command) {
+      this.xid = xid;
+      this.entry = entry;
+      this.command = command;
+    }
+  }
+
+  /** {@code backlog} tells whether the window kept entries out of the batch. */
+  private record Batch(
+      int barrierXid, long sentNanos, List<SentCommand> commands, boolean backlog) {}
+
+  private final Scheduler scheduler;
+  private final OwnedSwitch owned;
+  private final SwitchSession session;
+  private final SwitchMonitor monitor;
+  private final Runnable rereadTables;
+  private final Runnable flushTask = this::flush;
+  private final ArrayDeque<TableEntry> queued = new ArrayDeque<>();
+  private final ArrayDeque<TableEntry> deferred = new ArrayDeque<>();
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final List<TableEntry> refused = new ArrayList<>();
+  private int window = INITIAL_WINDOW;
+  private int inFlightCount;
+  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private long retryNanos;
+  private boolean metersDiffer;
+  private boolean mayHaveProblem = true;
+  private boolean flushScheduled;
+  private boolean differenceWritten;
+  private boolean closed;
+
+  CommandWriter(
+      Scheduler scheduler,
+      OwnedSwitch owned,
+      SwitchSession session,
+      SwitchMonitor monitor,
+      Runnable rereadTables) {
+    this.scheduler = scheduler;
+    this.owned = owned;
+    this.session = session;
+    this.monitor = monitor;
+    this.rereadTables = rereadTables;
+  }
+
+  /** Evaluates {@code entry} in the next flush, or after its outstanding command. */
+  void enqueue(TableEntry entry) {
+    if (entry.stage == Stage.IDLE || entry.stage == Stage.DEFERRED) {
+      entry.stage = Stage.QUEUED;
+      queued.add(entry);
+      scheduleFlush();
+    }
+  }
+
+  /** Evaluates a deletion that nothing waits for with the next batch or probe, saving a write. */
+  void defer(TableEntry entry) {
+    if (entry.stage == Stage.IDLE) {
+      entry.stage = Stage.DEFERRED;
+      deferred.add(entry);
+    }
+  }
+
+  void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      scheduler.execute(flushTask);
+    }
+  }
+
+  /** Discards all queued commands. */
+  void close() {
+    closed = true;
+  }
+
+  int getInFlightCount() {
+    return inFlightCount;
+  }
+
+  /** Returns whether the switch has processed the difference that reconciliation found. */
+  boolean hasWrittenDifference() {
+    return differenceWritten;
+  }
+
+  void tick(long nowNanos) {
+    if (!refused.isEmpty() && nowNanos - retryNanos >= 0) {
+      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
+      if (metersDiffer && retryDelayNanos >= MAX_RETRY_NANOS / 2) {
+        scheduler.execute(() -> {
+          if (!closed) {
+            rereadTables.run();
+          }
+        });
+      }
+      for (TableEntry entry : refused) {
+        entry.stage = Stage.IDLE;
+        enqueue(entry);
+      }
+      refused.clear();
+    }
+    if (!deferred.isEmpty() && monitor.isProbeDue(nowNanos)) {
+      send(true);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (!closed) {
+      send(false);
+    }
+  }
+
+  private void send(boolean includeDeferred) {
+    int limit = window - inFlightCount;
+    List<SentCommand> commands = new ArrayList<>();
+    // Deletions get a quarter of a contended window, so their backlog stays bounded.
+    takeCommands(queued, Stage.QUEUED, limit - Math.min(deferred.size(), limit / 4), commands);
+    if (includeDeferred || !commands.isEmpty() || deferred.size() >= window) {
+      takeCommands(deferred, Stage.DEFERRED, limit, commands);
+    }
+    takeCommands(queued, Stage.QUEUED, limit, commands);
+    if (!commands.isEmpty()) {
+      long nowNanos = scheduler.getNanos();
+      int barrierXid = session.sendNow(ControllerMessage.Request.BARRIER);
+      boolean backlog = commands.size() == limit;
+      batches.add(new Batch(barrierXid, nowNanos, commands, backlog));
+      inFlightCount += commands.size();
+      monitor.onProbeSent(nowNanos);
+    } else if (batches.isEmpty()) {
+      differenceWritten = true;
+      if (refused.isEmpty() && mayHaveProblem) {
+        mayHaveProblem = false;
+        retryDelayNanos = MIN_RETRY_NANOS;
+        metersDiffer = false;
+        owned.clearProblem(Problems.Kind.REFUSED_COMMAND);
+      }
+    }
+  }
+
+  private void takeCommands(
+      ArrayDeque<TableEntry> queue, Stage expectedStage, int limit, List<SentCommand> commands) {
+    while (commands.size() < limit && !queue.isEmpty()) {
+      TableEntry entry = queue.remove();
+      if (entry.stage == expectedStage) {
+        Command command = entry.getNextCommand();
+        entry.stage = command == null ? Stage.IDLE : Stage.IN_FLIGHT;
+        if (command != null) {
+          commands.add(new SentCommand(session.send(command), entry, command));
+        }
+      }
+    }
+  }
+
+  void onError(int xid, SwitchMessage.ErrorReply error) {
+    for (Batch batch : batches) {
+      if (batch.barrierXid() == xid) {
+        session.close("the switch refused a barrier with " + error);
+        return;
+      }
+      for (SentCommand sent : batch.commands()) {
+        if (sent.xid == xid) {
+          sent.refused = true;
+          mayHaveProblem = true;
+          metersDiffer |= error.isMeterMismatch();
+          owned.reportProblem(
+              Problems.Kind.REFUSED_COMMAND, "refused " + sent.command + " with " + error);
+          return;
+        }
+      }
+    }
+  }
+
+  void onBarrierReply(int xid) {
+    Batch batch = batches.peek();
+    if (batch == null || batch.barrierXid() != xid) {
+      return;
+    }
+    batches.remove();
+    inFlightCount -= batch.commands().size();
+    long nowNanos = scheduler.getNanos();
+    for (SentCommand sent : batch.commands()) {
+      if (sent.refused) {
+        retryNanos = refused.isEmpty() ? nowNanos + retryDelayNanos : retryNanos;
+        sent.entry.stage = Stage.REFUSED;
+        refused.add(sent.entry);
+      } else {
+        sent.entry.stage = Stage.IDLE;
+        sent.entry.onSucceeded(sent.command);
+        enqueue(sent.entry);
+      }
+    }
+    differenceWritten |= !batch.backlog();
+    long latencyNanos = nowNanos - batch.sentNanos();
+    if (latencyNanos > SHRINK_ABOVE_NANOS) {
+      window = Math.max(MIN_WINDOW, window - Math.ceilDiv(batch.commands().size(), 2));
+    } else if (latencyNanos < GROW_BELOW_NANOS && batch.backlog()) {
+      window = Math.min(MAX_WINDOW, window + batch.commands().size());
+    }
+    monitor.onProbeAnswered(batch.sentNanos());
+    scheduleFlush();
+  }
+}

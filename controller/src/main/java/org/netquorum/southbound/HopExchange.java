@@ -1,0 +1,114 @@
+package org.netquorum.southbound;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.Scheduler;
+import org.netquorum.southbound.wire.HopBatch;
+import org.netquorum.southbound.wire.HopId;
+import org.netquorum.southbound.wire.HopQuery;
+
+/** Carries hop confirmations and queries between owners, in one message per peer and flush. */
+final class HopExchange {
+  private static final int MAX_BATCH_ITEM_COUNT = 8192;
+  private static final int MAX_HOP_INDEX = 1 << 20;
+
+  private final Scheduler scheduler;
+  private final PeerChannel channel;
+  private final OwnerTable owners;
+  private final int localId;
+  private final List<Outgoing> outgoing = new ArrayList<>();
+  private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
+  private Predicate<HopQuery> installedTest = _ -> false;
+  private Consumer<HopId> confirmationListener = _ -> {};
+
+  private record Outgoing(int controllerId, HopBatch.Builder batch) {}
+
+  HopExchange(Scheduler scheduler, PeerChannel channel, OwnerTable owners, int localId) {
+    this.scheduler = scheduler;
+    this.channel = channel;
+    this.owners = owners;
+    this.localId = localId;
+  }
+
+  /** {@code installedTest} tells whether a local switch holds the rule that a query names. */
+  void start(Predicate<HopQuery> installedTest, Consumer<HopId> confirmationListener) {
+    this.installedTest = installedTest;
+    this.confirmationListener = confirmationListener;
+    channel.setReceiver(this::receive);
+  }
+
+  /** Tells the owner of the path's ingress that the rule of {@code hop} is installed. */
+  void sendConfirmation(HopRule hop) {
+    getBatch(owners.getOwner(hop.source()).controllerId())
+        .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
+  }
+
+  /** Asks the owner of {@code switchIndex} to confirm {@code hop} if its rule is installed. */
+  void sendQuery(int switchIndex, int slot, PathVersion path, int hop) {
+    getBatch(owners.getOwner(switchIndex).controllerId())
+        .addQueries(
+            HopQuery.newBuilder()
+                .setHop(createId(slot, path.revision(), hop))
+                .setLink(path.links()[hop])
+                .setLabel(path.labels()[hop]));
+  }
+
+  private static HopId createId(int slot, long pathRevision, int hop) {
+    return HopId.newBuilder().setSlot(slot).setPathRevision(pathRevision).setIndex(hop).build();
+  }
+
+  private HopBatch.Builder getBatch(int controllerId) {
+    HopBatch.Builder batch = openBatches[controllerId];
+    if (batch == null
+        || batch.getConfirmationsCount() + batch.getQueriesCount() == MAX_BATCH_ITEM_COUNT) {
+      if (outgoing.isEmpty()) {
+        scheduler.execute(this::flush);
+      }
+      batch = HopBatch.newBuilder();
+      openBatches[controllerId] = batch;
+      outgoing.add(new Outgoing(controllerId, batch));
+    }
+    return batch;
+  }
+
+  private void flush() {
+    List<Outgoing> messages = List.copyOf(outgoing);
+    outgoing.clear();
+    messages.forEach(message -> openBatches[message.controllerId()] = null);
+    for (Outgoing message : messages) {
+      if (message.controllerId() == localId) {
+        handleBatch(localId, message.batch().build());
+      } else if (message.controllerId() != 0) {
+        channel.send(message.controllerId(), message.batch().build().toByteArray());
+      }
+    }
+  }
+
+  private void receive(int senderId, byte[] message) throws IOException {
+    HopBatch batch = HopBatch.parseFrom(message);
+    for (HopId hop : batch.getConfirmationsList()) {
+      if (hop.getIndex() < 0 || hop.getIndex() > MAX_HOP_INDEX) {
+        throw new IOException(
+            "hop index " + hop.getIndex() + " must be in the range 0 to " + MAX_HOP_INDEX);
+      }
+    }
+    handleBatch(senderId, batch);
+  }
+
+  private void handleBatch(int senderId, HopBatch batch) {
+    batch.getConfirmationsList().forEach(confirmationListener);
+    for (HopQuery query : batch.getQueriesList()) {
+      if (installedTest.test(query)) {
+        getBatch(senderId).addConfirmations(query.getHop());
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package org.netquorum.southbound;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.Scheduler;
+import org.netquorum.southbound.wire.HopId;
+
+/**
+ * Holds ingress rules until their revision is visible and all hops of their path are confirmed.
+ *
+ * <p>Hop owners confirm unasked, which is the fast path. A waiting ingress also asks the current
+ * owners of the missing hops, repeatedly, which covers lost messages and changes of either owner.
+ */
+final class IngressGate {
+  private static final long QUERY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long FIRST_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long MAX_QUERY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The confirmed hops of one path; they may arrive before the record does. */
+  private record Confirmations(long pathRevision, BitSet hops) {}
+
+  private record VisibilityWait(long revision, IngressEntry entry) {}
+
+  private static final class HopWait {
+    final IngressEntry entry;
+    final PathVersion path;
+    long queryPeriodNanos = FIRST_QUERY_NANOS;
+    long nextQueryNanos;
+
+    HopWait(IngressEntry entry, PathVersion path, long nowNanos) {
+      this.entry = entry;
+      this.path = path;
+      nextQueryNanos = nowNanos + queryPeriodNanos;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final HopExchange exchange;
+  private final Supplier<Inventory> inventory;
+
+  /** Only the newest path of each slot is kept, which bounds this map by the number of slots. */
+  private final Int2ObjectOpenHashMap<Confirmations> confirmations = new Int2ObjectOpenHashMap<>();
+
+  private final Int2ObjectOpenHashMap<HopWait> hopWaits = new Int2ObjectOpenHashMap<>();
+  private final PriorityQueue<VisibilityWait> visibilityWaits =
+      new PriorityQueue<>(Comparator.comparingLong(VisibilityWait::revision));
+  private long visibleIndex;
+
+  IngressGate(Scheduler scheduler, HopExchange exchange, Supplier<Inventory> inventory) {
+    this.scheduler = scheduler;
+    this.exchange = exchange;
+    this.inventory = inventory;
+  }
+
+  void start() {
+    scheduler.repeat(QUERY_TICK_NANOS, this::queryMissingHops);
+  }
+
+  /** Returns whether {@code revision} is visible; if not, wakes {@code entry} when it is. */
+  boolean awaitVisibility(long revision, IngressEntry entry) {
+    if (revision > visibleIndex) {
+      visibilityWaits.add(new VisibilityWait(revision, entry));
+    }
+    return revision <= visibleIndex;
+  }
+
+  void onVisible(long index) {
+    visibleIndex = Math.max(visibleIndex, index);
+    while (!visibilityWaits.isEmpty() && visibilityWaits.element().revision() <= visibleIndex) {
+      visibilityWaits.remove().entry().wake();
+    }
+  }
+
+  /** Returns whether all hops are confirmed; if not, wakes {@code entry} when they are. */
+  boolean awaitHops(ReservationRecord record, PathVersion path, IngressEntry entry) {
+    // A retirement proves that an ingress owner has had all confirmations of the path.
+    if (path.revision() <= record.retiredRevision() || isConfirmed(record.slot(), path)) {
+      return true;
+    }
+    HopWait wait = hopWaits.get(record.slot());
+    if (wait == null || !wait.entry.equals(entry) || wait.path.revision() != path.revision()) {
+      hopWaits.put(record.slot(), new HopWait(entry, path, scheduler.getNanos()));
+    }
+    return false;
+  }
+
+  /** {@code entry} needs no confirmations for the path that it last awaited in {@code slot}. */
+  void cancel(int slot, IngressEntry entry) {
+    HopWait wait = hopWaits.get(slot);
+    if (wait != null && wait.entry.equals(entry)) {
+      hopWaits.remove(slot);
+      Confirmations confirmed = confirmations.get(slot);
+      if (confirmed != null && confirmed.pathRevision() <= wait.path.revision()) {
+        confirmations.remove(slot);
+      }
+    }
+  }
+
+  void onConfirmed(HopId hop) {
+    Confirmations confirmed = confirmations.get(hop.getSlot());
+    if (confirmed == null || confirmed.pathRevision() < hop.getPathRevision()) {
+      confirmed = new Confirmations(hop.getPathRevision(), new BitSet());
+      confirmations.put(hop.getSlot(), confirmed);
+    }
+    if (confirmed.pathRevision() == hop.getPathRevision()) {
+      confirmed.hops().set(hop.getIndex());
+      HopWait wait = hopWaits.get(hop.getSlot());
+      if (wait != null && isConfirmed(hop.getSlot(), wait.path)) {
+        wait.entry.wake();
+      }
+    }
+  }
+
+  private boolean isConfirmed(int slot, PathVersion path) {
+    return findMissingHop(slot, path, 0) >= path.links().length;
+  }
+
+  /** Returns the first unconfirmed hop index from {@code startHop}, which may be past the path. */
+  private int findMissingHop(int slot, PathVersion path, int startHop) {
+    Confirmations confirmed = confirmations.get(slot);
+    return confirmed == null || confirmed.pathRevision() != path.revision()
+        ? startHop
+        : confirmed.hops().nextClearBit(startHop);
+  }
+
+  private void queryMissingHops() {
+    long nowNanos = scheduler.getNanos();
+    for (var slotWait : hopWaits.int2ObjectEntrySet()) {
+      int slot = slotWait.getIntKey();
+      HopWait wait = slotWait.getValue();
+      if (nowNanos - wait.nextQueryNanos < 0) {
+        continue;
+      }
+      wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
+      wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;
+      int[] links = wait.path.links();
+      for (int hop = findMissingHop(slot, wait.path, 0);
+          hop < links.length;
+          hop = findMissingHop(slot, wait.path, hop + 1)) {
+        exchange.sendQuery(inventory.get().getTarget(links[hop]), slot, wait.path, hop);
+      }
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package org.netquorum.southbound;
+
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog.ReadCallback;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.Role;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
+import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+
+/**
+ * Fences one (connection, epoch), and then lets a {@link CommandWriter} program the switch.
+ *
+ * <p>The states follow in the order of {@link State}. A failed read, a refused request and a
+ * demotion restart from {@code CONFIRMING_OWNERSHIP} after a delay. Commands are sent in {@code
+ * WRITING} only.
+ */
+final class MasterSession {
+  private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long REFUSAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_TABLE_ENTRY_COUNT = 4_000_000;
+
+  /** The time for which a switch may be silent while it lists its tables, in commands' worth. */
+  private static final int TABLE_READ_COMMAND_COUNT = 400;
+
+  private enum State {
+    /** A restarted switch accepts any generation, so the read starts after the connection. */
+    CONFIRMING_OWNERSHIP,
+    /** A refused request leaves write access, so nothing is pipelined behind it. */
+    REQUESTING_ROLE,
+    /** No rule of the previous owner may be newer than the local state. */
+    PASSING_BARRIER,
+    READING_TABLES,
+    WRITING,
+    STOPPED
+  }
+
+  private final SwitchContext context;
+  private final OwnedSwitch owned;
+  private final SwitchSession session;
+  private final SwitchMonitor monitor;
+  private State state = State.STOPPED;
+
+  /** Increases with each state change, which invalidates earlier callbacks and timers. */
+  private int transitionCount;
+
+  private int roleXid;
+  private int rulesXid;
+  private int metersXid;
+  private TableContents contents = new TableContents();
+  private @Nullable CommandWriter writer;
+
+  MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+    this.context = context;
+    this.owned = owned;
+    this.session = session;
+    monitor = new SwitchMonitor(context, owned, session);
+  }
+
+  void start() {
+    session.setMaster(this);
+    confirmOwnership();
+  }
+
+  void close() {
+    enterState(State.STOPPED);
+    monitor.stopReporting();
+    owned.clearProblem(Problems.Kind.REFUSED_REQUEST);
+    owned.clearProblem(Problems.Kind.REFUSED_COMMAND);
+    session.setMaster(null);
+  }
+
+  boolean isReconciled() {
+    return writer != null && writer.hasWrittenDifference() && monitor.isReporting();
+  }
+
+  void requestPortStatistics() {
+    monitor.requestPortStatistics();
+  }
+
+  void tick(long nowNanos) {
+    int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
+    if (writer != null) {
+      writer.tick(nowNanos);
+      commandCount = writer.getInFlightCount();
+    }
+    monitor.tick(nowNanos, commandCount, state != State.REQUESTING_ROLE);
+  }
+
+  void onMessage(int xid, SwitchMessage message) {
+    monitor.onMessage(xid, message);
+    switch (message) {
+      case Signal signal when signal == Signal.BARRIER_REPLY && writer != null ->
+          Objects.requireNonNull(writer).onBarrierReply(xid);
+      case SwitchMessage.RoleReply reply when state == State.REQUESTING_ROLE && xid == roleXid ->
+          onRoleReply(reply);
+      case SwitchMessage.RoleStatus status when isMaster() && status.role() != Role.MASTER ->
+          onDemoted();
+      case SwitchMessage.Rules part when isTableReply(xid, rulesXid) -> {
+        contents.add(part);
+        rulesXid = part.last() ? SwitchSession.NO_XID : rulesXid;
+        reconcileIfReady();
+      }
+      case SwitchMessage.Meters part when isTableReply(xid, metersXid) -> {
+        contents.add(part);
+        metersXid = part.last() ? SwitchSession.NO_XID : metersXid;
+        reconcileIfReady();
+      }
+      case ErrorReply error -> onError(xid, error);
+      default -> {}
+    }
+  }
+
+  private void confirmOwnership() {
+    enterState(State.CONFIRMING_OWNERSHIP);
+    context
+        .fencingReads()
+        .confirmOwnership(
+            owned.getIndex(),
+            owned.getEpoch(),
+            createReadCallback(this::requestRole, this::confirmOwnership));
+  }
+
+  private void requestRole() {
+    enterState(State.REQUESTING_ROLE);
+    roleXid = session.sendNow(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
+  }
+
+  private void onRoleReply(SwitchMessage.RoleReply reply) {
+    if (reply.role() != Role.MASTER) {
+      onRefused("answered the MASTER request with role " + reply.role());
+      return;
+    }
+    passBarrier();
+    monitor.startReporting();
+  }
+
+  private void passBarrier() {
+    enterState(State.PASSING_BARRIER);
+    context
+        .fencingReads()
+        .passReservationBarrier(createReadCallback(this::readTables, this::passBarrier));
+  }
+
+  private void readTables() {
+    enterState(State.READING_TABLES);
+    rulesXid = session.send(Request.RULES);
+    metersXid = session.sendNow(Request.METERS);
+  }
+
+  /** Starts writing the difference once both the switch's tables and the records are complete. */
+  void reconcileIfReady() {
+    if (contents.getEntryCount() > MAX_TABLE_ENTRY_COUNT) {
+      session.close("the switch lists more than " + MAX_TABLE_ENTRY_COUNT + " rules and meters");
+    } else if (state == State.READING_TABLES
+        && rulesXid == SwitchSession.NO_XID
+        && metersXid == SwitchSession.NO_XID
+        && owned.hasRecords()) {
+      TableContents actual = contents;
+      enterState(State.WRITING);
+      owned.clearProblem(Problems.Kind.REFUSED_REQUEST);
+      writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
+      owned.getRules().attach(writer, actual);
+      writer.scheduleFlush();
+    }
+  }
+
+  private void onError(int xid, ErrorReply error) {
+    if (state == State.REQUESTING_ROLE && xid == roleXid) {
+      onRefused(
+          "refused the MASTER request of epoch "
+              + owned.getEpoch()
+              + (error.isStaleGeneration() ? ": it holds a higher generation" : " with " + error));
+    } else if (isMaster() && error.isSlaveWrite()) {
+      onDemoted();
+    } else if (isTableReply(xid, metersXid) && error.isUnsupportedRequest()) {
+      metersXid = SwitchSession.NO_XID; // A switch without meters can still be a transit switch.
+      reconcileIfReady();
+    } else if (isTableReply(xid, rulesXid) || isTableReply(xid, metersXid)) {
+      onRefused("refused to list its tables with " + error);
+    } else if (writer != null) {
+      writer.onError(xid, error);
+    }
+  }
+
+  private void onRefused(String predicate) {
+    owned.reportProblem(Problems.Kind.REFUSED_REQUEST, predicate);
+    restartAfterDelay();
+    context.observer().onUnreachable(owned.getIndex(), owned.getEpoch());
+  }
+
+  private void onDemoted() {
+    restartAfterDelay();
+    context.observer().onReleased(owned.getIndex());
+  }
+
+  private void restartAfterDelay() {
+    enterState(State.STOPPED);
+    monitor.stopReporting();
+    scheduleInState(REFUSAL_RETRY_NANOS, this::confirmOwnership);
+  }
+
+  private boolean isMaster() {
+    return state == State.PASSING_BARRIER
+        || state == State.READING_TABLES
+        || state == State.WRITING;
+  }
+
+  private boolean isTableReply(int xid, int requestXid) {
+    return state == State.READING_TABLES && xid == requestXid && xid != SwitchSession.NO_XID;
+  }
+
+  private void enterState(State next) {
+    state = next;
+    transitionCount++;
+    contents = new TableContents();
+    if (writer != null) {
+      owned.getRules().detach();
+      writer.close();
+      writer = null;
+    }
+  }
+
+  private ReadCallback createReadCallback(Runnable nextStep, Runnable retry) {
+    int expectedCount = transitionCount;
+    return confirmed -> {
+      if (transitionCount != expectedCount) {
+        return;
+      }
+      if (confirmed) {
+        nextStep.run();
+      } else {
+        scheduleInState(READ_RETRY_NANOS, retry);
+      }
+    };
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, unless the state changes first. */
+  private void scheduleInState(long delayNanos, Runnable task) {
+    int expectedCount = transitionCount;
+    context
+        .scheduler()
+        .schedule(
+            delayNanos,
+            () -> {
+              if (transitionCount == expectedCount) {
+                task.run();
+              }
+            });
+  }
+}

@@ -1,0 +1,105 @@
+package org.netquorum.southbound;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Inventory;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.wire.HopQuery;
+
+/** The switches that this controller owns, and the session through which it programs each. */
+final class OwnedSwitches {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final SwitchContext context;
+  private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<SwitchSession> sessions = new Int2ObjectOpenHashMap<>();
+  private volatile int reconciledCount;
+
+  OwnedSwitches(SwitchContext context) {
+    this.context = context;
+  }
+
+  void start() {
+    context.ingressGate().start();
+    context.hopExchange().start(this::isInstalled, context.ingressGate()::onConfirmed);
+    context.scheduler().repeat(TICK_NANOS, this::tick);
+  }
+
+  /** Starts {@code epoch} with no rules; the records follow until {@link #onRecordsLoaded}. */
+  void acquire(int switchIndex, long epoch) {
+    OwnedSwitch owned = new OwnedSwitch(context, switchIndex, epoch);
+    OwnedSwitch previous = switches.put(switchIndex, owned);
+    if (previous != null) {
+      previous.close();
+    }
+    owned.setSession(sessions.get(switchIndex));
+  }
+
+  void release(int switchIndex) {
+    Objects.requireNonNull(switches.remove(switchIndex)).close();
+    context.observer().onReleased(switchIndex);
+    SwitchSession session = sessions.get(switchIndex);
+    if (session != null) {
+      session.becomeStandby();
+    }
+  }
+
+  /** Sets the session to use for an inventory switch, owned or not; null if it has none. */
+  void setSession(int switchIndex, @Nullable SwitchSession session) {
+    if (session == null) {
+      sessions.remove(switchIndex);
+    } else {
+      sessions.put(switchIndex, session);
+    }
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null) {
+      owned.setSession(session);
+    }
+  }
+
+  RuleTable getRules(int switchIndex) {
+    return Objects.requireNonNull(switches.get(switchIndex)).getRules();
+  }
+
+  void onRecordsLoaded(int switchIndex) {
+    Objects.requireNonNull(switches.get(switchIndex)).onRecordsLoaded();
+  }
+
+  void onVisible(long index) {
+    context.ingressGate().onVisible(index);
+  }
+
+  void requestPortStatistics(int switchIndex) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null) {
+      owned.requestPortStatistics();
+    }
+  }
+
+  /** Returns the count at the last tick. Callable from any thread. */
+  int getReconciledCount() {
+    return reconciledCount;
+  }
+
+  private boolean isInstalled(HopQuery query) {
+    Inventory inventory = context.inventory().get();
+    if (query.getLink() < 0 || query.getLink() >= inventory.getDirectedLinkCount()) {
+      return false;
+    }
+    OwnedSwitch owned = switches.get(inventory.getTarget(query.getLink()));
+    FlowMatch match = RuleLayout.getHopMatch(inventory, query.getLink(), query.getLabel());
+    return owned != null && owned.getRules().isInstalled(match, query.getHop());
+  }
+
+  private void tick() {
+    long nowNanos = context.scheduler().getNanos();
+    int count = 0;
+    for (OwnedSwitch owned : switches.values()) {
+      owned.tick(nowNanos);
+      count += owned.isReconciled() ? 1 : 0;
+    }
+    reconciledCount = count;
+  }
+}

@@ -1,0 +1,252 @@
+package org.netquorum.southbound;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.netquorum.southbound.openflow.FlowMatch;
+
+/**
+ * Selects, on the log thread, the changes that concern the owned switches, and passes them to the
+ * switch thread in log order. A deposed owner therefore learns of its deposition before any later
+ * reservation change, and never writes a rule that its successor's state lacks.
+ */
+final class RuleFeed implements ReservationTable.Listener {
+  private static final int SLOTS_PER_SCAN_TASK = 8192;
+
+  private final Scheduler scheduler;
+  private final ReplicatedLog log;
+  private final ReservationTable reservations;
+  private final OwnerTable owners;
+  private final Executor toSwitchThread;
+  private final OwnedSwitches switches;
+  private final Runnable inventoryListener;
+  private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
+  private final Selection owned = new Selection();
+
+  /** The acquired switches that wait for the next scan of the records. */
+  private BitSet unscanned = new BitSet();
+
+  /** The switches of the running scan. */
+  private Selection scanning = new Selection();
+
+  private boolean scanScheduled;
+  private long lastAwaitedRevision;
+
+  /** A set of switches, and the directed links that end at them: a filter that fits the cache. */
+  private static final class Selection {
+    final BitSet switches = new BitSet();
+    final BitSet incomingLinks = new BitSet();
+
+    void set(Inventory inventory, int switchIndex, boolean selected) {
+      switches.set(switchIndex, selected);
+      for (int link : inventory.getOutgoingLinks(switchIndex)) {
+        incomingLinks.set(link ^ 1, selected);
+      }
+    }
+  }
+
+  RuleFeed(
+      Scheduler scheduler,
+      ReplicatedLog log,
+      ReservationTable reservations,
+      OwnerTable owners,
+      Executor toSwitchThread,
+      OwnedSwitches switches,
+      Runnable inventoryListener) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.reservations = reservations;
+    this.owners = owners;
+    this.toSwitchThread = toSwitchThread;
+    this.switches = switches;
+    this.inventoryListener = inventoryListener;
+  }
+
+  void start() {
+    reservations.addListener(this);
+    owners.addListener(changed -> Arrays.stream(changed).forEach(this::updateOwnership));
+    onSnapshotLoaded();
+  }
+
+  @Override
+  public void onSnapshotLoaded() {
+    for (int switchIndex : epochs.keySet().toIntArray()) {
+      acquire(switchIndex, epochs.get(switchIndex));
+    }
+    onInventoryChanged(reservations.getInventory());
+  }
+
+  @Override
+  public void onInventoryChanged(Inventory inventory) {
+    owned.switches.stream().forEach(switchIndex -> owned.set(inventory, switchIndex, true));
+    toSwitchThread.execute(inventoryListener);
+    for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
+      updateOwnership(switchIndex);
+    }
+  }
+
+  private void updateOwnership(int switchIndex) {
+    Inventory inventory = reservations.getInventory();
+    if (switchIndex >= inventory.getSwitchCount()) {
+      return; // A snapshot replaced the owners first; the new inventory repeats this call.
+    }
+    Owner owner = owners.getOwner(switchIndex);
+    if (FencingReads.isLocal(owner, log)) {
+      if (!owned.switches.get(switchIndex) || epochs.get(switchIndex) != owner.epoch()) {
+        acquire(switchIndex, owner.epoch());
+      }
+    } else if (owned.switches.get(switchIndex)) {
+      epochs.remove(switchIndex);
+      owned.set(inventory, switchIndex, false);
+      scanning.set(inventory, switchIndex, false);
+      unscanned.clear(switchIndex);
+      toSwitchThread.execute(() -> switches.release(switchIndex));
+    }
+  }
+
+  private void acquire(int switchIndex, long epoch) {
+    epochs.put(switchIndex, epoch);
+    owned.set(reservations.getInventory(), switchIndex, true);
+    scanning.set(reservations.getInventory(), switchIndex, false);
+    unscanned.set(switchIndex);
+    toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
+    if (!scanScheduled) {
+      scanScheduled = true;
+      scheduler.execute(this::startScan);
+    }
+  }
+
+  private void startScan() {
+    scanning = new Selection();
+    unscanned.stream().forEach(index -> scanning.set(reservations.getInventory(), index, true));
+    unscanned = new BitSet();
+    scanSlots(0, reservations.copyRecords().length);
+  }
+
+  /** Sends the existing records in short tasks; concurrent changes arrive through the listener. */
+  private void scanSlots(int startSlot, int slotCount) {
+    int endSlot = Math.min(slotCount, startSlot + SLOTS_PER_SCAN_TASK);
+    for (int slot = startSlot; slot < endSlot && !scanning.switches.isEmpty(); slot++) {
+      ReservationRecord record = reservations.getRecord(slot);
+      if (record != null) {
+        sendAdditions(null, record, scanning);
+      }
+    }
+    if (endSlot < slotCount) {
+      // A timer, unlike execute, lets the event loop poll its sockets between two tasks.
+      scheduler.schedule(1, () -> scanSlots(endSlot, slotCount));
+      return;
+    }
+    int[] scanned = scanning.switches.stream().toArray();
+    toSwitchThread.execute(() -> Arrays.stream(scanned).forEach(switches::onRecordsLoaded));
+    if (unscanned.isEmpty()) {
+      scanScheduled = false;
+    } else {
+      startScan();
+    }
+  }
+
+  @Override
+  public void onRecordChanged(
+      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (before != null) {
+      sendRemovals(before, after);
+    }
+    if (after != null) {
+      sendAdditions(before, after, owned);
+    }
+  }
+
+  private void sendRemovals(ReservationRecord before, @Nullable ReservationRecord after) {
+    if (!isSameReservation(before, after) && owned.switches.get(before.demand().source())) {
+      toSwitchThread.execute(
+          () -> switches.getRules(before.demand().source()).removeIngress(before));
+    }
+    Inventory inventory = reservations.getInventory();
+    for (PathVersion path : before.paths()) {
+      if (isSameReservation(before, after) && hasPath(after, path)) {
+        continue;
+      }
+      for (int hop = 0; hop < path.links().length; hop++) {
+        int link = path.links()[hop];
+        if (owned.incomingLinks.get(link)) {
+          int switchIndex = inventory.getTarget(link);
+          FlowMatch match = RuleLayout.getHopMatch(inventory, link, path.labels()[hop]);
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(match));
+        }
+      }
+    }
+  }
+
+  private void sendAdditions(
+      @Nullable ReservationRecord before, ReservationRecord after, Selection selection) {
+    Inventory inventory = reservations.getInventory();
+    int source = after.demand().source();
+    for (PathVersion path : after.paths()) {
+      if (isSameReservation(after, before) && hasPath(before, path)) {
+        continue;
+      }
+      for (int hop = 0; hop < path.links().length; hop++) {
+        if (selection.incomingLinks.get(path.links()[hop])) {
+          int switchIndex = inventory.getTarget(path.links()[hop]);
+          HopRule rule =
+              new HopRule(
+                  RuleLayout.getHopRule(inventory, after, path, hop),
+                  after.slot(),
+                  path.revision(),
+                  hop,
+                  source,
+                  path.revision() > after.retiredRevision());
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule));
+        }
+      }
+    }
+    if (selection.switches.get(source)) {
+      awaitVisibility(after.revision());
+      toSwitchThread.execute(() -> switches.getRules(source).putIngress(after));
+    }
+  }
+
+  private void awaitVisibility(long revision) {
+    if (revision > lastAwaitedRevision) {
+      lastAwaitedRevision = revision;
+      log.runWhenVisible(StateClass.RESERVATION, revision, () -> sendVisibleIndex(revision));
+      // Older revisions that a scan finds later must not wait for this one.
+      long visibleIndex = log.getVisibleIndex(StateClass.RESERVATION);
+      if (visibleIndex < revision) {
+        sendVisibleIndex(visibleIndex);
+      }
+    }
+  }
+
+  private void sendVisibleIndex(long index) {
+    toSwitchThread.execute(() -> switches.onVisible(index));
+  }
+
+  private static boolean isSameReservation(
+      ReservationRecord record, @Nullable ReservationRecord other) {
+    return other != null && other.createdIndex() == record.createdIndex();
+  }
+
+  private static boolean hasPath(@Nullable ReservationRecord record, PathVersion path) {
+    if (record != null) {
+      for (PathVersion candidate : record.paths()) {
+        if (candidate.revision() == path.revision()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

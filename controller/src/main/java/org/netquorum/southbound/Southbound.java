@@ -1,0 +1,114 @@
+package org.netquorum.southbound;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.InstallListener;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.SwitchObserver;
+import org.netquorum.southbound.openflow.OpenFlowListener;
+import org.netquorum.southbound.openflow.SwitchConnection;
+
+/** The entry point of the data plane. */
+public final class Southbound {
+  private final Scheduler logScheduler;
+  private final Scheduler switchScheduler;
+  private final Problems problems = new Problems();
+  private final OwnedSwitches ownedSwitches;
+  private final SessionRegistry sessions;
+  private final RuleFeed feed;
+
+  /** {@code hopChannel} must be bound to the thread of {@code switchScheduler}. */
+  public Southbound(
+      Scheduler logScheduler,
+      Scheduler switchScheduler,
+      ReplicatedLog log,
+      ReservationTable reservations,
+      OwnerTable owners,
+      PeerChannel hopChannel,
+      InstallListener installListener,
+      ConnectionListener connectionListener,
+      SwitchObserver observer) {
+    this.logScheduler = logScheduler;
+    this.switchScheduler = switchScheduler;
+    Executor toLogThread = new ThreadHandoff(switchScheduler, logScheduler);
+    Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
+    HopExchange hopExchange =
+        new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId());
+    SwitchContext context =
+        new SwitchContext(
+            switchScheduler,
+            reservations::getInventory,
+            new FencingReads(log, owners, logScheduler, toLogThread, toSwitchThread),
+            new IngressGate(switchScheduler, hopExchange, reservations::getInventory),
+            hopExchange,
+            (slot, revision) ->
+                toLogThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
+            observer,
+            problems);
+    ownedSwitches = new OwnedSwitches(context);
+    sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toLogThread);
+    feed =
+        new RuleFeed(
+            logScheduler,
+            log,
+            reservations,
+            owners,
+            toSwitchThread,
+            ownedSwitches,
+            sessions::onInventoryChanged);
+  }
+
+  /** Subscribes to the replicated state and starts the timers. Callable from any thread. */
+  public void start() {
+    switchScheduler.execute(() -> {
+      ownedSwitches.start();
+      sessions.start();
+    });
+    logScheduler.execute(feed::start);
+  }
+
+  /**
+   * Accepts switches on {@code address}, and returns the listening channel. Blocks until it is
+   * bound, so it must not be called on a state thread.
+   *
+   * @param switchLoop the event loop of the switch thread
+   * @param sslContext a server context that requires client certificates, or null for plain TCP
+   */
+  public Channel listen(
+      EventLoop switchLoop, InetSocketAddress address, @Nullable SslContext sslContext) {
+    return OpenFlowListener.bind(switchLoop, address, sslContext, this::accept);
+  }
+
+  /** Starts the handshake on a new connection. Switch thread only. */
+  public SwitchConnection.Handler accept(SwitchConnection connection) {
+    return sessions.accept(connection);
+  }
+
+  /**
+   * Polls the port counters for {@link SwitchObserver#onPortStatistics}. Does nothing if the switch
+   * is not owned and reachable, or a poll is outstanding. Switch thread only.
+   */
+  public void requestPortStatistics(int switchIndex) {
+    ownedSwitches.requestPortStatistics(switchIndex);
+  }
+
+  /** Returns the owned switches that are fenced and reconciled. Callable from any thread. */
+  public int getReconciledSwitchCount() {
+    return ownedSwitches.getReconciledCount();
+  }
+
+  /** Describes unknown switches and ports, and refused commands. Callable from any thread. */
+  public List<String> getProblems() {
+    return problems.getDescriptions();
+  }
+}

@@ -1,0 +1,267 @@
+package org.netquorum.southbound;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.SwitchObserver;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+
+/**
+ * Probes an owned switch, and reports its liveness, ports and counters to the observer.
+ *
+ * <p>Silence is counted in ticks, not in elapsed time, so a pause of this process counts as one
+ * tick, and the replies that arrived meanwhile are read before any timeout.
+ */
+final class SwitchMonitor {
+  private static final int PROBE_PERIOD_TICKS = 8;
+
+  /** Half a tick short of the period, so that timer jitter does not add a tick to it. */
+  private static final long PROBE_PERIOD_NANOS =
+      PROBE_PERIOD_TICKS * OwnedSwitches.TICK_NANOS - OwnedSwitches.TICK_NANOS / 2;
+
+  private static final int UNREACHABLE_TICKS = 50 + PROBE_PERIOD_TICKS;
+  private static final int DISCONNECT_TICKS = 150;
+
+  /** Both timeouts grow by one tick per this many unanswered commands: 200 commands/s suffice. */
+  private static final int COMMANDS_PER_TICK = 4;
+
+  private static final int MAX_EXTENSION_TICKS = 250;
+  private static final int PORT_CHECK_PERIOD_TICKS = 50;
+  private static final int MAX_PORT_COUNT = 65_536;
+
+  private final SwitchContext context;
+  private final SwitchObserver observer;
+  private final OwnedSwitch owned;
+  private final int switchIndex;
+  private final SwitchSession session;
+  private final Map<Integer, Boolean> upByPort = new HashMap<>();
+  private final IntArrayList polledPorts = new IntArrayList();
+  private final LongArrayList polledBytes = new LongArrayList();
+
+  /** Whether the switch has accepted the epoch. */
+  private boolean fenced;
+
+  /** Whether the observer has the port list, and has not been told of silence since. */
+  private boolean reporting;
+
+  private boolean unreachable;
+  private int silentTicks;
+  private int ticksUntilPortCheck;
+  private @Nullable Inventory checkedInventory;
+  private long nextProbeNanos;
+  private long vouchedNanos;
+  private int echoXid;
+  private long echoNanos;
+  private int portsXid;
+  private long portsNanos;
+  private int statisticsXid;
+  private long statisticsNanos;
+
+  SwitchMonitor(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+    this.context = context;
+    this.owned = owned;
+    this.session = session;
+    observer = context.observer();
+    switchIndex = owned.getIndex();
+    // Switches acquired together are probed in different ticks.
+    int phase = HashCommon.mix(switchIndex) & (PROBE_PERIOD_TICKS - 1);
+    nextProbeNanos = context.scheduler().getNanos() + phase * OwnedSwitches.TICK_NANOS;
+  }
+
+  void startReporting() {
+    fenced = true;
+    upByPort.clear();
+    portsNanos = context.scheduler().getNanos();
+    portsXid = session.sendNow(Request.PORTS);
+  }
+
+  void stopReporting() {
+    fenced = false;
+    reporting = false;
+    portsXid = SwitchSession.NO_XID;
+    checkedInventory = null;
+    owned.clearProblem(Problems.Kind.UNKNOWN_PORTS);
+    owned.clearProblem(Problems.Kind.MISSING_PORTS);
+  }
+
+  boolean isReporting() {
+    return reporting;
+  }
+
+  boolean isProbeDue(long nowNanos) {
+    return nowNanos - nextProbeNanos >= 0;
+  }
+
+  /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
+  void onProbeSent(long nowNanos) {
+    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS;
+  }
+
+  void onProbeAnswered(long requestNanos) {
+    if (reporting && requestNanos - vouchedNanos > 0) {
+      vouchedNanos = requestNanos;
+      observer.onVouched(switchIndex, requestNanos);
+    }
+  }
+
+  void requestPortStatistics() {
+    if (reporting && statisticsXid == SwitchSession.NO_XID) {
+      polledPorts.clear();
+      polledBytes.clear();
+      statisticsNanos = context.scheduler().getNanos();
+      statisticsXid = session.sendNow(Request.PORT_STATISTICS);
+    }
+  }
+
+  void tick(long nowNanos, int unansweredCommandCount, boolean mayProbe) {
+    if (mayProbe && echoXid == SwitchSession.NO_XID && isProbeDue(nowNanos)) {
+      onProbeSent(nowNanos);
+      echoNanos = nowNanos;
+      echoXid = session.sendNow(Request.ECHO);
+    }
+    silentTicks++;
+    int overdueTicks =
+        silentTicks - Math.min(unansweredCommandCount / COMMANDS_PER_TICK, MAX_EXTENSION_TICKS);
+    if (overdueTicks >= DISCONNECT_TICKS) {
+      session.close("an owned switch does not answer");
+    } else if (overdueTicks >= UNREACHABLE_TICKS && !unreachable) {
+      unreachable = true;
+      reporting = false;
+      portsXid = SwitchSession.NO_XID;
+      observer.onUnreachable(switchIndex, owned.getEpoch());
+    }
+    if (reporting && --ticksUntilPortCheck <= 0) {
+      ticksUntilPortCheck = PORT_CHECK_PERIOD_TICKS;
+      checkPorts();
+    }
+  }
+
+  void onMessage(int xid, SwitchMessage message) {
+    silentTicks = 0;
+    if (unreachable) {
+      unreachable = false;
+      if (fenced) {
+        startReporting();
+      }
+    }
+    if (message instanceof SwitchMessage.PortStatus status) {
+      onPortStatus(status);
+    } else if (xid == SwitchSession.NO_XID) {
+      return;
+    } else if (xid == echoXid && message == Signal.ECHO_REPLY) {
+      echoXid = SwitchSession.NO_XID;
+      onProbeAnswered(echoNanos);
+    } else if (xid == portsXid && message instanceof SwitchMessage.Ports part) {
+      onPorts(part);
+    } else if (xid == statisticsXid && message instanceof SwitchMessage.PortStatistics part) {
+      onPortStatistics(part);
+    } else if (xid == statisticsXid && message instanceof SwitchMessage.ErrorReply) {
+      statisticsXid = SwitchSession.NO_XID;
+    } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
+      session.close("the switch refused to list its ports with " + error);
+    }
+    if (Math.max(upByPort.size(), polledPorts.size()) > MAX_PORT_COUNT) {
+      session.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
+    }
+  }
+
+  private void onPortStatus(SwitchMessage.PortStatus status) {
+    Port port = status.port();
+    if (port.isReserved()) {
+      return;
+    }
+    int portCount = upByPort.size();
+    if (status.deleted()) {
+      upByPort.remove(port.number());
+    } else {
+      upByPort.put(port.number(), port.up());
+    }
+    if (upByPort.size() != portCount) {
+      checkedInventory = null;
+    }
+    if (reporting) {
+      observer.onPortChanged(switchIndex, port.number(), port.up());
+    }
+  }
+
+  private void onPorts(SwitchMessage.Ports part) {
+    for (Port port : part.ports()) {
+      if (!port.isReserved()) {
+        upByPort.put(port.number(), port.up());
+      }
+    }
+    if (part.last()) {
+      portsXid = SwitchSession.NO_XID;
+      reporting = true;
+      vouchedNanos = portsNanos;
+      checkedInventory = null;
+      int[] upPorts =
+          upByPort.entrySet().stream()
+              .filter(Map.Entry::getValue)
+              .mapToInt(Map.Entry::getKey)
+              .sorted()
+              .toArray();
+      observer.onPortsRead(switchIndex, owned.getEpoch(), upPorts, portsNanos);
+    }
+  }
+
+  private void onPortStatistics(SwitchMessage.PortStatistics part) {
+    polledPorts.addElements(polledPorts.size(), part.ports());
+    polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
+    if (part.last()) {
+      statisticsXid = SwitchSession.NO_XID;
+      if (reporting) {
+        observer.onPortStatistics(
+            switchIndex, statisticsNanos, polledPorts.toIntArray(), polledBytes.toLongArray());
+      }
+    }
+  }
+
+  /** Compares the ports with the inventory, and repeats that while there are unknown ports. */
+  @SuppressWarnings("ReferenceEquality")
+  private void checkPorts() {
+    Inventory inventory = context.inventory().get();
+    if (inventory == checkedInventory) {
+      return;
+    }
+    IntSet linkPorts = new IntOpenHashSet();
+    for (int link : inventory.getOutgoingLinks(switchIndex)) {
+      linkPorts.add(inventory.getSourcePort(link));
+    }
+    IntStream missingPorts = linkPorts.intStream().filter(port -> !upByPort.containsKey(port));
+    reportPorts(Problems.Kind.MISSING_PORTS, "lacks ports that the inventory lists", missingPorts);
+    IntStream unknownPorts =
+        upByPort.keySet().stream()
+            .mapToInt(Integer::intValue)
+            .filter(port -> !linkPorts.contains(port) && !owned.getRules().isAccessPort(port));
+    boolean reported =
+        reportPorts(
+            Problems.Kind.UNKNOWN_PORTS,
+            "has ports that no inventory link and no reservation match names",
+            unknownPorts);
+    checkedInventory = reported ? null : inventory;
+  }
+
+  /** Returns whether {@code ports} is not empty. */
+  private boolean reportPorts(Problems.Kind kind, String predicate, IntStream ports) {
+    List<String> numbers = ports.sorted().mapToObj(Integer::toUnsignedString).toList();
+    if (numbers.isEmpty()) {
+      owned.clearProblem(kind);
+      return false;
+    }
+    String listed = String.join(", ", numbers.subList(0, Math.min(numbers.size(), 16)));
+    owned.reportProblem(kind, predicate + ": " + listed + (numbers.size() > 16 ? ", ..." : ""));
+    return true;
+  }
+}

@@ -1,0 +1,172 @@
+package org.netquorum.southbound;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
+import org.netquorum.southbound.openflow.Role;
+import org.netquorum.southbound.openflow.SwitchConnection;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection: the handshake, the standby role and the idle timeout. */
+final class SwitchSession implements SwitchConnection.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(SwitchSession.class);
+  private static final int PROBE_AFTER_SECONDS = 10;
+  private static final int TIMEOUT_SECONDS = 20;
+
+  /** What Open vSwitch reports before it has received a generation. */
+  private static final long UNDEFINED_GENERATION = -1;
+
+  /** Marks the absence of an outstanding request; asynchronous messages use it as their xid. */
+  static final int NO_XID = 0;
+
+  private enum State {
+    AWAITING_HELLO,
+    AWAITING_FEATURES,
+    IDENTIFIED,
+    CLOSED
+  }
+
+  private final SwitchConnection connection;
+  private final SessionRegistry registry;
+  private State state = State.AWAITING_HELLO;
+  private @Nullable MasterSession master;
+  private long dpid;
+  private int lastXid;
+  private int generationQueryXid;
+  private int slaveRequestXid;
+  private int idleSeconds;
+
+  SwitchSession(SwitchConnection connection, SessionRegistry registry) {
+    this.connection = connection;
+    this.registry = registry;
+  }
+
+  void start() {
+    sendNow(Request.HELLO);
+  }
+
+  /** Buffers {@code message} and returns its xid. */
+  int send(ControllerMessage message) {
+    lastXid = lastXid == -1 ? 1 : lastXid + 1;
+    connection.send(lastXid, message);
+    return lastXid;
+  }
+
+  int sendNow(ControllerMessage message) {
+    int xid = send(message);
+    connection.flush();
+    return xid;
+  }
+
+  /** Routes messages to {@code master}; a SLAVE request must not follow its MASTER request. */
+  void setMaster(@Nullable MasterSession master) {
+    this.master = master;
+    if (master != null) {
+      generationQueryXid = NO_XID;
+      slaveRequestXid = NO_XID;
+    }
+  }
+
+  /**
+   * Gives up write access. The SLAVE request repeats the switch's own generation, since a higher
+   * one would be stored without demoting the master.
+   */
+  void becomeStandby() {
+    generationQueryXid = sendNow(new RoleRequest(Role.NO_CHANGE, 0));
+  }
+
+  /** Sends an echo request, unless the master session does so already. */
+  void probe() {
+    if (master == null) {
+      sendNow(Request.ECHO);
+    }
+  }
+
+  void onSecondElapsed() {
+    idleSeconds++;
+    if (idleSeconds == TIMEOUT_SECONDS) {
+      close("no answer for " + TIMEOUT_SECONDS + " s");
+    } else if (idleSeconds == PROBE_AFTER_SECONDS && state == State.IDENTIFIED) {
+      probe();
+    }
+  }
+
+  void close(String reason) {
+    if (state != State.CLOSED) {
+      LOG.warn("Closing {}: {}", connection, reason);
+      state = State.CLOSED;
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    state = State.CLOSED;
+    registry.onClosed(this, dpid);
+  }
+
+  @Override
+  public void onMessage(int xid, SwitchMessage message) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (message instanceof SwitchMessage.EchoRequest request) {
+      connection.send(xid, new ControllerMessage.EchoReply(request.data()));
+      connection.flush();
+    }
+    if (state != State.IDENTIFIED) {
+      continueHandshake(message);
+      return;
+    }
+    idleSeconds = 0;
+    if (master != null) {
+      master.onMessage(xid, message);
+    } else if (xid != NO_XID) {
+      continueStandbyRequest(xid, message);
+    }
+  }
+
+  private void continueHandshake(SwitchMessage message) {
+    if (state == State.AWAITING_HELLO && message instanceof SwitchMessage.Hello hello) {
+      if (hello.compatible()) {
+        state = State.AWAITING_FEATURES;
+        sendNow(Request.FEATURES);
+      } else {
+        sendNow(Request.HELLO_FAILED);
+        close("the switch does not support OpenFlow 1.3");
+      }
+    } else if (state == State.AWAITING_FEATURES
+        && message instanceof SwitchMessage.Features features) {
+      if (features.auxiliaryId() != 0) {
+        close("auxiliary_id " + features.auxiliaryId() + " must be 0");
+        return;
+      }
+      state = State.IDENTIFIED;
+      dpid = features.dpid();
+      registry.onIdentified(this, dpid);
+      if (master == null) {
+        becomeStandby();
+      }
+    } else if (message instanceof SwitchMessage.ErrorReply error) {
+      close("the handshake failed with " + error);
+    }
+  }
+
+  private void continueStandbyRequest(int xid, SwitchMessage message) {
+    if (xid == generationQueryXid && message instanceof SwitchMessage.RoleReply reply) {
+      generationQueryXid = NO_XID;
+      if (reply.role() != Role.SLAVE) {
+        long generation = reply.generation() == UNDEFINED_GENERATION ? 0 : reply.generation();
+        slaveRequestXid = sendNow(new RoleRequest(Role.SLAVE, generation));
+      }
+    } else if (xid == slaveRequestXid
+        && message instanceof SwitchMessage.ErrorReply error
+        && error.isStaleGeneration()) {
+      slaveRequestXid = NO_XID;
+      becomeStandby();
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package org.netquorum.southbound;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+
+/**
+ * A rule or meter that converges to its expected state one command at a time. Its next command is
+ * chosen only after the outcome of the previous one is known, so a switch that reorders the
+ * commands of a batch, or refuses some of them, cannot break a dependency.
+ */
+abstract class TableEntry {
+  /** Where the entry is in its {@link CommandWriter}. */
+  enum Stage {
+    IDLE,
+    DEFERRED,
+    QUEUED,
+    IN_FLIGHT,
+    REFUSED
+  }
+
+  Stage stage = Stage.IDLE;
+
+  /** Returns the next command, or null if the entry has converged or is waiting. */
+  abstract @Nullable Command getNextCommand();
+
+  /** The switch has executed {@code command}. */
+  abstract void onSucceeded(Command command);
+}

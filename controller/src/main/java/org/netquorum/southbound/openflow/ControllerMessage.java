@@ -1,0 +1,45 @@
+package org.netquorum.southbound.openflow;
+
+/** A message from the controller to a switch. */
+public sealed interface ControllerMessage {
+  /** The messages without parameters. */
+  enum Request implements ControllerMessage {
+    HELLO,
+    HELLO_FAILED,
+    FEATURES,
+    ECHO,
+    BARRIER,
+    PORTS,
+    PORT_STATISTICS,
+    RULES,
+    METERS
+  }
+
+  /** The answer to the switch's own liveness probe. */
+  record EchoReply(byte[] data) implements ControllerMessage {}
+
+  /** Reads or changes the role of the connection. */
+  record RoleRequest(Role role, long generation) implements ControllerMessage {}
+
+  /** A message that changes the tables of the switch. */
+  sealed interface Command extends ControllerMessage {}
+
+  /** Adds the rule, or atomically replaces the rule with the same match. */
+  record AddRule(FlowRule rule) implements Command {}
+
+  /** Deletes exactly the rule with this match. */
+  record DeleteRule(FlowMatch match) implements Command {}
+
+  /** Deletes a rule with our cookie and a table, priority or match outside our rule layout. */
+  record DeleteUnrecognizedRule(int tableId, int priority, byte[] encodedMatch)
+      implements Command {}
+
+  /** Adds a meter with one drop band. */
+  record AddMeter(int meterId, long rateKbps) implements Command {}
+
+  /** Changes the rate of an existing meter. */
+  record ModifyMeter(int meterId, long rateKbps) implements Command {}
+
+  /** Deletes the meter; the switch also deletes every rule that uses it. */
+  record DeleteMeter(int meterId) implements Command {}
+}

@@ -1,0 +1,194 @@
+package org.netquorum.southbound.openflow;
+
+import static org.netquorum.southbound.openflow.RuleCodec.readElement;
+import static org.netquorum.southbound.openflow.WireFormat.BARRIER_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
+import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
+import static org.netquorum.southbound.openflow.WireFormat.ECHO_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.ECHO_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.ERROR;
+import static org.netquorum.southbound.openflow.WireFormat.EXPERIMENTER;
+import static org.netquorum.southbound.openflow.WireFormat.FEATURES_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.HEADER_BYTES;
+import static org.netquorum.southbound.openflow.WireFormat.HELLO;
+import static org.netquorum.southbound.openflow.WireFormat.HELLO_VERSION_BITMAP;
+import static org.netquorum.southbound.openflow.WireFormat.METER_BAND_DROP;
+import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_KBPS;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_STATS;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.PORT_STATUS;
+import static org.netquorum.southbound.openflow.WireFormat.ROLE_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.VERSION;
+import static org.netquorum.southbound.openflow.WireFormat.getPadding;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.CorruptedFrameException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
+import org.netquorum.southbound.openflow.SwitchMessage.Meter;
+import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+
+/** Parses the messages of a switch. */
+final class MessageDecoder {
+  private static final int ONF_EXPERIMENTER = 0x4f4e4600;
+  private static final int ONF_ROLE_STATUS = 1911;
+  private static final int PORT_DELETED = 1;
+  private static final int PORT_BYTES = 64;
+  private static final int PORT_STATISTICS_BYTES = 112;
+  private static final int FLOW_STATISTICS_BYTES = 48;
+
+  private MessageDecoder() {}
+
+  /**
+   * Parses {@code frame}, a slice that holds exactly one message.
+   *
+   * @throws CorruptedFrameException if the message is malformed
+   */
+  static SwitchMessage decode(ByteBuf frame) {
+    int version = frame.getUnsignedByte(0);
+    int type = frame.getUnsignedByte(1);
+    if (version != VERSION && type != HELLO) {
+      throw new CorruptedFrameException("OpenFlow version " + version + " must be " + VERSION);
+    }
+    ByteBuf body = frame.skipBytes(HEADER_BYTES);
+    try {
+      return switch (type) {
+        case ECHO_REPLY -> Signal.ECHO_REPLY;
+        case BARRIER_REPLY -> Signal.BARRIER_REPLY;
+        case HELLO -> new SwitchMessage.Hello(isCompatible(version, body));
+        case ERROR ->
+            new SwitchMessage.ErrorReply(body.readUnsignedShort(), body.readUnsignedShort());
+        case ECHO_REQUEST -> new SwitchMessage.EchoRequest(ByteBufUtil.getBytes(body));
+        case FEATURES_REPLY ->
+            new SwitchMessage.Features(body.readLong(), body.skipBytes(5).readUnsignedByte());
+        case ROLE_REPLY ->
+            new SwitchMessage.RoleReply(readRole(body), body.skipBytes(4).readLong());
+        case PORT_STATUS -> {
+          boolean deleted = body.readUnsignedByte() == PORT_DELETED;
+          Port port = readPort(body.skipBytes(7));
+          yield new SwitchMessage.PortStatus(
+              deleted ? new Port(port.number(), false) : port, deleted);
+        }
+        case EXPERIMENTER ->
+            body.readInt() == ONF_EXPERIMENTER && body.readInt() == ONF_ROLE_STATUS
+                ? new SwitchMessage.RoleStatus(readRole(body))
+                : Signal.OTHER;
+        case MULTIPART_REPLY -> readMultipart(body);
+        default -> Signal.OTHER;
+      };
+    } catch (IndexOutOfBoundsException exception) {
+      throw new CorruptedFrameException(
+          "message of type " + type + " and length " + frame.capacity() + " is truncated",
+          exception);
+    }
+  }
+
+  private static boolean isCompatible(int version, ByteBuf elements) {
+    while (version >= VERSION && elements.isReadable(4)) {
+      ByteBuf element = readElement(elements, 2, 4);
+      if (element.getUnsignedShort(0) == HELLO_VERSION_BITMAP) {
+        return (element.getInt(4) & (1 << VERSION)) != 0;
+      }
+      elements.skipBytes(Math.min(getPadding(element.capacity()), elements.readableBytes()));
+    }
+    return version >= VERSION;
+  }
+
+  private static Role readRole(ByteBuf body) {
+    long role = body.readUnsignedInt();
+    if (role > Role.SLAVE.ordinal()) {
+      throw new CorruptedFrameException("role " + role + " is undefined");
+    }
+    return Role.values()[(int) role];
+  }
+
+  private static Port readPort(ByteBuf body) {
+    ByteBuf port = body.readSlice(PORT_BYTES);
+    // Bit 0 is OFPPC_PORT_DOWN in config and OFPPS_LINK_DOWN in state.
+    return new Port(port.getInt(0), ((port.getInt(32) | port.getInt(36)) & 1) == 0);
+  }
+
+  private static SwitchMessage readMultipart(ByteBuf body) {
+    int multipartType = body.readUnsignedShort();
+    boolean last = (body.readUnsignedShort() & 1) == 0;
+    body.skipBytes(4);
+    return switch (multipartType) {
+      case MULTIPART_FLOW -> readRules(body, last);
+      case MULTIPART_METER_CONFIG -> readMeters(body, last);
+      case MULTIPART_PORT_STATS -> readPortStatistics(body, last);
+      case MULTIPART_PORT_DESC -> {
+        List<Port> ports = new ArrayList<>();
+        while (body.isReadable()) {
+          ports.add(readPort(body));
+        }
+        yield new SwitchMessage.Ports(ports, last);
+      }
+      default -> Signal.OTHER;
+    };
+  }
+
+  private static SwitchMessage readPortStatistics(ByteBuf body, boolean last) {
+    int portCount = Math.ceilDiv(body.readableBytes(), PORT_STATISTICS_BYTES);
+    int[] ports = new int[portCount];
+    long[] transmittedBytes = new long[portCount];
+    for (int index = 0; index < portCount; index++) {
+      ports[index] = body.getInt(body.readerIndex());
+      transmittedBytes[index] = body.getLong(body.readerIndex() + 32);
+      body.skipBytes(PORT_STATISTICS_BYTES);
+    }
+    return new SwitchMessage.PortStatistics(ports, transmittedBytes, last);
+  }
+
+  private static SwitchMessage readMeters(ByteBuf body, boolean last) {
+    List<Meter> meters = new ArrayList<>();
+    while (body.isReadable()) {
+      ByteBuf meter = readElement(body, 0, 8);
+      boolean recognized =
+          meter.capacity() == 24
+              && (meter.getUnsignedShort(2) & METER_FLAG_KBPS) != 0
+              && meter.getUnsignedShort(8) == METER_BAND_DROP;
+      meters.add(new Meter(meter.getInt(4), recognized ? meter.getUnsignedInt(12) : 0));
+    }
+    return new SwitchMessage.Meters(meters, last);
+  }
+
+  private static SwitchMessage readRules(ByteBuf body, boolean last) {
+    List<FlowRule> rules = new ArrayList<>();
+    List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
+    IntArrayList foreignMeterIds = new IntArrayList();
+    while (body.isReadable()) {
+      ByteBuf flow = readElement(body, 0, FLOW_STATISTICS_BYTES + 8);
+      int tableId = flow.getUnsignedByte(2);
+      int priority = flow.getUnsignedShort(12);
+      long cookie = flow.getLong(24);
+      ByteBuf encodedMatch = readElement(flow.skipBytes(FLOW_STATISTICS_BYTES), 2, 4);
+      ByteBuf instructions = flow.skipBytes(getPadding(encodedMatch.capacity()));
+      if ((cookie & COOKIE_MARKER_MASK) != COOKIE_MARKER) {
+        int meterId = RuleCodec.findMeterId(instructions);
+        if (meterId != 0) {
+          foreignMeterIds.add(meterId);
+        }
+        continue;
+      }
+      FlowMatch match = RuleCodec.readMatch(encodedMatch);
+      if (match != null && tableId == 0 && priority == match.getPriority()) {
+        rules.add(RuleCodec.readRule(match, cookie & ~COOKIE_MARKER_MASK, instructions));
+      } else {
+        int paddedLength = flow.readerIndex() - FLOW_STATISTICS_BYTES;
+        unrecognizedRules.add(
+            new DeleteUnrecognizedRule(
+                tableId,
+                priority,
+                ByteBufUtil.getBytes(flow, FLOW_STATISTICS_BYTES, paddedLength)));
+      }
+    }
+    return new SwitchMessage.Rules(rules, unrecognizedRules, foreignMeterIds.toIntArray(), last);
+  }
+}

@@ -1,0 +1,145 @@
+package org.netquorum.southbound.openflow;
+
+import static org.netquorum.southbound.openflow.WireFormat.ANY;
+import static org.netquorum.southbound.openflow.WireFormat.BARRIER_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
+import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
+import static org.netquorum.southbound.openflow.WireFormat.ECHO_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.ECHO_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.ERROR;
+import static org.netquorum.southbound.openflow.WireFormat.FEATURES_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.FLOW_MOD;
+import static org.netquorum.southbound.openflow.WireFormat.HELLO;
+import static org.netquorum.southbound.openflow.WireFormat.HELLO_VERSION_BITMAP;
+import static org.netquorum.southbound.openflow.WireFormat.MATCH_TYPE_OXM;
+import static org.netquorum.southbound.openflow.WireFormat.METER_BAND_DROP;
+import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_KBPS;
+import static org.netquorum.southbound.openflow.WireFormat.METER_MOD;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_STATS;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.ROLE_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.VERSION;
+
+import io.netty.buffer.ByteBuf;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
+import org.netquorum.southbound.openflow.ControllerMessage.EchoReply;
+import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
+
+/** Writes messages without allocating. Each {@code writeXxx} of a body returns the message type. */
+final class MessageEncoder {
+  private static final int FLOW_ADD = 0;
+  private static final int FLOW_DELETE_STRICT = 4;
+  private static final int METER_ADD = 0;
+  private static final int METER_MODIFY = 1;
+  private static final int METER_DELETE = 2;
+  private static final int ALL_TABLES = 0xff;
+
+  private MessageEncoder() {}
+
+  static void encode(int xid, ControllerMessage message, ByteBuf output) {
+    int start = output.writerIndex();
+    output.writeInt(0).writeInt(xid);
+    int type =
+        switch (message) {
+          case Request request -> writeRequest(request, output);
+          case AddRule add -> writeAddRule(add.rule(), output);
+          case DeleteRule delete -> {
+            writeDeleteHeader(0, delete.match().getPriority(), output);
+            RuleCodec.writeMatch(delete.match(), output);
+            yield FLOW_MOD;
+          }
+          case DeleteUnrecognizedRule delete -> {
+            writeDeleteHeader(delete.tableId(), delete.priority(), output);
+            output.writeBytes(delete.encodedMatch());
+            yield FLOW_MOD;
+          }
+          case AddMeter add -> writeMeter(METER_ADD, add.meterId(), add.rateKbps(), output);
+          case ModifyMeter modify ->
+              writeMeter(METER_MODIFY, modify.meterId(), modify.rateKbps(), output);
+          case DeleteMeter delete -> {
+            output.writeShort(METER_DELETE).writeShort(0).writeInt(delete.meterId());
+            yield METER_MOD;
+          }
+          case RoleRequest request -> {
+            output.writeInt(request.role().ordinal()).writeInt(0).writeLong(request.generation());
+            yield ROLE_REQUEST;
+          }
+          case EchoReply reply -> {
+            output.writeBytes(reply.data());
+            yield ECHO_REPLY;
+          }
+        };
+    output.setInt(start, VERSION << 24 | type << 16 | (output.writerIndex() - start));
+  }
+
+  private static int writeRequest(Request request, ByteBuf output) {
+    return switch (request) {
+      case FEATURES -> FEATURES_REQUEST;
+      case ECHO -> ECHO_REQUEST;
+      case BARRIER -> BARRIER_REQUEST;
+      case HELLO -> {
+        output.writeShort(HELLO_VERSION_BITMAP).writeShort(8).writeInt(1 << VERSION);
+        yield HELLO;
+      }
+      case HELLO_FAILED -> {
+        output.writeInt(0); // OFPET_HELLO_FAILED, OFPHFC_INCOMPATIBLE
+        yield ERROR;
+      }
+      case PORTS -> {
+        writeMultipartHeader(MULTIPART_PORT_DESC, output);
+        yield MULTIPART_REQUEST;
+      }
+      case PORT_STATISTICS -> {
+        writeMultipartHeader(MULTIPART_PORT_STATS, output).writeInt(ANY).writeInt(0);
+        yield MULTIPART_REQUEST;
+      }
+      case METERS -> {
+        writeMultipartHeader(MULTIPART_METER_CONFIG, output).writeInt(ANY).writeInt(0);
+        yield MULTIPART_REQUEST;
+      }
+      case RULES -> {
+        writeMultipartHeader(MULTIPART_FLOW, output).writeByte(ALL_TABLES).writeZero(3);
+        output.writeInt(ANY).writeInt(ANY).writeZero(20); // out_port, out_group, no cookie filter
+        output.writeShort(MATCH_TYPE_OXM).writeShort(4).writeInt(0);
+        yield MULTIPART_REQUEST;
+      }
+    };
+  }
+
+  private static ByteBuf writeMultipartHeader(int multipartType, ByteBuf output) {
+    return output.writeShort(multipartType).writeZero(6);
+  }
+
+  private static int writeAddRule(FlowRule rule, ByteBuf output) {
+    output.writeLong(COOKIE_MARKER | rule.createdIndex()).writeLong(0);
+    writeFlowModFields(0, FLOW_ADD, rule.match().getPriority(), output);
+    RuleCodec.writeMatch(rule.match(), output);
+    RuleCodec.writeInstructions(rule, output);
+    return FLOW_MOD;
+  }
+
+  private static void writeDeleteHeader(int tableId, int priority, ByteBuf output) {
+    output.writeLong(COOKIE_MARKER).writeLong(COOKIE_MARKER_MASK);
+    writeFlowModFields(tableId, FLOW_DELETE_STRICT, priority, output);
+  }
+
+  private static void writeFlowModFields(int tableId, int command, int priority, ByteBuf output) {
+    output.writeByte(tableId).writeByte(command).writeInt(0).writeShort(priority); // no timeouts
+    output.writeInt(ANY).writeInt(ANY).writeInt(ANY).writeInt(0); // buffer, port, group, flags
+  }
+
+  private static int writeMeter(int command, int meterId, long rateKbps, ByteBuf output) {
+    output.writeShort(command).writeShort(METER_FLAG_KBPS).writeInt(meterId);
+    output.writeShort(METER_BAND_DROP).writeShort(16).writeInt((int) rateKbps).writeLong(0);
+    return METER_MOD;
+  }
+}

@@ -1,0 +1,113 @@
+package org.netquorum.southbound.openflow;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adapts a Netty channel to {@link SwitchConnection}: framing, encoding and write batching. */
+final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenFlowChannel.class);
+
+  private final Channel channel;
+  private final Function<SwitchConnection, Handler> acceptor;
+  private @Nullable Handler handler;
+  private @Nullable ByteBuf pendingOutput;
+  private boolean closed;
+
+  OpenFlowChannel(Channel channel, Function<SwitchConnection, Handler> acceptor) {
+    this.channel = channel;
+    this.acceptor = acceptor;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handler = acceptor.apply(this);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    while (!closed && handler != null && input.isReadable(WireFormat.HEADER_BYTES)) {
+      if (!input.isReadable(input.getUnsignedShort(input.readerIndex() + 2))) {
+        return;
+      }
+      try {
+        ByteBuf frame = RuleCodec.readElement(input, 2, WireFormat.HEADER_BYTES);
+        handler.onMessage(frame.getInt(4), MessageDecoder.decode(frame));
+      } catch (RuntimeException exception) {
+        exceptionCaught(context, exception);
+      }
+    }
+    if (closed) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    closed = true;
+    super.channelInactive(context);
+    if (pendingOutput != null) {
+      pendingOutput.release();
+      pendingOutput = null;
+    }
+    if (handler != null) {
+      handler.onClosed();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (closed || cause instanceof IOException) {
+      LOG.debug("OpenFlow connection from {} failed", channel.remoteAddress(), cause);
+    } else if (cause instanceof DecoderException) {
+      LOG.warn("Closing {}: {}", this, cause.getMessage());
+    } else {
+      LOG.error("Closing {}", this, cause);
+    }
+    close();
+  }
+
+  @Override
+  public void send(int xid, ControllerMessage message) {
+    if (closed) {
+      return;
+    }
+    if (pendingOutput == null) {
+      pendingOutput = channel.alloc().ioBuffer();
+    }
+    MessageEncoder.encode(xid, message, pendingOutput);
+  }
+
+  @Override
+  public void flush() {
+    ByteBuf output = pendingOutput;
+    if (output == null) {
+      return;
+    }
+    pendingOutput = null;
+    channel.writeAndFlush(output, channel.voidPromise());
+    if (!closed && channel.isActive() && !channel.isWritable()) {
+      LOG.warn("Closing {}: the switch does not read its messages", this);
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    channel.close();
+  }
+
+  @Override
+  public String toString() {
+    return "OpenFlow connection from " + channel.remoteAddress();
+  }
+}

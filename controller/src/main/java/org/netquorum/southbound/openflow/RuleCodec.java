@@ -1,0 +1,211 @@
+package org.netquorum.southbound.openflow;
+
+import static org.netquorum.southbound.openflow.WireFormat.ACTION_OUTPUT;
+import static org.netquorum.southbound.openflow.WireFormat.ACTION_POP_MPLS;
+import static org.netquorum.southbound.openflow.WireFormat.ACTION_PUSH_MPLS;
+import static org.netquorum.southbound.openflow.WireFormat.ACTION_SET_FIELD;
+import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_IPV4;
+import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_MPLS;
+import static org.netquorum.southbound.openflow.WireFormat.INSTRUCTION_APPLY_ACTIONS;
+import static org.netquorum.southbound.openflow.WireFormat.INSTRUCTION_METER;
+import static org.netquorum.southbound.openflow.WireFormat.MATCH_TYPE_OXM;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_ETH_TYPE;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_IN_PORT;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_DST;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_DST_MASKED;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_SRC;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_SRC_MASKED;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_MPLS_LABEL;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_VLAN_VID;
+import static org.netquorum.southbound.openflow.WireFormat.PORT_IN_PORT;
+import static org.netquorum.southbound.openflow.WireFormat.VLAN_PRESENT;
+import static org.netquorum.southbound.openflow.WireFormat.getPadding;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads the match and the instructions of a rule. */
+final class RuleCodec {
+  private RuleCodec() {}
+
+  static void writeMatch(FlowMatch match, ByteBuf output) {
+    int start = output.writerIndex();
+    output.writeShort(MATCH_TYPE_OXM).writeShort(0);
+    if (match.inPort() != 0) {
+      output.writeInt(OXM_IN_PORT).writeInt(match.inPort());
+    }
+    output.writeInt(OXM_ETH_TYPE).writeShort(match.isMpls() ? ETH_TYPE_MPLS : ETH_TYPE_IPV4);
+    if (match.vlan() != 0) {
+      output.writeInt(OXM_VLAN_VID).writeShort(VLAN_PRESENT | match.vlan());
+    }
+    writePrefix(
+        OXM_IPV4_SRC,
+        OXM_IPV4_SRC_MASKED,
+        match.sourceAddress(),
+        match.sourcePrefixLength(),
+        output);
+    writePrefix(
+        OXM_IPV4_DST,
+        OXM_IPV4_DST_MASKED,
+        match.destinationAddress(),
+        match.destinationPrefixLength(),
+        output);
+    if (match.isMpls()) {
+      output.writeInt(OXM_MPLS_LABEL).writeInt(match.label());
+    }
+    int length = output.writerIndex() - start;
+    output.setShort(start + 2, length).writeZero(getPadding(length));
+  }
+
+  private static void writePrefix(
+      int exactHeader, int maskedHeader, int address, int prefixLength, ByteBuf output) {
+    if (prefixLength == 32) {
+      output.writeInt(exactHeader).writeInt(address);
+    } else if (prefixLength > 0) {
+      output.writeInt(maskedHeader).writeInt(address).writeInt(-1 << (32 - prefixLength));
+    }
+  }
+
+  static void writeInstructions(FlowRule rule, ByteBuf output) {
+    if (rule.meterId() != 0) {
+      output.writeShort(INSTRUCTION_METER).writeShort(8).writeInt(rule.meterId());
+    }
+    int start = output.writerIndex();
+    output.writeShort(INSTRUCTION_APPLY_ACTIONS).writeShort(0).writeInt(0);
+    if (rule.outLabel() == 0) {
+      output.writeShort(ACTION_POP_MPLS).writeShort(8).writeShort(ETH_TYPE_IPV4).writeShort(0);
+    } else {
+      if (!rule.match().isMpls()) {
+        output.writeShort(ACTION_PUSH_MPLS).writeShort(8).writeShort(ETH_TYPE_MPLS).writeShort(0);
+      }
+      output.writeShort(ACTION_SET_FIELD).writeShort(16);
+      output.writeInt(OXM_MPLS_LABEL).writeInt(rule.outLabel()).writeInt(0);
+    }
+    // A switch drops a packet that is sent to its ingress port by number.
+    int port = rule.outPort() == rule.match().inPort() ? PORT_IN_PORT : rule.outPort();
+    output.writeShort(ACTION_OUTPUT).writeShort(16).writeInt(port).writeLong(0);
+    output.setShort(start + 2, output.writerIndex() - start);
+  }
+
+  /** Parses an {@code ofp_match} without padding; returns null for one outside the rule layout. */
+  static @Nullable FlowMatch readMatch(ByteBuf input) {
+    int inPort = 0;
+    int ethType = 0;
+    int vlan = 0;
+    int label = 0;
+    int source = 0;
+    int sourceMask = 0;
+    int destination = 0;
+    int destinationMask = 0;
+    input.skipBytes(4);
+    while (input.isReadable()) {
+      int header = input.readInt();
+      switch (header) {
+        case OXM_IN_PORT -> inPort = input.readInt();
+        case OXM_ETH_TYPE -> ethType = input.readUnsignedShort();
+        case OXM_MPLS_LABEL -> label = input.readInt();
+        case OXM_VLAN_VID -> {
+          vlan = input.readUnsignedShort() - VLAN_PRESENT;
+          if (vlan <= 0) {
+            return null;
+          }
+        }
+        case OXM_IPV4_SRC, OXM_IPV4_SRC_MASKED -> {
+          source = input.readInt();
+          sourceMask = header == OXM_IPV4_SRC ? -1 : input.readInt();
+        }
+        case OXM_IPV4_DST, OXM_IPV4_DST_MASKED -> {
+          destination = input.readInt();
+          destinationMask = header == OXM_IPV4_DST ? -1 : input.readInt();
+        }
+        default -> {
+          return null;
+        }
+      }
+    }
+    if (ethType != (label != 0 ? ETH_TYPE_MPLS : ETH_TYPE_IPV4)
+        || !isPrefixMask(sourceMask)
+        || !isPrefixMask(destinationMask)) {
+      return null;
+    }
+    return new FlowMatch(
+        inPort,
+        label,
+        vlan,
+        source & sourceMask,
+        Integer.bitCount(sourceMask),
+        destination & destinationMask,
+        Integer.bitCount(destinationMask));
+  }
+
+  private static boolean isPrefixMask(int mask) {
+    return Integer.bitCount(mask) + Integer.numberOfTrailingZeros(mask) == 32;
+  }
+
+  /** Returns the meter that {@code instructions} use, or 0, without consuming them. */
+  static int findMeterId(ByteBuf instructions) {
+    ByteBuf meter = findInstruction(instructions, INSTRUCTION_METER);
+    return meter == null ? 0 : meter.getInt(4);
+  }
+
+  /** Parses a rule; its output port is 0 unless its actions are those of the rule layout. */
+  static FlowRule readRule(FlowMatch match, long createdIndex, ByteBuf instructions) {
+    int meterId = findMeterId(instructions);
+    FlowRule unrecognized = new FlowRule(match, createdIndex, meterId, 0, 0);
+    ByteBuf actions = findInstruction(instructions, INSTRUCTION_APPLY_ACTIONS);
+    if (actions == null
+        || instructions.readableBytes() != actions.readableBytes() + (meterId != 0 ? 8 : 0)) {
+      return unrecognized;
+    }
+    actions.skipBytes(8);
+    if (!match.isMpls() && readAction(actions, ACTION_PUSH_MPLS) >>> 16 != ETH_TYPE_MPLS) {
+      return unrecognized;
+    }
+    int outLabel = 0;
+    if (actions.isReadable(16) && actions.getInt(actions.readerIndex() + 4) == OXM_MPLS_LABEL) {
+      outLabel = actions.getInt(actions.readerIndex() + 8);
+      if (readAction(actions, ACTION_SET_FIELD) == 0 || outLabel == 0) {
+        return unrecognized;
+      }
+    } else if (readAction(actions, ACTION_POP_MPLS) >>> 16 != ETH_TYPE_IPV4) {
+      return unrecognized;
+    }
+    int port = readAction(actions, ACTION_OUTPUT);
+    if (port == match.inPort() || actions.isReadable()) {
+      return unrecognized;
+    }
+    int outPort = port == PORT_IN_PORT ? match.inPort() : port;
+    return new FlowRule(match, createdIndex, meterId, outLabel, outPort);
+  }
+
+  /** Consumes one action, and returns its first 32 argument bits, or 0 for another type. */
+  private static int readAction(ByteBuf actions, int expectedType) {
+    if (!actions.isReadable()) {
+      return 0;
+    }
+    ByteBuf action = readElement(actions, 2, 8);
+    return action.getUnsignedShort(0) == expectedType ? action.getInt(4) : 0;
+  }
+
+  private static @Nullable ByteBuf findInstruction(ByteBuf instructions, int type) {
+    ByteBuf remaining = instructions.slice();
+    while (remaining.isReadable()) {
+      ByteBuf instruction = readElement(remaining, 2, 8);
+      if (instruction.getUnsignedShort(0) == type) {
+        return instruction;
+      }
+    }
+    return null;
+  }
+
+  /** Consumes a structure whose total length is the 16-bit field at {@code lengthOffset}. */
+  static ByteBuf readElement(ByteBuf input, int lengthOffset, int minimumLength) {
+    int length = input.getUnsignedShort(input.readerIndex() + lengthOffset);
+    if (length < minimumLength) {
+      throw new CorruptedFrameException(
+          "length " + length + " is below the minimum " + minimumLength);
+    }
+    return input.readSlice(length);
+  }
+}

@@ -1,0 +1,18 @@
+package org.netquorum.southbound.openflow;
+
+/** One connection to a switch, used on the switch thread. No method calls the handler directly. */
+public interface SwitchConnection {
+  /** Buffers {@code message} until {@link #flush}. */
+  void send(int xid, ControllerMessage message);
+
+  void flush();
+
+  void close();
+
+  /** Receives the events of one connection. */
+  interface Handler {
+    void onMessage(int xid, SwitchMessage message);
+
+    void onClosed();
+  }
+}

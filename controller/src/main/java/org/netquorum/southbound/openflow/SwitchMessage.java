@@ -1,0 +1,99 @@
+package org.netquorum.southbound.openflow;
+
+import java.util.List;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
+
+/** A message from a switch. In a multipart reply, {@code last} marks the final part. */
+public sealed interface SwitchMessage {
+  /** The messages whose content the controller does not use. */
+  enum Signal implements SwitchMessage {
+    ECHO_REPLY,
+    BARRIER_REPLY,
+    OTHER
+  }
+
+  /** {@code compatible} tells whether the switch supports OpenFlow 1.3. */
+  record Hello(boolean compatible) implements SwitchMessage {}
+
+  /** The switch's own liveness probe. */
+  record EchoRequest(byte[] data) implements SwitchMessage {}
+
+  /** The identity of the switch; {@code auxiliaryId} is 0 on a main connection. */
+  record Features(long dpid, int auxiliaryId) implements SwitchMessage {}
+
+  /** The answer to a role request. */
+  record RoleReply(Role role, long generation) implements SwitchMessage {}
+
+  /** The ONF extension by which a switch announces that another connection became master. */
+  record RoleStatus(Role role) implements SwitchMessage {}
+
+  /** The switch refused the message with the same xid. */
+  record ErrorReply(int type, int code) implements SwitchMessage {
+    private static final int BAD_REQUEST = 1;
+    private static final int ROLE_REQUEST_FAILED = 11;
+    private static final int METER_MOD_FAILED = 12;
+
+    /** OFPBRC_IS_SLAVE. */
+    public boolean isSlaveWrite() {
+      return type == BAD_REQUEST && code == 10;
+    }
+
+    /** OFPBRC_BAD_TYPE or OFPBRC_BAD_MULTIPART. */
+    public boolean isUnsupportedRequest() {
+      return type == BAD_REQUEST && (code == 1 || code == 2);
+    }
+
+    /** OFPRRFC_STALE. */
+    public boolean isStaleGeneration() {
+      return type == ROLE_REQUEST_FAILED && code == 0;
+    }
+
+    /** OFPMMFC_METER_EXISTS, OFPMMFC_INVALID_METER or OFPMMFC_UNKNOWN_METER. */
+    public boolean isMeterMismatch() {
+      return type == METER_MOD_FAILED && code >= 1 && code <= 3;
+    }
+
+    @Override
+    public String toString() {
+      return "OpenFlow error type " + type + ", code " + code;
+    }
+  }
+
+  /** A port; {@code up} requires that it is enabled and has a carrier. */
+  record Port(int number, boolean up) {
+    /** Returns whether the number is above OFPP_MAX, as that of the LOCAL port is. */
+    public boolean isReserved() {
+      return Integer.compareUnsigned(number, 0xffffff00) > 0;
+    }
+  }
+
+  /** A port was added, changed or deleted; a deleted port is down. */
+  record PortStatus(Port port, boolean deleted) implements SwitchMessage {}
+
+  /** A part of the port list. */
+  record Ports(List<Port> ports, boolean last) implements SwitchMessage {}
+
+  /** A part of the port counters. */
+  record PortStatistics(int[] ports, long[] transmittedBytes, boolean last)
+      implements SwitchMessage {}
+
+  /**
+   * A part of the flow tables.
+   *
+   * @param rules the rules with our cookie and a match of our layout
+   * @param unrecognizedRules the deletions of the other rules with our cookie
+   * @param foreignMeterIds the meters used by rules without our cookie
+   */
+  record Rules(
+      List<FlowRule> rules,
+      List<DeleteUnrecognizedRule> unrecognizedRules,
+      int[] foreignMeterIds,
+      boolean last)
+      implements SwitchMessage {}
+
+  /** A meter; {@code rateKbps} is 0 unless it has exactly one drop band, in kbit/s. */
+  record Meter(int meterId, long rateKbps) {}
+
+  /** A part of the meter table. */
+  record Meters(List<Meter> meters, boolean last) implements SwitchMessage {}
+}

@@ -1,0 +1,75 @@
+package org.netquorum.southbound.openflow;
+
+/** Constants of the OpenFlow 1.3 wire format. */
+final class WireFormat {
+  static final int VERSION = 4;
+  static final int HEADER_BYTES = 8;
+
+  static final int HELLO = 0;
+  static final int ERROR = 1;
+  static final int ECHO_REQUEST = 2;
+  static final int ECHO_REPLY = 3;
+  static final int EXPERIMENTER = 4;
+  static final int FEATURES_REQUEST = 5;
+  static final int FEATURES_REPLY = 6;
+  static final int PORT_STATUS = 12;
+  static final int FLOW_MOD = 14;
+  static final int MULTIPART_REQUEST = 18;
+  static final int MULTIPART_REPLY = 19;
+  static final int BARRIER_REQUEST = 20;
+  static final int BARRIER_REPLY = 21;
+  static final int ROLE_REQUEST = 24;
+  static final int ROLE_REPLY = 25;
+  static final int METER_MOD = 29;
+
+  static final int HELLO_VERSION_BITMAP = 1;
+
+  static final int MULTIPART_FLOW = 1;
+  static final int MULTIPART_PORT_STATS = 4;
+  static final int MULTIPART_METER_CONFIG = 10;
+  static final int MULTIPART_PORT_DESC = 13;
+
+  static final int MATCH_TYPE_OXM = 1;
+
+  // OXM headers: class 0x8000, field, mask bit and payload length.
+  static final int OXM_IN_PORT = 0x80000004;
+  static final int OXM_ETH_TYPE = 0x80000a02;
+  static final int OXM_VLAN_VID = 0x80000c02;
+  static final int OXM_IPV4_SRC = 0x80001604;
+  static final int OXM_IPV4_SRC_MASKED = 0x80001708;
+  static final int OXM_IPV4_DST = 0x80001804;
+  static final int OXM_IPV4_DST_MASKED = 0x80001908;
+  static final int OXM_MPLS_LABEL = 0x80004404;
+
+  static final int ETH_TYPE_IPV4 = 0x0800;
+  static final int ETH_TYPE_MPLS = 0x8847;
+  static final int VLAN_PRESENT = 0x1000;
+
+  static final int INSTRUCTION_APPLY_ACTIONS = 4;
+  static final int INSTRUCTION_METER = 6;
+
+  static final int ACTION_OUTPUT = 0;
+  static final int ACTION_PUSH_MPLS = 19;
+  static final int ACTION_POP_MPLS = 20;
+  static final int ACTION_SET_FIELD = 25;
+
+  static final int PORT_IN_PORT = 0xfffffff8;
+
+  /** OFPP_ANY, OFPG_ANY, OFPM_ALL and OFP_NO_BUFFER. */
+  static final int ANY = 0xffffffff;
+
+  static final int METER_FLAG_KBPS = 1;
+  static final int METER_BAND_DROP = 1;
+
+  /** The upper 16 cookie bits of our rules: "NQ" in ASCII. */
+  static final long COOKIE_MARKER = 0x4e51L << 48;
+
+  static final long COOKIE_MARKER_MASK = 0xffffL << 48;
+
+  private WireFormat() {}
+
+  /** Returns the number of bytes that align {@code length} to 8. */
+  static int getPadding(int length) {
+    return -length & 7;
+  }
+}
