@@ -23,9 +23,18 @@ public record ControllerConfig(
     @Nullable Credentials credentials,
     @Nullable Integer toleratedRollbacks,
     int writeBudgetMillis) {
-  /** PEM files for mutual TLS, and the file of API tokens. */
+  /**
+   * PEM files for mutual TLS, and the file of API tokens.
+   *
+   * @param authorityCertificate the issuer of controller certificates
+   * @param switchAuthorityCertificate the issuer of switch certificates
+   */
   public record Credentials(
-      Path authorityCertificate, Path certificate, Path privateKey, Path tokens) {}
+      Path authorityCertificate,
+      Path certificate,
+      Path privateKey,
+      Path tokens,
+      Path switchAuthorityCertificate) {}
 
   public Member getLocalMember() {
     return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();

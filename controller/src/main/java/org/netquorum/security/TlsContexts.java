@@ -1,0 +1,70 @@
+package org.netquorum.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import org.netquorum.config.ControllerConfig.Credentials;
+
+/**
+ * Builds the TLS contexts of a cluster. Controllers and switches have separate authorities, both
+ * private to the cluster, so the issuer alone proves the cluster and the role of the other end.
+ */
+public final class TlsContexts {
+  private TlsContexts() {}
+
+  /** Accepts only the controllers of this cluster. */
+  public static SslContext createPeerServer(Credentials credentials) throws IOException {
+    return createMutualServer(credentials, credentials.authorityCertificate());
+  }
+
+  public static SslContext createPeerClient(Credentials credentials) throws IOException {
+    return createClient(
+        credentials.certificate(), credentials.privateKey(), credentials.authorityCertificate());
+  }
+
+  /** Accepts only the switches of this cluster. */
+  public static SslContext createOpenflowServer(Credentials credentials) throws IOException {
+    return createMutualServer(credentials, credentials.switchAuthorityCertificate());
+  }
+
+  /** Returns the context of a switch, from the {@code switch} directory that init writes. */
+  public static SslContext createSwitchClient(Path directory) throws IOException {
+    return createClient(
+        directory.resolve(PemFiles.CERTIFICATE),
+        directory.resolve(PemFiles.PRIVATE_KEY),
+        directory.resolve(PemFiles.AUTHORITY));
+  }
+
+  private static SslContext createMutualServer(Credentials credentials, Path clientAuthority)
+      throws IOException {
+    X509Certificate[] chain = PemFiles.readCertificates(credentials.certificate());
+    return SslContextBuilder.forServer(
+            PemFiles.readPrivateKey(credentials.privateKey(), chain[0]), chain)
+        .trustManager(PemFiles.readCertificates(clientAuthority))
+        .clientAuth(ClientAuth.REQUIRE)
+        .build();
+  }
+
+  private static SslContext createClient(Path certificate, Path privateKey, Path serverAuthority)
+      throws IOException {
+    X509Certificate[] chain = PemFiles.readCertificates(certificate);
+    return SslContextBuilder.forClient()
+        .keyManager(PemFiles.readPrivateKey(privateKey, chain[0]), chain)
+        .trustManager(PemFiles.readCertificates(serverAuthority))
+        // serverAuthority signs only this cluster's controllers, and a switch may reach any of them
+        // through a shared address, so the host name adds no information.
+        .endpointIdentificationAlgorithm(null)
+        .build();
+  }
+
+  /** Returns a context without client certificates, since API clients present tokens. */
+  public static SslContext createApiServer(Credentials credentials) throws IOException {
+    X509Certificate[] chain = PemFiles.readCertificates(credentials.certificate());
+    return SslContextBuilder.forServer(
+            PemFiles.readPrivateKey(credentials.privateKey(), chain[0]), chain)
+        .build();
+  }
+}

@@ -1,0 +1,5 @@
+/** Certificates, TLS contexts and API tokens. */
+@NullMarked
+package org.netquorum.security;
+
+import org.jspecify.annotations.NullMarked;

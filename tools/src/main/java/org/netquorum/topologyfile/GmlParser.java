@@ -1,0 +1,186 @@
+package org.netquorum.topologyfile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.config.InvalidFileException;
+
+/** Parses the Graph Modelling Language: nested lists of key-value pairs. */
+final class GmlParser {
+  private static final Pattern KEY = Pattern.compile("[A-Za-z_][A-Za-z0-9_.-]*");
+  private static final Pattern ENTITY = Pattern.compile("&(#[0-9]{1,6}|amp|quot|lt|gt);");
+  private static final char BYTE_ORDER_MARK = 0xfeff;
+
+  private final Path file;
+  private final String text;
+  private int offset;
+  private int line = 1;
+  private int lineOffset;
+  private int tokenLine = 1;
+  private int tokenColumn = 1;
+
+  private GmlParser(Path file, String text) {
+    this.file = file;
+    this.text = text;
+  }
+
+  static ParsedGraph parse(Path file, byte[] content) throws InvalidFileException {
+    return new GmlParser(file, new String(content, UTF_8)).parseDocument();
+  }
+
+  private ParsedGraph parseDocument() throws InvalidFileException {
+    ParsedGraph graph = null;
+    for (String token = readToken(); !token.isEmpty(); token = readToken()) {
+      if (!validateKey(token).equals("graph")) {
+        readValue(token);
+      } else if (graph == null) {
+        graph = parseGraph();
+      } else {
+        throw createException("a second graph is not supported");
+      }
+    }
+    if (graph == null) {
+      throw createException("expected \"graph [\"");
+    }
+    return graph;
+  }
+
+  private ParsedGraph parseGraph() throws InvalidFileException {
+    List<Element> nodes = new ArrayList<>();
+    List<Element> edges = new ArrayList<>();
+    boolean directed = false;
+    readListStart("graph");
+    for (String key = readKey(); key != null; key = readKey()) {
+      switch (key) {
+        case "node" -> nodes.add(parseElement(key));
+        case "edge" -> edges.add(parseElement(key));
+        case "directed" -> directed = "1".equals(readValue(key));
+        default -> readValue(key);
+      }
+    }
+    return new ParsedGraph(nodes, edges, directed);
+  }
+
+  private Element parseElement(String listKey) throws InvalidFileException {
+    Element element = new Element(file, tokenLine, tokenColumn);
+    readListStart(listKey);
+    for (String key = readKey(); key != null; key = readKey()) {
+      if (key.equals("node") || key.equals("edge")) {
+        throw createException(
+            "expected \"]\" to close the " + listKey + " of line " + element.getLine());
+      }
+      element.setIfAbsent(Attribute.find(key), readValue(key));
+    }
+    return element;
+  }
+
+  private void readListStart(String key) throws InvalidFileException {
+    if (!readToken().equals("[")) {
+      throw createException("expected \"[\" after " + key);
+    }
+  }
+
+  /** Returns the next key of the current list, or null at its end. */
+  private @Nullable String readKey() throws InvalidFileException {
+    String token = readRequiredToken();
+    return token.equals("]") ? null : validateKey(token);
+  }
+
+  private String validateKey(String token) throws InvalidFileException {
+    if (!KEY.matcher(token).matches()) {
+      String excerpt = token.substring(0, Math.min(token.length(), 40));
+      throw createException(
+          "expected a key in UTF-8, found \"" + excerpt.replaceAll("\\p{Cc}", "?") + "\"");
+    }
+    return token.toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns a scalar value; skips a list and returns null. */
+  private @Nullable String readValue(String key) throws InvalidFileException {
+    String token = readRequiredToken();
+    if (token.equals("]")) {
+      throw createException(key + " has no value");
+    }
+    if (token.equals("[")) {
+      for (int depth = 1; depth > 0; ) {
+        String nested = readRequiredToken();
+        depth += nested.equals("[") ? 1 : nested.equals("]") ? -1 : 0;
+      }
+      return null;
+    }
+    return token.startsWith("\"") ? decodeEntities(token.substring(1, token.length() - 1)) : token;
+  }
+
+  private static String decodeEntities(String value) {
+    return ENTITY
+        .matcher(value)
+        .replaceAll(match ->
+            Matcher.quoteReplacement(
+                switch (match.group(1)) {
+                  case "amp" -> "&";
+                  case "quot" -> "\"";
+                  case "lt" -> "<";
+                  case "gt" -> ">";
+                  default -> Character.toString(Integer.parseInt(match.group(1).substring(1)));
+                }));
+  }
+
+  private String readRequiredToken() throws InvalidFileException {
+    String token = readToken();
+    if (token.isEmpty()) {
+      throw createException("unexpected end of file; expected a value or \"]\"");
+    }
+    return token;
+  }
+
+  /** Returns a bracket, a word, a string with its quotes, or "" at the end of the file. */
+  private String readToken() throws InvalidFileException {
+    boolean inComment = false;
+    for (; offset < text.length(); advanceOffset()) {
+      char next = text.charAt(offset);
+      inComment = next == '#' || (inComment && next != '\n' && next != '\r');
+      if (!inComment && !Character.isWhitespace(next) && next != BYTE_ORDER_MARK) {
+        break;
+      }
+    }
+    tokenLine = line;
+    tokenColumn = offset - lineOffset + 1;
+    int start = offset;
+    int end = start;
+    if (text.startsWith("\"", start)) {
+      end = text.indexOf('"', start + 1) + 1;
+      if (end == 0) {
+        throw createException("the string has no closing quote");
+      }
+    } else if (text.startsWith("[", start) || text.startsWith("]", start)) {
+      end++;
+    } else {
+      while (end < text.length()
+          && !Character.isWhitespace(text.charAt(end))
+          && "[]\"".indexOf(text.charAt(end)) < 0) {
+        end++;
+      }
+    }
+    while (offset < end) {
+      advanceOffset();
+    }
+    return text.substring(start, end);
+  }
+
+  private void advanceOffset() {
+    if (text.charAt(offset++) == '\n') {
+      line++;
+      lineOffset = offset;
+    }
+  }
+
+  private InvalidFileException createException(String cause) {
+    return new InvalidFileException(file, tokenLine, tokenColumn, cause);
+  }
+}

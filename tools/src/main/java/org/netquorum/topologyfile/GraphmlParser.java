@@ -1,0 +1,164 @@
+package org.netquorum.topologyfile;
+
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import javax.xml.stream.Location;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.config.InvalidFileException;
+
+/** Parses GraphML with one flat graph. DTDs and external entities are never loaded. */
+final class GraphmlParser {
+  /** A {@code <key>} declaration; {@code domain} is its {@code for} attribute. */
+  private record Key(@Nullable Attribute attribute, String domain, @Nullable String defaultValue) {}
+
+  private final Path file;
+  private final XMLStreamReader reader;
+  private final Map<String, Key> keys = new LinkedHashMap<>();
+
+  private GraphmlParser(Path file, XMLStreamReader reader) {
+    this.file = file;
+    this.reader = reader;
+  }
+
+  static ParsedGraph parse(Path file, byte[] content) throws InvalidFileException {
+    XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+    factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+    factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+    // Without a DTD these limits count only predefined entities such as &amp; (0 is no limit).
+    factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
+    factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
+    try {
+      return new GraphmlParser(
+              file, factory.createXMLStreamReader(new ByteArrayInputStream(content)))
+          .parseDocument();
+    } catch (XMLStreamException e) {
+      String cause = String.valueOf(e.getMessage()).replaceFirst("(?s).*Message: ", "");
+      Location location = e.getLocation();
+      throw location == null
+          ? new InvalidFileException(file, cause)
+          : new InvalidFileException(
+              file, location.getLineNumber(), location.getColumnNumber(), cause);
+    }
+  }
+
+  private ParsedGraph parseDocument() throws XMLStreamException {
+    if (!advanceToChild() || !reader.getLocalName().equals("graphml")) {
+      throw createException("the root element must be <graphml>");
+    }
+    ParsedGraph graph = null;
+    while (advanceToChild()) {
+      switch (reader.getLocalName()) {
+        case "key" -> parseKey();
+        case "graph" -> {
+          if (graph != null) {
+            throw createException("a second <graph> is not supported");
+          }
+          graph = parseGraph();
+        }
+        default -> consumeText();
+      }
+    }
+    if (graph == null) {
+      throw createException("<graphml> contains no <graph>");
+    }
+    if (advanceToChild()) {
+      throw createException("unexpected content after </graphml>");
+    }
+    return graph;
+  }
+
+  private void parseKey() throws XMLStreamException {
+    String id = getAttribute("id", "");
+    Attribute attribute = Attribute.find(getAttribute("attr.name", id));
+    String domain = getAttribute("for", "all");
+    String defaultValue = null;
+    while (advanceToChild()) {
+      boolean isDefault = reader.getLocalName().equals("default");
+      String text = consumeText();
+      defaultValue = isDefault ? text : defaultValue;
+    }
+    keys.put(id, new Key(attribute, domain, defaultValue));
+  }
+
+  private ParsedGraph parseGraph() throws XMLStreamException {
+    ParsedGraph graph =
+        new ParsedGraph(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            getAttribute("edgedefault", "undirected").equals("directed"));
+    while (advanceToChild()) {
+      switch (reader.getLocalName()) {
+        case "node" -> graph.nodes().add(parseElement("node"));
+        case "edge" -> graph.edges().add(parseElement("edge"));
+        case "hyperedge" -> throw createException("<hyperedge> is not supported");
+        default -> consumeText();
+      }
+    }
+    return graph;
+  }
+
+  private Element parseElement(String domain) throws XMLStreamException {
+    Location location = reader.getLocation();
+    Element element = new Element(file, location.getLineNumber(), location.getColumnNumber());
+    for (int index = 0; index < reader.getAttributeCount(); index++) {
+      element.setIfAbsent(
+          Attribute.find(reader.getAttributeLocalName(index)), reader.getAttributeValue(index));
+    }
+    while (advanceToChild()) {
+      if (reader.getLocalName().equals("graph")) {
+        throw createException("a nested <graph> is not supported");
+      }
+      String keyId = getAttribute("key", "");
+      Key key = keys.get(keyId);
+      element.setIfAbsent(key == null ? Attribute.find(keyId) : key.attribute(), consumeText());
+    }
+    for (Key key : keys.values()) {
+      if (key.domain().equals(domain) || key.domain().equals("all")) {
+        element.setIfAbsent(key.attribute(), key.defaultValue());
+      }
+    }
+    return element;
+  }
+
+  /** Advances to the next child element; returns false at the end of the current element. */
+  private boolean advanceToChild() throws XMLStreamException {
+    while (reader.hasNext()) {
+      int event = reader.next();
+      if (event == XMLStreamConstants.START_ELEMENT || event == XMLStreamConstants.END_ELEMENT) {
+        return event == XMLStreamConstants.START_ELEMENT;
+      }
+    }
+    return false;
+  }
+
+  /** Consumes the current element and returns its text, including that of its descendants. */
+  private String consumeText() throws XMLStreamException {
+    StringBuilder text = new StringBuilder();
+    for (int depth = 1; depth > 0; ) {
+      switch (reader.next()) {
+        case XMLStreamConstants.START_ELEMENT -> depth++;
+        case XMLStreamConstants.END_ELEMENT -> depth--;
+        case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA ->
+            text.append(reader.getText());
+        default -> {}
+      }
+    }
+    return text.toString();
+  }
+
+  private String getAttribute(String name, String defaultValue) {
+    return Objects.requireNonNullElse(reader.getAttributeValue(null, name), defaultValue);
+  }
+
+  private XMLStreamException createException(String cause) {
+    return new XMLStreamException(cause, reader.getLocation());
+  }
+}
