@@ -1,0 +1,117 @@
+package org.netquorum.server.service;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.view.NetworkView;
+import org.netquorum.view.TopologyDifference;
+import org.netquorum.view.TopologySnapshot;
+
+/**
+ * One topology watch: a loop that sends the difference between the newest snapshot and what the
+ * client has. It takes no snapshot while the stream is not ready, so nothing queues for a slow
+ * client. Each step schedules the next one, so steps never overlap.
+ */
+final class ViewWatch {
+  private static final long MINIMUM_PERIOD_MILLIS = 10;
+
+  /** Lengthens the period of wide scopes, which bounds their share of the switch thread. */
+  private static final int LINKS_PER_PERIOD_MILLISECOND = 1000;
+
+  /** A message with no links renews the age label this often. */
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final NetworkView view;
+  private final ServerCallStreamObserver<TopologyView> stream;
+  private final Executor executor;
+  private final Runnable closeListener;
+  private final TopologyDifference difference = new TopologyDifference();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private ViewRequest request;
+  private long periodMillis = MINIMUM_PERIOD_MILLIS;
+  private long observedChangeCount = -1;
+  private long sentNanos = System.nanoTime() - HEARTBEAT_NANOS;
+
+  ViewWatch(
+      NetworkView view,
+      ViewRequest request,
+      ServerCallStreamObserver<TopologyView> stream,
+      Executor executor,
+      Runnable closeListener) {
+    this.view = view;
+    this.request = request;
+    this.stream = stream;
+    this.executor = executor;
+    this.closeListener = closeListener;
+  }
+
+  void start() {
+    stream.setOnCancelHandler(this::close);
+    scheduleStep(0);
+  }
+
+  private void scheduleStep(long delayMillis) {
+    CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, executor)
+        .execute(this::runStep);
+  }
+
+  private void runStep() {
+    if (closed.get()) {
+      return;
+    }
+    long changeCount = view.getLinkStates().getChangeCount();
+    if (!stream.isReady() || (changeCount == observedChangeCount && !isHeartbeatDue())) {
+      scheduleStep(periodMillis);
+      return;
+    }
+    observedChangeCount = changeCount;
+    view.readLocalTopology(request)
+        .thenAcceptAsync(this::sendDifference, executor)
+        .exceptionally(failure -> {
+          if (close()) {
+            ViewEndpoint.sendError(failure, stream);
+          }
+          return null;
+        });
+  }
+
+  private void sendDifference(TopologySnapshot snapshot) {
+    periodMillis = MINIMUM_PERIOD_MILLIS + snapshot.getLinkCount() / LINKS_PER_PERIOD_MILLISECOND;
+    TopologyView message;
+    try {
+      message = difference.buildMessage(snapshot);
+    } catch (NetquorumException _) {
+      // The snapshot aged past the bound while it waited; the next one names what is stale.
+      observedChangeCount = -1;
+      scheduleStep(periodMillis);
+      return;
+    }
+    request = request.toBuilder().setSessionToken(message.getSessionToken()).build();
+    if (message.getLinksCount() > 0 || isHeartbeatDue()) {
+      sentNanos = System.nanoTime();
+      stream.onNext(message);
+    }
+    if (message.getIncomplete()) {
+      observedChangeCount = -1;
+    }
+    scheduleStep(message.getIncomplete() ? 0 : periodMillis);
+  }
+
+  private boolean isHeartbeatDue() {
+    return System.nanoTime() - sentNanos >= HEARTBEAT_NANOS;
+  }
+
+  /** Returns false if the watch was closed before. */
+  private boolean close() {
+    boolean wasOpen = closed.compareAndSet(false, true);
+    if (wasOpen) {
+      closeListener.run();
+    }
+    return wasOpen;
+  }
+}

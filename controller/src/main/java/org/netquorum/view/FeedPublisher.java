@@ -1,0 +1,141 @@
+package org.netquorum.view;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.netquorum.model.SwitchObserver;
+
+/** Turns what the owned switches report into this controller's feed and its watermark. */
+final class FeedPublisher implements SwitchObserver {
+  /** A switch that has not vouched for this long is excluded, so that it delays no other switch. */
+  private static final long EXCLUSION_AGE_NANOS = 280 * ViewClock.MILLISECOND_NANOS;
+
+  /** Keeps the watermark before the port request of a switch that is being taken over. */
+  private static final long MINIMUM_AGE_NANOS = 100 * ViewClock.MILLISECOND_NANOS;
+
+  private static final int DECAY_PERIOD_TICKS = 16;
+
+  private final ViewClock clock;
+  private final FeedStore store;
+  private final TopologyTable table;
+  private final LoadPoller loadPoller;
+  private final Runnable changeListener;
+  private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
+
+  FeedPublisher(
+      ViewClock clock,
+      FeedStore store,
+      TopologyTable table,
+      LoadPoller loadPoller,
+      Runnable changeListener) {
+    this.clock = clock;
+    this.store = store;
+    this.table = table;
+    this.loadPoller = loadPoller;
+    this.changeListener = changeListener;
+  }
+
+  @Override
+  public void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos) {
+    OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
+    owned.epoch = epoch;
+    owned.reachable = true;
+    owned.vouchedNanos = requestNanos;
+    owned.excluded = isBehindWatermark(owned);
+    owned.replaceUpPorts(upPorts);
+    loadPoller.addSwitch(switchIndex, epoch);
+    publishReport(owned);
+  }
+
+  @Override
+  public void onPortChanged(int switchIndex, int port, boolean up) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null && owned.reachable && owned.setPortUp(port, up, clock.getNanos())) {
+      publishReport(owned);
+    }
+  }
+
+  @Override
+  public void onVouched(int switchIndex, long requestNanos) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned == null || !owned.reachable) {
+      return;
+    }
+    owned.vouchedNanos = Math.max(owned.vouchedNanos, requestNanos);
+    if (owned.excluded && !isBehindWatermark(owned)) {
+      owned.excluded = false;
+      publishReport(owned);
+    }
+  }
+
+  @Override
+  public void onUnreachable(int switchIndex, long epoch) {
+    OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
+    owned.epoch = epoch;
+    owned.reachable = false;
+    owned.excluded = false;
+    loadPoller.removeSwitch(switchIndex);
+    publishReport(owned);
+  }
+
+  @Override
+  public void onReleased(int switchIndex) {
+    OwnedSwitch owned = switches.remove(switchIndex);
+    if (owned != null) {
+      owned.excluded = true;
+      loadPoller.removeSwitch(switchIndex);
+      publishReport(owned);
+    }
+  }
+
+  @Override
+  public void onPortStatistics(
+      int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes) {
+    loadPoller.recordStatistics(switchIndex, requestNanos, ports, transmittedBytes);
+  }
+
+  void publishAddedLinks() {
+    for (OwnedSwitch owned : switches.values()) {
+      if (owned.hasUnreportedLinks(table.getInventory())) {
+        publishReport(owned);
+      }
+    }
+  }
+
+  void onTick() {
+    if (clock.getTick() % DECAY_PERIOD_TICKS == 0) {
+      long nowNanos = clock.getNanos();
+      for (OwnedSwitch owned : switches.values()) {
+        if (owned.decayPenalties(nowNanos)) {
+          publishReport(owned);
+        }
+      }
+    }
+  }
+
+  /** Moves the watermark to the oldest vouch, after excluding the switches that are late. */
+  void advanceWatermark() {
+    long nowNanos = clock.getNanos();
+    long watermarkNanos = nowNanos - MINIMUM_AGE_NANOS;
+    for (OwnedSwitch owned : switches.values()) {
+      if (!owned.reachable) {
+        continue;
+      }
+      if (nowNanos - owned.vouchedNanos <= EXCLUSION_AGE_NANOS) {
+        // An excluded switch also holds the watermark back, so that its next vouch includes it.
+        watermarkNanos = Math.min(watermarkNanos, owned.vouchedNanos);
+      } else if (!owned.excluded) {
+        owned.excluded = true;
+        publishReport(owned);
+      }
+    }
+    store.advanceWatermark(store.getLocalFeed(), watermarkNanos);
+  }
+
+  private boolean isBehindWatermark(OwnedSwitch owned) {
+    return owned.vouchedNanos < store.getLocalFeed().vouchedNanos;
+  }
+
+  private void publishReport(OwnedSwitch owned) {
+    store.publishReport(owned.createReport(table.getInventory()));
+    changeListener.run();
+  }
+}

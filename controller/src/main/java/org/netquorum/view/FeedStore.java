@@ -1,0 +1,182 @@
+package org.netquorum.view;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.view.wire.FeedCursor;
+import org.netquorum.view.wire.FeedDelta;
+import org.netquorum.view.wire.SwitchReport;
+import org.netquorum.view.wire.ViewMessage;
+
+/** The feeds of all owner processes, this one included. Keeps the topology table up to date. */
+final class FeedStore {
+  private static final int MAX_SWITCH_INDEX = 1 << 22;
+  private static final long FORWARDED_AGE_NANOS = 2 * ViewClock.MAX_AGE_NANOS;
+  private static final long RETENTION_TICKS = 20 * ViewClock.MAX_AGE_TICKS;
+
+  private final ViewClock clock;
+  private final TopologyTable table;
+  private final Feed localFeed;
+  private final Long2ObjectOpenHashMap<Feed> feedsByStream = new Long2ObjectOpenHashMap<>();
+  private final List<Feed> feeds = new ArrayList<>();
+  private long reportCount;
+
+  FeedStore(long localStream, ViewClock clock, TopologyTable table) {
+    this.clock = clock;
+    this.table = table;
+    localFeed = addFeed(localStream);
+  }
+
+  Feed getLocalFeed() {
+    return localFeed;
+  }
+
+  @Nullable Feed findFeed(long stream) {
+    return feedsByStream.get(stream);
+  }
+
+  /** Returns the number of switch reports applied since boot. */
+  long getReportCount() {
+    return reportCount;
+  }
+
+  /** Publishes a report of this controller under the next sequence. */
+  void publishReport(SwitchReport.Builder report) {
+    applyReport(localFeed, report.setSequence(advanceLocalSequence()).build());
+  }
+
+  long advanceLocalSequence() {
+    localFeed.changedTick = clock.getTick();
+    return ++localFeed.sequence;
+  }
+
+  void advanceWatermark(Feed feed, long vouchedNanos) {
+    if (vouchedNanos > feed.vouchedNanos) {
+      feed.vouchedNanos = vouchedNanos;
+      feed.refreshedTick = clock.getTick();
+      if (!feed.fresh && clock.isFresh(vouchedNanos)) {
+        table.setFeedFresh(feed, true);
+      }
+    }
+  }
+
+  /** Returns false, and applies nothing, if there is a gap before {@code delta}. */
+  boolean applyDelta(int senderId, FeedDelta delta, long echoNanos) throws IOException {
+    if (delta.getStream() == localFeed.stream) {
+      return true;
+    }
+    Feed known = feedsByStream.get(delta.getStream());
+    Feed feed = known == null ? addFeed(delta.getStream()) : known;
+    if (delta.getFromSequence() > feed.sequence) {
+      return false;
+    }
+    if (delta.getToSequence() > feed.sequence) {
+      validateReports(delta);
+      for (SwitchReport report : delta.getReportsList()) {
+        if (report.getSequence() > feed.sequence) {
+          applyReport(feed, report);
+        }
+      }
+      feed.sequence = delta.getToSequence();
+      feed.changedTick = clock.getTick();
+      feed.topologyWriteQuorum = Math.max(1, delta.getTopologyWriteQuorum());
+      feed.loadWriteQuorum = Math.max(1, delta.getLoadWriteQuorum());
+    }
+    feed.advancePeerSequence(senderId, delta.getToSequence());
+    advanceWatermark(feed, ViewClock.decodeVouchedNanos(echoNanos, delta.getAgeMicros()));
+    return true;
+  }
+
+  void applyCursor(int senderId, FeedCursor cursor) {
+    Feed feed = feedsByStream.get(cursor.getStream());
+    if (feed != null) {
+      feed.setPeerSequence(senderId, Math.max(0, cursor.getSequence()));
+    }
+  }
+
+  /** Replaces all assumptions about the peer: it lacks every feed that has no cursor. */
+  void applyCompleteCursors(int senderId, List<FeedCursor> cursors) {
+    feeds.forEach(feed -> feed.setPeerSequence(senderId, 0));
+    cursors.forEach(cursor -> applyCursor(senderId, cursor));
+  }
+
+  void addCursors(ViewMessage.Builder message) {
+    feeds.forEach(feed -> message.addCursors(feed.createCursor()));
+  }
+
+  /** Returns whether the peer lacks a change of a feed whose controller passes {@code filter}. */
+  boolean hasChanges(int peerId, IntPredicate filter) {
+    long nowNanos = clock.getNanos();
+    for (Feed feed : feeds) {
+      if (feed.getPeerSequence(peerId) < feed.sequence
+          && isForwarded(feed, peerId, filter, nowNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Adds the watermark, and what the peer lacks, of each feed that passes {@code filter}. */
+  void addDeltas(ViewMessage.Builder message, int peerId, IntPredicate filter) {
+    long nowNanos = clock.getNanos();
+    for (Feed feed : feeds) {
+      if (isForwarded(feed, peerId, filter, nowNanos)) {
+        message.addDeltas(feed.createDelta(feed.getPeerSequence(peerId), nowNanos));
+        feed.advancePeerSequence(peerId, feed.sequence);
+      }
+    }
+  }
+
+  /** Marks overdue values as stale, and forgets the feeds of processes that have ended. */
+  void expireFeeds() {
+    long oldestNanos = clock.getNanos();
+    for (Iterator<Feed> iterator = feeds.iterator(); iterator.hasNext(); ) {
+      Feed feed = iterator.next();
+      if (feed.fresh && !clock.isFresh(feed.vouchedNanos)) {
+        table.setFeedFresh(feed, false);
+      }
+      if (feed.fresh) {
+        oldestNanos = Math.min(oldestNanos, feed.vouchedNanos);
+      } else if (feed.stream != localFeed.stream
+          && clock.getTicksSince(feed.refreshedTick) > RETENTION_TICKS) {
+        iterator.remove();
+        feedsByStream.remove(feed.stream);
+        feed.getReports().clear();
+      }
+    }
+    table.completeExpiry(oldestNanos);
+  }
+
+  private static boolean isForwarded(Feed feed, int peerId, IntPredicate filter, long nowNanos) {
+    int controllerId = Peers.getControllerId(feed.stream);
+    return controllerId != peerId
+        && nowNanos - feed.vouchedNanos < FORWARDED_AGE_NANOS
+        && filter.test(controllerId);
+  }
+
+  private static void validateReports(FeedDelta delta) throws IOException {
+    for (SwitchReport report : delta.getReportsList()) {
+      if (report.getSwitchIndex() < 0 || report.getSwitchIndex() > MAX_SWITCH_INDEX) {
+        throw new IOException(
+            "switch_index " + report.getSwitchIndex() + " is not in 0.." + MAX_SWITCH_INDEX);
+      }
+    }
+  }
+
+  private void applyReport(Feed feed, SwitchReport report) {
+    reportCount++;
+    feed.putReport(report);
+    table.applyReport(feed, report);
+  }
+
+  private Feed addFeed(long stream) {
+    Feed feed = new Feed(stream, clock.getTick());
+    feedsByStream.put(stream, feed);
+    feeds.add(feed);
+    return feed;
+  }
+}

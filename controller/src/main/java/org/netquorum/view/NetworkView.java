@@ -1,0 +1,293 @@
+package org.netquorum.view;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.QuorumSize;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.netquorum.model.SwitchObserver;
+import org.netquorum.view.wire.LoadReply;
+import org.netquorum.view.wire.LoadRequest;
+import org.netquorum.view.wire.ViewMessage;
+
+/**
+ * This controller's replica of the topology and load classes. It runs on the switch thread; all
+ * public methods are callable from any thread.
+ */
+public final class NetworkView implements WeakQuorums {
+  /** The first change is sent at once, and later ones at most this often. */
+  private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
+
+  private static final int MAX_PENDING_READS = 1024;
+
+  private final Scheduler scheduler;
+  private final Supplier<Inventory> inventorySupplier;
+  private final ViewClock clock;
+  private final Peers peers;
+  private final TopologyTable table;
+  private final FeedStore store;
+  private final FeedPublisher publisher;
+  private final FeedExchange exchange;
+  private final QuorumWriter quorumWriter;
+  private final QuorumReader quorumReader;
+  private final SessionGate gate;
+  private final TopologyReader topologyReader;
+  private final LoadReplica loadReplica;
+  private final LoadReader loadReader;
+  private final ViewScope.Resolver scopeResolver = new ViewScope.Resolver();
+  private final Semaphore readPermits = new Semaphore(MAX_PENDING_READS);
+  private int topologyReadQuorum = 1;
+  private boolean flushPending;
+  private long flushedNanos = ViewClock.NEVER;
+  private long topologyReadCount;
+  private long loadReadCount;
+  private volatile Counters counters = new Counters(0, 0, 0, 0);
+
+  /** {@code statisticsRequester} asks an owned switch, by index, for its port statistics. */
+  public NetworkView(
+      Member localMember,
+      Supplier<List<Member>> members,
+      Supplier<Inventory> inventory,
+      PeerHealth health,
+      PeerChannel channel,
+      Scheduler scheduler,
+      RandomGenerator random,
+      IntConsumer statisticsRequester) {
+    this.scheduler = scheduler;
+    inventorySupplier = inventory;
+    clock = new ViewClock(scheduler);
+    peers = new Peers(localMember, members, health, channel, clock, random);
+    table = new TopologyTable(clock);
+    store = new FeedStore(peers.getLocalStream(), clock, table);
+    LoadPoller poller = new LoadPoller(clock, statisticsRequester);
+    publisher = new FeedPublisher(clock, store, table, poller, this::requestFlush);
+    exchange = new FeedExchange(peers, clock, store);
+    quorumWriter = new QuorumWriter(peers, clock, store);
+    quorumReader = new QuorumReader(peers, clock, store);
+    gate = new SessionGate(clock, store, table);
+    topologyReader = new TopologyReader(peers, clock, store, table, gate, quorumReader);
+    loadReplica = new LoadReplica(peers, clock, store.getLocalFeed(), poller);
+    loadReader = new LoadReader(peers, clock, table, gate, loadReplica);
+    channel.setReceiver(this::receiveMessage);
+  }
+
+  public void start() {
+    scheduler.execute(() -> scheduler.repeat(ViewClock.TICK_NANOS, this::runTick));
+  }
+
+  /** Returns the observer that southbound calls on the switch thread. */
+  public SwitchObserver getObserver() {
+    return publisher;
+  }
+
+  public LinkStateTable getLinkStates() {
+    return table;
+  }
+
+  /** Returns the number of links that are neither stale nor unreachable. */
+  public int getFreshLinkCount() {
+    return table.getFreshLinkCount();
+  }
+
+  @Override
+  public double getAgeMillis() {
+    return table.getAgeNanos() / 1e6;
+  }
+
+  @Override
+  public Counters getCounters() {
+    return counters;
+  }
+
+  @Override
+  public void setQuorum(StateClass stateClass, QuorumSize size) {
+    scheduler.execute(() -> {
+      if (stateClass == StateClass.TOPOLOGY) {
+        quorumWriter.setWriteQuorum(size.write());
+        topologyReadQuorum = size.read();
+      } else {
+        store.getLocalFeed().loadWriteQuorum = size.write();
+        store.advanceLocalSequence();
+        loadReader.setReadQuorum(size.read());
+      }
+    });
+  }
+
+  /** Reads R replicas. The future completes on the switch thread, so build the reply elsewhere. */
+  public CompletableFuture<TopologySnapshot> readTopology(ViewRequest request) {
+    return startRead(
+        request,
+        read -> {
+          topologyReadCount++;
+          topologyReader.readTopology(read, topologyReadQuorum);
+        });
+  }
+
+  /** As {@link #readTopology}, with R = 1 and uncounted; for watches. */
+  public CompletableFuture<TopologySnapshot> readLocalTopology(ViewRequest request) {
+    return startRead(request, read -> topologyReader.readTopology(read, 1));
+  }
+
+  /** The future completes on the switch thread, so build the reply elsewhere. */
+  public CompletableFuture<LoadSnapshot> readLoad(ViewRequest request) {
+    return startRead(
+        request,
+        read -> {
+          loadReadCount++;
+          loadReader.readLoad(read);
+        });
+  }
+
+  private <T> CompletableFuture<T> startRead(ViewRequest request, Consumer<ViewRead<T>> reader) {
+    SessionToken token;
+    try {
+      token = SessionToken.parse(request.getSessionToken());
+    } catch (NetquorumException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (!readPermits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new NetquorumException(
+              Reason.OVERLOADED, MAX_PENDING_READS + " view reads are already in progress"));
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    result.whenComplete((_, _) -> readPermits.release());
+    Runnable action =
+        () -> {
+          try {
+            reader.accept(
+                new ViewRead<>(resolveScope(request, token), token, request.getPartial(), result));
+          } catch (NetquorumException failure) {
+            result.completeExceptionally(failure);
+          }
+        };
+    scheduler.execute(() -> {
+      refreshInventory();
+      gate.runWhenSatisfied(token, action);
+    });
+    return result;
+  }
+
+  private ViewScope resolveScope(ViewRequest request, SessionToken token) {
+    Inventory inventory = table.getInventory();
+    if (token.getInventoryRevision() > inventory.getRevision()) {
+      throw new NetquorumException(
+          Reason.STALE_VIEW,
+          "session_token has inventory revision %d, and this controller has only %d"
+              .formatted(token.getInventoryRevision(), inventory.getRevision()));
+    }
+    token.recordInventory(inventory);
+    return scopeResolver.resolveScope(inventory, request);
+  }
+
+  private void refreshInventory() {
+    Inventory inventory = inventorySupplier.get();
+    if (inventory.getRevision() > table.getInventory().getRevision()) {
+      table.setInventory(inventory);
+      publisher.publishAddedLinks();
+    }
+  }
+
+  private void runTick() {
+    clock.advanceTick();
+    peers.refreshMembers();
+    refreshInventory();
+    publisher.onTick();
+    publisher.advanceWatermark();
+    store.expireFeeds();
+    exchange.sendHeartbeats(FLUSH_SPACING_NANOS);
+    quorumWriter.onTick();
+    quorumReader.onTick();
+    gate.releaseWaiters();
+    loadReplica.onTick();
+    loadReader.onTick();
+    counters =
+        new Counters(
+            store.getReportCount(),
+            topologyReadCount,
+            loadReadCount,
+            quorumWriter.getUnacknowledgedCount());
+  }
+
+  private void requestFlush() {
+    if (flushPending) {
+      return;
+    }
+    flushPending = true;
+    long delayNanos = flushedNanos + FLUSH_SPACING_NANOS - clock.getNanos();
+    if (delayNanos > 0) {
+      scheduler.schedule(delayNanos, this::flushChanges);
+    } else {
+      scheduler.execute(this::flushChanges);
+    }
+  }
+
+  private void flushChanges() {
+    publisher.advanceWatermark();
+    flushPending = false;
+    if (exchange.sendChanges()) {
+      flushedNanos = clock.getNanos();
+    }
+    quorumWriter.sendWrites();
+  }
+
+  private void receiveMessage(int senderId, byte[] bytes) throws IOException {
+    ViewMessage message = ViewMessage.parseFrom(bytes);
+    long echoNanos = peers.recordReceipt(senderId, message);
+    long previousReportCount = store.getReportCount();
+    exchange.receiveFeeds(senderId, message, echoNanos);
+    switch (message.getRequestCase()) {
+      case PING -> peers.send(senderId, ViewMessage.newBuilder());
+      case WRITE -> quorumWriter.acknowledgeWrite(senderId, message.getStream());
+      case WRITE_ACKNOWLEDGEMENT ->
+          quorumWriter.receiveAcknowledgement(senderId, message.getWriteAcknowledgement());
+      case READ_ROUND -> quorumReader.answerRequest(senderId, message);
+      case READ_ROUND_REPLY -> {
+        // Without a current echo, the reply answers a request of an earlier process.
+        if (echoNanos != ViewClock.NEVER) {
+          quorumReader.receiveReply(senderId, message.getReadRoundReply());
+        }
+      }
+      case LOAD_REQUEST -> answerLoadRequest(senderId, message.getLoadRequest());
+      case LOAD_REPLY ->
+          loadReader.receiveReply(
+              message.getLoadReply().getRequestId(), message.getLoadReply().getUpdate(), echoNanos);
+      case LOAD_INTEREST -> loadReplica.recordInterest(message.getLoadInterest());
+      case LOAD_UPDATE -> loadReplica.applyUpdate(message.getLoadUpdate(), echoNanos);
+      case REQUEST_NOT_SET -> {}
+    }
+    if (store.getReportCount() != previousReportCount) {
+      if (exchange.isRelaying()) {
+        requestFlush();
+      }
+      gate.releaseWaiters();
+    }
+  }
+
+  private void answerLoadRequest(int senderId, LoadRequest request) {
+    loadReplica.answerRequest(
+        request,
+        update ->
+            peers.send(
+                senderId,
+                ViewMessage.newBuilder()
+                    .setLoadReply(
+                        LoadReply.newBuilder()
+                            .setRequestId(request.getRequestId())
+                            .setUpdate(update))));
+  }
+}

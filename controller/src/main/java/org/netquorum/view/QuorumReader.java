@@ -1,0 +1,91 @@
+package org.netquorum.view;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.view.wire.ViewMessage;
+
+/**
+ * Merges the feeds of other replicas into the local one before a read. Concurrent reads share a
+ * round, but never one that began before them.
+ */
+final class QuorumReader {
+  private static final int TIMEOUT_TICKS = 12;
+
+  private static final class Round {
+    final Set<Integer> awaitedIds = new TreeSet<>();
+    final List<IntConsumer> callbacks = new ArrayList<>();
+    int replicaCount = 1;
+    long startTick;
+  }
+
+  private final Peers peers;
+  private final ViewClock clock;
+  private final FeedStore store;
+  private Round nextRound = new Round();
+  private @Nullable Round activeRound;
+  private long roundNumber;
+
+  QuorumReader(Peers peers, ViewClock clock, FeedStore store) {
+    this.peers = peers;
+    this.clock = clock;
+    this.store = store;
+  }
+
+  /** Passes {@code callback} the number of replicas merged, the local one included. */
+  void consultPeers(Collection<Integer> peerIds, IntConsumer callback) {
+    if (peerIds.isEmpty()) {
+      callback.accept(1);
+      return;
+    }
+    nextRound.awaitedIds.addAll(peerIds);
+    nextRound.callbacks.add(callback);
+    startRound();
+  }
+
+  void answerRequest(int senderId, ViewMessage request) {
+    store.applyCompleteCursors(senderId, request.getCursorsList());
+    ViewMessage.Builder reply = ViewMessage.newBuilder().setReadRoundReply(request.getReadRound());
+    store.addDeltas(reply, senderId, _ -> true);
+    peers.send(senderId, reply);
+  }
+
+  void receiveReply(int senderId, long number) {
+    Round round = activeRound;
+    if (round != null && number == roundNumber && round.awaitedIds.remove(senderId)) {
+      round.replicaCount++;
+      if (round.awaitedIds.isEmpty()) {
+        finishRound(round);
+      }
+    }
+  }
+
+  void onTick() {
+    if (activeRound != null && clock.getTicksSince(activeRound.startTick) > TIMEOUT_TICKS) {
+      finishRound(activeRound);
+    }
+  }
+
+  private void startRound() {
+    if (activeRound != null || nextRound.callbacks.isEmpty()) {
+      return;
+    }
+    Round round = nextRound;
+    nextRound = new Round();
+    activeRound = round;
+    round.startTick = clock.getTick();
+    ViewMessage.Builder request = ViewMessage.newBuilder().setReadRound(++roundNumber);
+    store.addCursors(request);
+    round.awaitedIds.forEach(id -> peers.send(id, request));
+  }
+
+  private void finishRound(Round round) {
+    activeRound = null;
+    round.callbacks.forEach(callback -> callback.accept(round.replicaCount));
+    startRound();
+  }
+}

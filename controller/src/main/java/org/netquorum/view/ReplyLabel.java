@@ -1,0 +1,49 @@
+package org.netquorum.view;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
+
+/** The parts that topology and load replies share. Immutable, and usable on any thread. */
+record ReplyLabel(
+    ViewClock clock,
+    Inventory inventory,
+    long vouchedNanos,
+    BitSet staleSwitches,
+    String sessionToken,
+    boolean quorumsIntersect) {
+  private static final int NAMED_SWITCH_COUNT = 5;
+
+  /** Returns the age now, or throws {@code STALE_VIEW} if it exceeds the bound. */
+  double checkAgeMillis() {
+    long ageNanos = clock.getAgeNanos(vouchedNanos);
+    double ageMillis = Math.ceilDiv(ageNanos, 1000) / 1000.0;
+    if (ageNanos > ViewClock.MAX_AGE_NANOS) {
+      throw new NetquorumException(
+          Reason.STALE_VIEW, "the reply has age_ms " + ageMillis + "; the limit is 500");
+    }
+    return ageMillis;
+  }
+
+  List<String> getStaleSwitchIds() {
+    return staleSwitches.stream().mapToObj(index -> inventory.getSwitch(index).id()).toList();
+  }
+
+  NetquorumException createStaleError() {
+    int count = staleSwitches.cardinality();
+    String names =
+        staleSwitches.stream()
+            .limit(NAMED_SWITCH_COUNT)
+            .mapToObj(index -> inventory.getSwitch(index).id())
+            .collect(Collectors.joining(", ", "", count > NAMED_SWITCH_COUNT ? ", ..." : ""));
+    return new NetquorumException(
+        Reason.STALE_VIEW,
+        count
+            + " switch(es) have not confirmed their state within 500 ms: "
+            + names
+            + "; narrow the scope, or set partial to read the rest");
+  }
+}

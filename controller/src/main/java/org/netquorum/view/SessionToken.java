@@ -1,0 +1,100 @@
+package org.netquorum.view;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
+import org.netquorum.view.wire.Session;
+
+/**
+ * What a client has read: one position per owner process, so its size does not depend on the number
+ * of switches. Not thread-safe.
+ */
+final class SessionToken {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_LENGTH = 16_384;
+
+  private final Map<Long, Session.Position.Builder> positionsByStream = new TreeMap<>();
+  private long inventoryRevision;
+
+  /** Parses {@code text}; the empty string starts a session. */
+  static SessionToken parse(String text) {
+    SessionToken token = new SessionToken();
+    if (text.isEmpty()) {
+      return token;
+    }
+    if (text.length() > MAX_LENGTH) {
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT,
+          "session_token has " + text.length() + " characters; the limit is " + MAX_LENGTH);
+    }
+    Session session;
+    try {
+      session = Session.parseFrom(Base64.getUrlDecoder().decode(text));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      throw createMalformedError(text);
+    }
+    if (session.getFormatVersion() != FORMAT_VERSION) {
+      throw createMalformedError(text);
+    }
+    token.inventoryRevision = session.getInventoryRevision();
+    for (Session.Position position : session.getPositionsList()) {
+      token.positionsByStream.put(position.getStream(), position.toBuilder());
+    }
+    return token;
+  }
+
+  String encode() {
+    Session.Builder session =
+        Session.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setInventoryRevision(inventoryRevision);
+    positionsByStream.values().forEach(session::addPositions);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
+  }
+
+  long getInventoryRevision() {
+    return inventoryRevision;
+  }
+
+  /** Returns a modifiable view. */
+  Collection<Session.Position.Builder> getPositions() {
+    return positionsByStream.values();
+  }
+
+  long getLoadSequence(long stream) {
+    Session.Position.Builder position = positionsByStream.get(stream);
+    return position == null ? 0 : position.getLoadSequence();
+  }
+
+  void recordInventory(Inventory inventory) {
+    inventoryRevision = Math.max(inventoryRevision, inventory.getRevision());
+  }
+
+  void recordTopology(Feed feed) {
+    Session.Position.Builder position = getOrCreatePosition(feed.stream);
+    position.setTopologySequence(Math.max(position.getTopologySequence(), feed.sequence));
+  }
+
+  void recordLoad(long stream, long sequence) {
+    Session.Position.Builder position = getOrCreatePosition(stream);
+    position.setLoadSequence(Math.max(position.getLoadSequence(), sequence));
+  }
+
+  private Session.Position.Builder getOrCreatePosition(long stream) {
+    return positionsByStream.computeIfAbsent(
+        stream, _ -> Session.Position.newBuilder().setStream(stream));
+  }
+
+  private static NetquorumException createMalformedError(String text) {
+    return new NetquorumException(
+        Reason.INVALID_ARGUMENT,
+        "session_token \""
+            + text.substring(0, Math.min(text.length(), 40))
+            + "\" is not a token from an earlier reply");
+  }
+}

@@ -1,0 +1,117 @@
+package org.netquorum.view;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.netquorum.model.LinkState;
+
+/** Reads the topology from R replicas, and from the owners themselves if the relays are late. */
+final class TopologyReader {
+  private static final int MAX_CONSULTED_OWNERS = 12;
+
+  private final Peers peers;
+  private final ViewClock clock;
+  private final FeedStore store;
+  private final TopologyTable table;
+  private final SessionGate gate;
+  private final QuorumReader quorumReader;
+
+  TopologyReader(
+      Peers peers,
+      ViewClock clock,
+      FeedStore store,
+      TopologyTable table,
+      SessionGate gate,
+      QuorumReader quorumReader) {
+    this.peers = peers;
+    this.clock = clock;
+    this.store = store;
+    this.table = table;
+    this.gate = gate;
+    this.quorumReader = quorumReader;
+  }
+
+  void readTopology(ViewRead<TopologySnapshot> read, int readQuorum) {
+    quorumReader.consultPeers(
+        peers.findNearestPeers(readQuorum - 1),
+        replicaCount -> completeRead(read, replicaCount, true));
+  }
+
+  private void completeRead(ViewRead<TopologySnapshot> read, int replicaCount, boolean mayWiden) {
+    store.expireFeeds();
+    ViewScope scope = read.scope();
+    int[] links = scope.links();
+    byte[] flags = new byte[links.length];
+    BitSet staleSwitches = new BitSet();
+    boolean complete = true;
+    for (int position = 0; position < links.length; position++) {
+      int link = links[position];
+      flags[position] = table.getLinkFlags(link);
+      if (PortFlags.getLinkState(flags[position]) == LinkState.STALE) {
+        boolean sourceStale = markStaleEnd(link, staleSwitches);
+        markStaleEnd(link ^ 1, staleSwitches);
+        // A region stays readable when a partition hides the far end of its border links.
+        complete &= !sourceStale && scope.borderLinks().get(position);
+      }
+    }
+    if (complete || read.partial()) {
+      read.result()
+          .complete(
+              new TopologySnapshot(scope, flags, createLabel(read, staleSwitches, replicaCount)));
+      return;
+    }
+    Set<Integer> ownerIds = mayWiden ? findLateOwners(staleSwitches) : Set.of();
+    if (ownerIds.isEmpty()) {
+      read.result()
+          .completeExceptionally(createLabel(read, staleSwitches, replicaCount).createStaleError());
+    } else {
+      quorumReader.consultPeers(ownerIds, _ -> completeRead(read, replicaCount, false));
+    }
+  }
+
+  private boolean markStaleEnd(int directedLink, BitSet staleSwitches) {
+    boolean stale = table.isEndStale(directedLink);
+    if (stale) {
+      staleSwitches.set(table.getInventory().getSource(directedLink));
+    }
+    return stale;
+  }
+
+  private Set<Integer> findLateOwners(BitSet staleSwitches) {
+    Set<Integer> ownerIds = new TreeSet<>();
+    staleSwitches.stream()
+        .mapToObj(table::findEntry)
+        .filter(entry -> entry != null && !entry.feed.fresh)
+        .map(entry -> Peers.getControllerId(entry.feed.stream))
+        .distinct()
+        .filter(id -> id != peers.getLocalId() && peers.isAlive(id))
+        .limit(MAX_CONSULTED_OWNERS)
+        .forEach(ownerIds::add);
+    return ownerIds;
+  }
+
+  private ReplyLabel createLabel(ViewRead<?> read, BitSet staleSwitches, int replicaCount) {
+    long vouchedNanos = clock.getNanos();
+    boolean quorumsIntersect = true;
+    LongOpenHashSet sourceStreams = new LongOpenHashSet();
+    for (int switchIndex : read.scope().endSwitches()) {
+      TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
+      if (entry == null) {
+        continue;
+      }
+      vouchedNanos = Math.min(vouchedNanos, entry.getVouchedNanos());
+      if (sourceStreams.add(entry.feed.stream)) {
+        read.token().recordTopology(entry.feed);
+        quorumsIntersect &= entry.feed.topologyWriteQuorum + replicaCount > peers.getMemberCount();
+      }
+    }
+    return new ReplyLabel(
+        clock,
+        read.scope().inventory(),
+        vouchedNanos,
+        staleSwitches,
+        gate.encodeToken(read.token()),
+        quorumsIntersect);
+  }
+}

@@ -1,0 +1,73 @@
+package org.netquorum.view;
+
+import org.netquorum.model.Scheduler;
+
+/**
+ * Local time with bounded errors: {@link #getNanos} may step forward, so its differences are upper
+ * bounds of elapsed time; timers never fire early, so differences of {@link #getTick} are lower
+ * bounds.
+ */
+final class ViewClock {
+  static final long MILLISECOND_NANOS = 1_000_000;
+  static final long TICK_NANOS = 16 * MILLISECOND_NANOS;
+  static final long MAX_AGE_NANOS = 500 * MILLISECOND_NANOS;
+
+  /** A tick difference that proves that more than {@link #MAX_AGE_NANOS} has elapsed. */
+  static final long MAX_AGE_TICKS = MAX_AGE_NANOS / TICK_NANOS + 2;
+
+  /** The age at which a value becomes stale, so that reading it has time to complete. */
+  static final long STALE_AGE_NANOS = 475 * MILLISECOND_NANOS;
+
+  /** A time or tick before all others, whose differences do not overflow. */
+  static final long NEVER = Long.MIN_VALUE / 4;
+
+  /** Ages are increased by 1 part in this many, for clocks that run slow. */
+  private static final long DRIFT_DIVISOR = 200;
+
+  private final Scheduler scheduler;
+  private long tick;
+
+  ViewClock(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  long getNanos() {
+    return scheduler.getNanos();
+  }
+
+  long getTick() {
+    return tick;
+  }
+
+  long getTicksSince(long earlierTick) {
+    return tick - earlierTick;
+  }
+
+  void advanceTick() {
+    tick++;
+  }
+
+  /** Returns the age label of a value vouched for at {@code vouchedNanos}. Any thread. */
+  long getAgeNanos(long vouchedNanos) {
+    long elapsedNanos = getNanos() - vouchedNanos;
+    return elapsedNanos + elapsedNanos / DRIFT_DIVISOR;
+  }
+
+  boolean isFresh(long vouchedNanos) {
+    return getAgeNanos(vouchedNanos) <= STALE_AGE_NANOS;
+  }
+
+  /** Returns the age to put in a peer message, rounded up. */
+  static int encodeAgeMicros(long nowNanos, long vouchedNanos) {
+    return Math.toIntExact(Math.ceilDiv(nowNanos - vouchedNanos, 1000));
+  }
+
+  /**
+   * Returns a local time no later than the vouch that a peer reported with {@code ageMicros}. The
+   * peer measured that age after it received the local timestamp {@code echoNanos}, so no two
+   * clocks are compared.
+   */
+  static long decodeVouchedNanos(long echoNanos, int ageMicros) {
+    return echoNanos == NEVER ? NEVER : echoNanos - 1000 * Integer.toUnsignedLong(ageMicros);
+  }
+}

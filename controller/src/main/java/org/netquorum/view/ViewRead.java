@@ -1,0 +1,7 @@
+package org.netquorum.view;
+
+import java.util.concurrent.CompletableFuture;
+
+/** An admitted read whose scope is resolved and whose session token the local replica satisfies. */
+record ViewRead<T>(
+    ViewScope scope, SessionToken token, boolean partial, CompletableFuture<T> result) {}
