@@ -50,6 +50,13 @@ public final class NetquorumException extends RuntimeException {
     return trailers.containsKey(REASON_KEY);
   }
 
+  /** Returns the reason in {@code trailers}, or {@code OUTCOME_UNKNOWN} if there is no known one. */
+  public static Reason parseReason(Metadata trailers) {
+    String name = trailers.get(REASON_KEY);
+    var value = name == null ? null : Reason.getDescriptor().findValueByName(name);
+    return value == null ? Reason.OUTCOME_UNKNOWN : Reason.valueOf(value);
+  }
+
   /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */
   public static NetquorumException fromThrowable(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
@@ -59,10 +66,9 @@ public final class NetquorumException extends RuntimeException {
       return known;
     }
     Metadata trailers = Status.trailersFromThrowable(failure);
-    String name = trailers == null ? null : trailers.get(REASON_KEY);
     Status status = Status.fromThrowable(failure);
     return new NetquorumException(
-        name == null ? Reason.OUTCOME_UNKNOWN : Reason.valueOf(name),
+        trailers == null ? Reason.OUTCOME_UNKNOWN : parseReason(trailers),
         Objects.requireNonNullElse(status.getDescription(), failure.toString()));
   }
 }

@@ -1,0 +1,75 @@
+package org.netquorum.server.api;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.client.NetquorumException;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.MethodDescriptor;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.google.protobuf.Message;
+/** A unary gRPC call made for an HTTP request. It is cancelled if the connection closes first. */
+final class LocalCall<Q, R> extends ServerCall<Q, R> {
+  private final MethodDescriptor<Q, R> descriptor;
+  private final Executor eventLoop;
+  private final CompletableFuture<Message> result = new CompletableFuture<>();
+  private @Nullable Message response;
+  private volatile boolean cancelled;
+
+  private LocalCall(MethodDescriptor<Q, R> descriptor, Executor eventLoop) {
+    this.descriptor = descriptor;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Calls {@code method}. The future completes on the event loop of {@code context}. */
+  static <Q, R> CompletableFuture<Message> start(ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
+    LocalCall<Q, R> call = new LocalCall<>(method.getMethodDescriptor(), context.eventLoop().withoutContext());
+    Listener<Q> listener = method.getServerCallHandler().startCall(call, new Metadata());
+    listener.onMessage(request);
+    listener.onHalfClose();
+    context.log().whenComplete().thenRun(() -> {
+      if (call.result.isDone()) {
+        listener.onComplete();
+      } else {
+        call.cancelled = true;
+        listener.onCancel();
+      }
+    });
+    return call.result;
+  }
+
+  @Override
+  public void request(int messageCount) {}
+
+  @Override
+  public void sendHeaders(Metadata headers) {}
+
+  @Override
+  public void sendMessage(R message) {
+    response = (Message) message;
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    eventLoop.execute(() -> {
+      if (status.isOk() && response != null) {
+        result.complete(response);
+      } else {
+        result.completeExceptionally(NetquorumException.fromThrowable(status.asRuntimeException(trailers)));
+      }
+    });
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  @Override
+  public MethodDescriptor<Q, R> getMethodDescriptor() {
+    return descriptor;
+  }
+}
