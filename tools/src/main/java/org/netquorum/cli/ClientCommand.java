@@ -1,0 +1,52 @@
+package org.netquorum.cli;
+
+import java.io.IOException;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.server.api.JsonMessageWriter;
+import picocli.CommandLine.Mixin;
+import com.google.protobuf.Message;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+/** A command that gets one response from a cluster, and prints it as a table or as JSON. */
+@SuppressWarnings("NullAway.Init")
+abstract class ClientCommand<R extends Message> implements Callable<Integer> {
+  @Spec CommandSpec command;
+  @Mixin private ClientOptions options;
+
+  @Option(names = "--json", description = "Print the response, or the error, as the HTTP API does.")
+  private boolean json;
+
+  abstract R sendRequest(NetquorumClient client) throws IOException;
+
+  abstract void printResponse(R response, PrintWriter output);
+
+  int getExitCode(R response) {
+    return 0;
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    PrintWriter output = command.commandLine().getOut();
+    try (NetquorumClient client = options.connect()) {
+      R response = sendRequest(client);
+      if (json) {
+        output.print(new String(JsonMessageWriter.toJson(response), StandardCharsets.UTF_8));
+      } else {
+        printResponse(response, output);
+      }
+      return getExitCode(response);
+    } catch (NetquorumException failure) {
+      if (json) {
+        output.print(new String(JsonMessageWriter.toJson(failure), StandardCharsets.UTF_8));
+      }
+      throw failure;
+    } finally {
+      output.flush();
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.netquorum.cli;
+
+import org.netquorum.client.NetquorumClient;
+import picocli.CommandLine.Parameters;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import org.netquorum.api.SwitchOwner;
+import org.netquorum.api.GetOwnerRequest;
+@Command(name = "owner", description = "Show the controller that owns a switch.")
+@SuppressWarnings("NullAway.Init")
+final class OwnerCommand extends ClientCommand<SwitchOwner> {
+  @Parameters(index = "0", paramLabel = "SWITCH", description = "The switch's id.")
+  private String id;
+
+  @Override
+  SwitchOwner sendRequest(NetquorumClient client) {
+    return client.getOwner(GetOwnerRequest.newBuilder().setId(id).build());
+  }
+
+  @Override
+  void printResponse(SwitchOwner owner, PrintWriter output) {
+    new Table("SWITCH", "CONTROLLER", "EPOCH").addRow(owner.getSwitch(), owner.getController(), owner.getEpoch()).print(output);
+  }
+}

@@ -1,0 +1,62 @@
+package org.netquorum.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.io.PrintWriter;
+/** Aligned columns of text that is safe to print on a terminal. */
+final class Table {
+  private final List<String[]> rows = new ArrayList<>();
+  private final int[] widths;
+
+  Table(String... headings) {
+    widths = new int[headings.length];
+    addRow((Object[]) headings);
+  }
+
+  Table addRow(Object... values) {
+    String[] cells = new String[values.length];
+    for (int column = 0; column < cells.length; column++) {
+      cells[column] = formatCell(values[column]);
+      widths[column] = Math.max(widths[column], cells[column].length());
+    }
+    rows.add(cells);
+    return this;
+  }
+
+  void print(PrintWriter output) {
+    StringBuilder text = new StringBuilder();
+    for (String[] cells : rows) {
+      for (int column = 0; column < cells.length - 1; column++) {
+        text.append(cells[column]).repeat(' ', widths[column] - cells[column].length() + 2);
+      }
+      text.append(cells[cells.length - 1]).append('\n');
+    }
+    output.print(text);
+  }
+
+  static String formatCell(Object value) {
+    return switch (value) {
+      case Double number -> Double.toString(Math.round(number * 10) / 10.0);
+      case Boolean flag -> flag ? "yes" : "no";
+      default -> value.equals("") ? "-" : escapeText(value.toString());
+    };
+  }
+
+  static String formatPort(String switchId, int port) {
+    return switchId + ":" + Integer.toUnsignedString(port);
+  }
+
+  /** Replaces control, line separator and bidirectional formatting characters with escapes. */
+  static String escapeText(String text) {
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      switch (Character.getType(character)) {
+        case Character.CONTROL, Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR ->
+            escaped.append("\\u%04x".formatted((int) character));
+        default -> escaped.append(character);
+      }
+    }
+    return escaped.toString();
+  }
+}
