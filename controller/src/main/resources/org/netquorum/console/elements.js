@@ -1,0 +1,51 @@
+// Creates DOM elements. Strings always become text nodes, never markup.
+
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+function createSvgElement(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+function fillElement(element, attributes, children) {
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  element.append(...children);
+  return element;
+}
+
+export function createTable(headings, rows) {
+  if (rows.length === 0) {
+    return createElement("p", { class: "muted" }, "None.");
+  }
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement("table", {}, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+}
+
+export function formatTime(epochMillis) {
+  return new Date(epochMillis).toLocaleTimeString([], { hour12: false });
+}
+
+// Draws each of series, {name, points: [[epochMillis, value]]}, as steps from startMillis to endMillis.
+export function createStepChart({ title, series, startMillis, endMillis, maxValue, width, height }) {
+  const [left, top, bottom] = [26, 8, height - 16];
+  const getX = (millis) =>
+    left + ((width - left) * Math.max(0, millis - startMillis)) / Math.max(1, endMillis - startMillis);
+  const getY = (value) => bottom - ((bottom - top) * Math.min(value, maxValue)) / maxValue;
+  const chart = createSvgElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title });
+  for (const value of [0, maxValue]) {
+    chart.append(
+      createSvgElement("path", { class: "axis", d: `M${left} ${getY(value)}H${width}` }),
+      createSvgElement("text", { x: left - 4, y: getY(value) + 4, "text-anchor": "end" }, value));
+  }
+  chart.append(
+    createSvgElement("text", { x: left, y: height - 2 }, formatTime(startMillis)),
+    createSvgElement("text", { x: width, y: height - 2, "text-anchor": "end" }, formatTime(endMillis)));
+  for (const { name, points } of series) {
+    const steps = points.map(([millis, value], index) =>
+      index === 0 ? `M${getX(millis)} ${getY(value)}` : `H${getX(millis)}V${getY(value)}`);
+    chart.append(createSvgElement("path", { class: `series ${name}`, d: `${steps.join("")}H${width}` }));
+  }
+  return chart;
+}

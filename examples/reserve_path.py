@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Reserves a path, prints it, resizes it and releases it, with gRPC.
+
+    python3 examples/reserve_path.py URL SOURCE DESTINATION
+
+Needs grpcio and grpcio-tools (Debian: python3-grpcio and python3-grpc-tools). A cluster with TLS
+also needs the environment variables NETQUORUM_AUTHORITY and NETQUORUM_TOKEN_FILE.
+"""
+
+import importlib
+import os
+import sys
+import tempfile
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import grpc
+from grpc_tools import protoc
+
+TIMEOUT_SECONDS = 10
+
+
+def compile_schema():
+    """Returns the message and stub modules. An application would generate them at build time."""
+    home = Path(__file__).resolve().parent.parent
+    schema = home / ("client/src/main/protobuf" if (home / "pom.xml").exists() else "protobuf")
+    with tempfile.TemporaryDirectory() as output_directory:
+        protoc.main(["protoc", f"-I{schema}", f"--python_out={output_directory}",
+                     f"--grpc_python_out={output_directory}", "netquorum/v1/reservation.proto"])
+        sys.path.insert(0, output_directory)
+        return (importlib.import_module("netquorum.v1.reservation_pb2"),
+                importlib.import_module("netquorum.v1.reservation_pb2_grpc"))
+
+
+def open_channel(url):
+    address = urlsplit(url)
+    if address.scheme == "http":
+        return grpc.insecure_channel(address.netloc)
+    return grpc.secure_channel(address.netloc, grpc.composite_channel_credentials(
+        grpc.ssl_channel_credentials(Path(os.environ["NETQUORUM_AUTHORITY"]).read_bytes()),
+        grpc.access_token_call_credentials(
+            Path(os.environ["NETQUORUM_TOKEN_FILE"]).read_text().strip())))
+
+
+def main(url, source, destination):
+    messages, stubs = compile_schema()
+    reservation_id = "python-example"
+    with open_channel(url) as channel:
+        service = stubs.ReservationServiceStub(channel)
+        reservation = service.Reserve(
+            messages.ReserveRequest(id=reservation_id, source=source, destination=destination,
+                                    bandwidth_mbps=100, max_delay_us=100_000), TIMEOUT_SECONDS)
+        switches = " -> ".join(hop.switch for hop in reservation.path)
+        print(f"{messages.ReservationState.Name(reservation.state)}: {switches}")
+
+        reservation = service.Resize(
+            messages.ResizeRequest(id=reservation_id, bandwidth_mbps=200), TIMEOUT_SECONDS)
+        print(f"resized to {reservation.bandwidth_mbps} Mbit/s")
+
+        service.Release(messages.ReleaseRequest(id=reservation_id), TIMEOUT_SECONDS)
+        print(f"released {reservation_id}")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 4:
+        sys.exit(__doc__)
+    try:
+        main(*sys.argv[1:])
+    except grpc.RpcError as error:
+        # A failure without a reason, such as a timeout, may have taken effect.
+        reason = dict(error.trailing_metadata() or ()).get("netquorum-reason", "OUTCOME_UNKNOWN")
+        sys.exit(f"{reason}: {error.details()}")
