@@ -22,6 +22,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>bin/find-jdk.sh</include>
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>
