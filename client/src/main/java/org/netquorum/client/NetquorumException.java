@@ -50,7 +50,9 @@ public final class NetquorumException extends RuntimeException {
     return trailers.containsKey(REASON_KEY);
   }
 
-  /** Returns the reason in {@code trailers}, or {@code OUTCOME_UNKNOWN} if there is no known one. */
+  /**
+   * Returns the reason in {@code trailers}, or {@code OUTCOME_UNKNOWN} if there is no known one.
+   */
   public static Reason parseReason(Metadata trailers) {
     String name = trailers.get(REASON_KEY);
     var value = name == null ? null : Reason.getDescriptor().findValueByName(name);

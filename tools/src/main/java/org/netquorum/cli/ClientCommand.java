@@ -1,17 +1,18 @@
 package org.netquorum.cli;
 
+import com.google.protobuf.Message;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.server.api.JsonMessageWriter;
 import picocli.CommandLine.Mixin;
-import com.google.protobuf.Message;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+
 /** A command that gets one response from a cluster, and prints it as a table or as JSON. */
 @SuppressWarnings("NullAway.Init")
 abstract class ClientCommand<R extends Message> implements Callable<Integer> {

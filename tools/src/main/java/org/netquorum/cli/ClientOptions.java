@@ -1,20 +1,20 @@
 package org.netquorum.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.Model.CommandSpec;
-import java.net.URI;
-import java.time.Duration;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options that say how to reach a cluster. */
 final class ClientOptions {
@@ -22,24 +22,45 @@ final class ClientOptions {
   @SuppressWarnings("NullAway.Init")
   private CommandSpec command;
 
-  @Option(names = "--directory", paramLabel = "D", defaultValue = "${env:NETQUORUM_DIRECTORY}", description = "A directory with cluster.json. Default: NETQUORUM_DIRECTORY.")
+  @Option(
+      names = "--directory",
+      paramLabel = "D",
+      defaultValue = "${env:NETQUORUM_DIRECTORY}",
+      description = "A directory with cluster.json. Default: NETQUORUM_DIRECTORY.")
   private @Nullable Path directory;
 
-  @Option(names = "--url", paramLabel = "URL", split = ",", description = "Controllers, such as https://host:8440. Default: those of --directory, else NETQUORUM_URL.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description =
+          "Controllers, such as https://host:8440. Default: those of --directory, else NETQUORUM_URL.")
   private List<URI> urls = new ArrayList<>();
 
-  @Option(names = "--token-file", paramLabel = "FILE", defaultValue = "${env:NETQUORUM_TOKEN_FILE}", description = "A file with the bearer token. Default: NETQUORUM_TOKEN_FILE.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:NETQUORUM_TOKEN_FILE}",
+      description = "A file with the bearer token. Default: NETQUORUM_TOKEN_FILE.")
   private @Nullable Path tokenFile;
 
-  @Option(names = "--authority", paramLabel = "FILE", defaultValue = "${env:NETQUORUM_AUTHORITY}", description = "The PEM certificate of the cluster's authority. Default: NETQUORUM_AUTHORITY.")
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      defaultValue = "${env:NETQUORUM_AUTHORITY}",
+      description = "The PEM certificate of the cluster's authority. Default: NETQUORUM_AUTHORITY.")
   private @Nullable Path authorityFile;
 
-  @Option(names = "--timeout", paramLabel = "SECONDS", description = "The limit for a request and its retries. Default: 15.")
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "The limit for a request and its retries. Default: 15.")
   private double timeoutSeconds = 15;
 
   NetquorumClient connect() throws IOException {
     if (!(timeoutSeconds >= 0.001 && timeoutSeconds <= 86_400)) {
-      throw new ParameterException(command.commandLine(), "--timeout must be from 0.001 to 86400, but is " + timeoutSeconds);
+      throw new ParameterException(
+          command.commandLine(), "--timeout must be from 0.001 to 86400, but is " + timeoutSeconds);
     }
     List<URI> selectedUrls = urls;
     String environmentUrls = System.getenv("NETQUORUM_URL");
@@ -48,7 +69,10 @@ final class ClientOptions {
       tokenFile = getPath(tokenFile, cluster.tokenFile());
       authorityFile = getPath(authorityFile, cluster.authorityFile());
       if (urls.isEmpty()) {
-        selectedUrls = cluster.controllers().stream().map(controller -> URI.create(controller.apiUrl())).toList();
+        selectedUrls =
+            cluster.controllers().stream()
+                .map(controller -> URI.create(controller.apiUrl()))
+                .toList();
       }
     } else if (urls.isEmpty() && environmentUrls != null) {
       selectedUrls = Arrays.stream(environmentUrls.split(",")).map(URI::create).toList();

@@ -1,27 +1,37 @@
 package org.netquorum.cli;
 
-import org.jspecify.annotations.Nullable;
-import org.netquorum.client.NetquorumClient;
-import org.netquorum.api.LinkBooking;
-import org.netquorum.api.ListLinksResponse;
-import picocli.CommandLine.Command;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListLinksResponse;
+import org.netquorum.client.NetquorumClient;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-@Command(name = "links", description = "Show the capacity and booked bandwidth of links, per direction.")
+
+@Command(
+    name = "links",
+    description = "Show the capacity and booked bandwidth of links, per direction.")
 final class LinksCommand extends ClientCommand<ListLinksResponse> {
   @Option(names = "--switch", paramLabel = "SWITCH", description = "Only the links of this switch.")
   private String switchId = "";
 
-  @Option(names = "--port", paramLabel = "PORT", description = "Only the link on this port of --switch.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Only the link on this port of --switch.")
   private int port;
 
-  @Option(names = "--fullest", paramLabel = "N", description = "Only the N directions with the highest booked share.")
+  @Option(
+      names = "--fullest",
+      paramLabel = "N",
+      description = "Only the N directions with the highest booked share.")
   private @Nullable Integer fullestCount;
 
   @Override
   ListLinksResponse sendRequest(NetquorumClient client) {
-    ListLinksRequest.Builder request = ListLinksRequest.newBuilder().setSwitch(switchId).setPort(port);
+    ListLinksRequest.Builder request =
+        ListLinksRequest.newBuilder().setSwitch(switchId).setPort(port);
     if (fullestCount != null) {
       if (fullestCount < 1) {
         throw new IllegalArgumentException("--fullest must be at least 1, but is " + fullestCount);
@@ -35,10 +45,17 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
 
   @Override
   void printResponse(ListLinksResponse response, PrintWriter output) {
-    Table table = new Table("SOURCE", "TARGET", "CAPACITY_MBPS", "RESERVED_MBPS", "RETIRING_MBPS", "DELAY_US");
+    Table table =
+        new Table(
+            "SOURCE", "TARGET", "CAPACITY_MBPS", "RESERVED_MBPS", "RETIRING_MBPS", "DELAY_US");
     for (LinkBooking link : response.getLinksList()) {
-      table.addRow(Table.formatPort(link.getSource(), link.getSourcePort()), Table.formatPort(link.getTarget(), link.getTargetPort()),
-          link.getCapacityMbps(), link.getReservedMbps(), link.getRetiringMbps(), link.getDelayUs());
+      table.addRow(
+          Table.formatPort(link.getSource(), link.getSourcePort()),
+          Table.formatPort(link.getTarget(), link.getTargetPort()),
+          link.getCapacityMbps(),
+          link.getReservedMbps(),
+          link.getRetiringMbps(),
+          link.getDelayUs());
     }
     table.print(output);
   }

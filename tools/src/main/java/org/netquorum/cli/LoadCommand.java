@@ -1,10 +1,11 @@
 package org.netquorum.cli;
 
-import org.netquorum.client.NetquorumClient;
+import java.io.PrintWriter;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.LoadView;
-import java.io.PrintWriter;
+import org.netquorum.client.NetquorumClient;
 import picocli.CommandLine.Command;
+
 @Command(name = "load", description = "Show the measured traffic of links, per direction.")
 final class LoadCommand extends ViewCommand<LoadView> {
   @Override
@@ -16,7 +17,11 @@ final class LoadCommand extends ViewCommand<LoadView> {
   void printResponse(LoadView view, PrintWriter output) {
     Table table = new Table("SOURCE", "TARGET", "LOAD_MBPS", "UTILIZATION_PERCENT");
     for (LinkLoad link : view.getLinksList()) {
-      table.addRow(Table.formatPort(link.getSource(), link.getSourcePort()), Table.formatPort(link.getTarget(), link.getTargetPort()), link.getLoadMbps(), link.getUtilization() * 100);
+      table.addRow(
+          Table.formatPort(link.getSource(), link.getSourcePort()),
+          Table.formatPort(link.getTarget(), link.getTargetPort()),
+          link.getLoadMbps(),
+          link.getUtilization() * 100);
     }
     table.print(output);
     printAge(view.getAgeMs(), view.getStaleSwitchesList(), output);

@@ -1,18 +1,17 @@
 package org.netquorum.cli;
 
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Objects;
-import org.netquorum.client.NetquorumException;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.netquorum.client.NetquorumException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/netquorum}. */
 @Command(
@@ -45,28 +44,41 @@ public final class Main {
 
   /** Returns a parser for {@code arguments}. Only the command that they name is initialized. */
   public static CommandLine createCommandLine(String... arguments) {
-    List<Class<?>> selected = COMMANDS.stream()
-        .filter(command -> arguments.length > 0 && command.getAnnotation(Command.class).name().equals(arguments[0]))
-        .toList();
+    List<Class<?>> selected =
+        COMMANDS.stream()
+            .filter(command ->
+                arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
     CommandLine root = new CommandLine(new Main());
     (selected.isEmpty() ? COMMANDS : selected).forEach(root::addSubcommand);
     addHelpOptions(root);
     return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((failure, ignored) -> reportUsageError(failure))
-        .setExecutionExceptionHandler((failure, command, ignored) -> reportFailure(failure, command));
+        .setExecutionExceptionHandler(
+            (failure, command, ignored) -> reportFailure(failure, command));
   }
 
   private static void addHelpOptions(CommandLine command) {
     if (command.getCommandSpec().findOption("--help") == null) {
-      command.getCommandSpec().addOption(CommandLine.Model.OptionSpec.builder("--help").usageHelp(true).description("Show this help message and exit.").build());
+      command
+          .getCommandSpec()
+          .addOption(
+              CommandLine.Model.OptionSpec.builder("--help")
+                  .usageHelp(true)
+                  .description("Show this help message and exit.")
+                  .build());
     }
     command.getSubcommands().values().forEach(Main::addHelpOptions);
   }
 
   private static int reportUsageError(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
-    printError(command, "%s (see \"%s --help\")".formatted(failure.getMessage(), command.getCommandSpec().qualifiedName()));
+    printError(
+        command,
+        "%s (see \"%s --help\")"
+            .formatted(failure.getMessage(), command.getCommandSpec().qualifiedName()));
     return CommandLine.ExitCode.USAGE;
   }
 
@@ -80,15 +92,22 @@ public final class Main {
 
   private static String describeFailure(Throwable failure) {
     Throwable cause = failure.getCause();
-    boolean wrapper = failure instanceof CompletionException || failure instanceof ExecutionException || failure instanceof UncheckedIOException;
+    boolean wrapper =
+        failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || failure instanceof UncheckedIOException;
     if (wrapper && cause != null) {
       return describeFailure(cause);
     }
     return switch (failure) {
       case NetquorumException error -> error.getReason() + ": " + error.getMessage();
-      case NoSuchFileException error -> error.getFile() + ": " + Objects.requireNonNullElse(error.getReason(), "no such file or directory");
+      case NoSuchFileException error ->
+          error.getFile()
+              + ": "
+              + Objects.requireNonNullElse(error.getReason(), "no such file or directory");
       case AccessDeniedException error -> error.getFile() + ": permission denied";
-      case FileAlreadyExistsException error -> error.getFile() + ": " + Objects.requireNonNullElse(error.getReason(), "already exists");
+      case FileAlreadyExistsException error ->
+          error.getFile() + ": " + Objects.requireNonNullElse(error.getReason(), "already exists");
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     };
   }

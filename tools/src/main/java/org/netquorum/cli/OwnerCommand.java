@@ -1,11 +1,12 @@
 package org.netquorum.cli;
 
-import org.netquorum.client.NetquorumClient;
-import picocli.CommandLine.Parameters;
 import java.io.PrintWriter;
-import picocli.CommandLine.Command;
-import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.SwitchOwner;
+import org.netquorum.client.NetquorumClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "owner", description = "Show the controller that owns a switch.")
 @SuppressWarnings("NullAway.Init")
 final class OwnerCommand extends ClientCommand<SwitchOwner> {
@@ -19,6 +20,8 @@ final class OwnerCommand extends ClientCommand<SwitchOwner> {
 
   @Override
   void printResponse(SwitchOwner owner, PrintWriter output) {
-    new Table("SWITCH", "CONTROLLER", "EPOCH").addRow(owner.getSwitch(), owner.getController(), owner.getEpoch()).print(output);
+    new Table("SWITCH", "CONTROLLER", "EPOCH")
+        .addRow(owner.getSwitch(), owner.getController(), owner.getEpoch())
+        .print(output);
   }
 }

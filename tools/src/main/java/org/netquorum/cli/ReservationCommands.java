@@ -1,31 +1,38 @@
 package org.netquorum.cli;
 
-import java.util.List;
-import org.netquorum.client.NetquorumClient;
-import org.netquorum.api.Match;
-import picocli.CommandLine.Command;
-import org.netquorum.api.ListReservationsResponse;
-import org.netquorum.api.ReleaseRequest;
-import picocli.CommandLine.Mixin;
-import org.netquorum.api.ResizeRequest;
-import org.netquorum.api.ReservationState;
-import picocli.CommandLine.Parameters;
-import org.netquorum.api.ReleaseResponse;
 import java.io.PrintWriter;
+import java.util.List;
 import org.netquorum.api.GetReservationRequest;
-import org.netquorum.api.Reservation;
-import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Hop;
+import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.Match;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.client.NetquorumClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** The commands that create, change, delete and read reservations. */
 @SuppressWarnings("NullAway.Init")
 final class ReservationCommands {
   private ReservationCommands() {}
 
-  enum WaitState { COMMITTED, INSTALLED }
+  enum WaitState {
+    COMMITTED,
+    INSTALLED
+  }
 
   static final class WaitOption {
-    @Option(names = "--wait-for", paramLabel = "STATE", description = "committed, or installed (the default).")
+    @Option(
+        names = "--wait-for",
+        paramLabel = "STATE",
+        description = "committed, or installed (the default).")
     private WaitState state = WaitState.INSTALLED;
 
     ReservationState getState() {
@@ -43,7 +50,8 @@ final class ReservationCommands {
       if (reservation.getPathCount() > 0) {
         Table hops = new Table("SWITCH", "IN_PORT", "OUT_PORT");
         for (Hop hop : reservation.getPathList()) {
-          hops.addRow(hop.getSwitch(), formatNumber(hop.getInPort()), formatNumber(hop.getOutPort()));
+          hops.addRow(
+              hop.getSwitch(), formatNumber(hop.getInPort()), formatNumber(hop.getOutPort()));
         }
         output.println();
         hops.print(output);
@@ -53,40 +61,81 @@ final class ReservationCommands {
 
   @Command(name = "reserve", description = "Reserve a path with guaranteed bandwidth and delay.")
   static final class Reserve extends SingleReservationCommand {
-    @Option(names = "--source", required = true, paramLabel = "SWITCH", description = "The first switch.")
+    @Option(
+        names = "--source",
+        required = true,
+        paramLabel = "SWITCH",
+        description = "The first switch.")
     private String source;
 
-    @Option(names = "--destination", required = true, paramLabel = "SWITCH", description = "The last switch.")
+    @Option(
+        names = "--destination",
+        required = true,
+        paramLabel = "SWITCH",
+        description = "The last switch.")
     private String destination;
 
-    @Option(names = "--bandwidth-mbps", required = true, paramLabel = "N", description = "The bandwidth to book on each link.")
+    @Option(
+        names = "--bandwidth-mbps",
+        required = true,
+        paramLabel = "N",
+        description = "The bandwidth to book on each link.")
     private long bandwidthMbps;
 
-    @Option(names = "--max-delay-us", required = true, paramLabel = "N", description = "The inclusive bound on the path's delay.")
+    @Option(
+        names = "--max-delay-us",
+        required = true,
+        paramLabel = "N",
+        description = "The inclusive bound on the path's delay.")
     private long maxDelayMicros;
 
-    @Option(names = "--in-port", paramLabel = "PORT", description = "Match this port of the source.")
+    @Option(
+        names = "--in-port",
+        paramLabel = "PORT",
+        description = "Match this port of the source.")
     private int inPort;
 
     @Option(names = "--vlan", paramLabel = "N", description = "Match this VLAN.")
     private int vlan;
 
-    @Option(names = "--ipv4-source", paramLabel = "PREFIX", description = "Match this source prefix.")
+    @Option(
+        names = "--ipv4-source",
+        paramLabel = "PREFIX",
+        description = "Match this source prefix.")
     private String ipv4Source = "";
 
-    @Option(names = "--ipv4-destination", paramLabel = "PREFIX", description = "Match this destination prefix.")
+    @Option(
+        names = "--ipv4-destination",
+        paramLabel = "PREFIX",
+        description = "Match this destination prefix.")
     private String ipv4Destination = "";
 
-    @Option(names = "--egress-port", paramLabel = "PORT", description = "Deliver on this port of the destination.")
+    @Option(
+        names = "--egress-port",
+        paramLabel = "PORT",
+        description = "Deliver on this port of the destination.")
     private int egressPort;
 
     @Mixin private WaitOption waitOption;
 
     @Override
     Reservation sendRequest(NetquorumClient client) {
-      ReserveRequest.Builder request = ReserveRequest.newBuilder().setId(id).setSource(source).setDestination(destination)
-          .setBandwidthMbps(bandwidthMbps).setMaxDelayUs(maxDelayMicros).setWaitFor(waitOption.getState());
-      Match match = Match.newBuilder().setInPort(inPort).setVlan(vlan).setIpv4Source(ipv4Source).setIpv4Destination(ipv4Destination).setEgressPort(egressPort).build();
+      ReserveRequest.Builder request =
+          ReserveRequest.newBuilder()
+              .setId(id)
+              .setSource(source)
+              .setDestination(destination)
+              .setBandwidthMbps(bandwidthMbps)
+              .setMaxDelayUs(maxDelayMicros)
+              .setWaitFor(waitOption.getState());
+      Match match =
+          Match.newBuilder()
+              .setInPort(inPort)
+              .setVlan(vlan)
+              .setIpv4Source(ipv4Source)
+              .setIpv4Destination(ipv4Destination)
+              .setEgressPort(egressPort)
+              .build();
       if (!match.equals(Match.getDefaultInstance())) {
         request.setMatch(match);
       }
@@ -96,14 +145,23 @@ final class ReservationCommands {
 
   @Command(name = "resize", description = "Change the bandwidth of a reservation.")
   static final class Resize extends SingleReservationCommand {
-    @Option(names = "--bandwidth-mbps", required = true, paramLabel = "N", description = "The new bandwidth.")
+    @Option(
+        names = "--bandwidth-mbps",
+        required = true,
+        paramLabel = "N",
+        description = "The new bandwidth.")
     private long bandwidthMbps;
 
     @Mixin private WaitOption waitOption;
 
     @Override
     Reservation sendRequest(NetquorumClient client) {
-      return client.resize(ResizeRequest.newBuilder().setId(id).setBandwidthMbps(bandwidthMbps).setWaitFor(waitOption.getState()).build());
+      return client.resize(
+          ResizeRequest.newBuilder()
+              .setId(id)
+              .setBandwidthMbps(bandwidthMbps)
+              .setWaitFor(waitOption.getState())
+              .build());
     }
   }
 
@@ -116,7 +174,8 @@ final class ReservationCommands {
 
     @Override
     ReleaseResponse sendRequest(NetquorumClient client) {
-      return client.release(ReleaseRequest.newBuilder().setId(id).setWaitFor(waitOption.getState()).build());
+      return client.release(
+          ReleaseRequest.newBuilder().setId(id).setWaitFor(waitOption.getState()).build());
     }
 
     @Override
@@ -149,10 +208,26 @@ final class ReservationCommands {
   }
 
   private static void printReservations(List<Reservation> reservations, PrintWriter output) {
-    Table table = new Table("ID", "STATE", "SOURCE", "DESTINATION", "BANDWIDTH_MBPS", "DELAY_US", "MAX_DELAY_US", "BINDING_LABEL");
+    Table table =
+        new Table(
+            "ID",
+            "STATE",
+            "SOURCE",
+            "DESTINATION",
+            "BANDWIDTH_MBPS",
+            "DELAY_US",
+            "MAX_DELAY_US",
+            "BINDING_LABEL");
     for (Reservation reservation : reservations) {
-      table.addRow(reservation.getId(), reservation.getState(), reservation.getSource(), reservation.getDestination(),
-          reservation.getBandwidthMbps(), reservation.getDelayUs(), reservation.getMaxDelayUs(), formatNumber(reservation.getBindingLabel()));
+      table.addRow(
+          reservation.getId(),
+          reservation.getState(),
+          reservation.getSource(),
+          reservation.getDestination(),
+          reservation.getBandwidthMbps(),
+          reservation.getDelayUs(),
+          reservation.getMaxDelayUs(),
+          formatNumber(reservation.getBindingLabel()));
     }
     table.print(output);
   }

@@ -1,11 +1,15 @@
 package org.netquorum.cli;
 
+import java.io.PrintWriter;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ControllerStatus;
 import org.netquorum.client.NetquorumClient;
 import picocli.CommandLine.Command;
-import org.netquorum.api.ClusterStatus;
-import java.io.PrintWriter;
-import org.netquorum.api.ControllerStatus;
-@Command(name = "status", description = "Show the cluster's state and problems. Exits with 1 if the controller is not ready.")
+
+@Command(
+    name = "status",
+    description =
+        "Show the cluster's state and problems. Exits with 1 if the controller is not ready.")
 final class StatusCommand extends ClientCommand<ClusterStatus> {
   @Override
   ClusterStatus sendRequest(NetquorumClient client) {
@@ -20,16 +24,46 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
   @Override
   void printResponse(ClusterStatus status, PrintWriter output) {
     new Table("cluster", status.getClusterId())
-        .addRow("answered by", status.getController() + (status.getReady() ? " (ready)" : " (not ready)"))
-        .addRow("leader", "%s (term %d, applied index %d)".formatted(status.getLeader().isEmpty() ? "none" : status.getLeader(), status.getTerm(), status.getAppliedIndex()))
-        .addRow("switches", "%d (%d owned)".formatted(status.getSwitchCount(), status.getOwnedSwitchCount()))
-        .addRow("links", "%d (%d fresh, view age %s ms)".formatted(status.getLinkCount(), status.getFreshLinkCount(), Table.formatCell(status.getViewAgeMs())))
-        .addRow("reservations", "%d (%d down, %d pending)".formatted(status.getReservationCount(), status.getDownReservationCount(), status.getPendingReservationCount()))
+        .addRow(
+            "answered by",
+            status.getController() + (status.getReady() ? " (ready)" : " (not ready)"))
+        .addRow(
+            "leader",
+            "%s (term %d, applied index %d)"
+                .formatted(
+                    status.getLeader().isEmpty() ? "none" : status.getLeader(),
+                    status.getTerm(),
+                    status.getAppliedIndex()))
+        .addRow(
+            "switches",
+            "%d (%d owned)".formatted(status.getSwitchCount(), status.getOwnedSwitchCount()))
+        .addRow(
+            "links",
+            "%d (%d fresh, view age %s ms)"
+                .formatted(
+                    status.getLinkCount(),
+                    status.getFreshLinkCount(),
+                    Table.formatCell(status.getViewAgeMs())))
+        .addRow(
+            "reservations",
+            "%d (%d down, %d pending)"
+                .formatted(
+                    status.getReservationCount(),
+                    status.getDownReservationCount(),
+                    status.getPendingReservationCount()))
         .print(output);
     output.println();
-    Table table = new Table("CONTROLLER", "REGION", "ALIVE", "CONFIRMED", "SWITCHES", "ROUND_TRIP_MS", "URL");
+    Table table =
+        new Table("CONTROLLER", "REGION", "ALIVE", "CONFIRMED", "SWITCHES", "ROUND_TRIP_MS", "URL");
     for (ControllerStatus controller : status.getControllersList()) {
-      table.addRow(controller.getId(), controller.getRegion(), controller.getAlive(), controller.getConfirmed(), controller.getOwnedSwitchCount(), controller.getRoundTripMs(), controller.getApiUrl());
+      table.addRow(
+          controller.getId(),
+          controller.getRegion(),
+          controller.getAlive(),
+          controller.getConfirmed(),
+          controller.getOwnedSwitchCount(),
+          controller.getRoundTripMs(),
+          controller.getApiUrl());
     }
     table.print(output);
     output.println(status.getProblemsCount() == 0 ? "\nno problems" : "\nproblems:");

@@ -1,8 +1,9 @@
 package org.netquorum.cli;
 
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.io.PrintWriter;
+
 /** Aligned columns of text that is safe to print on a terminal. */
 final class Table {
   private final List<String[]> rows = new ArrayList<>();
@@ -52,7 +53,10 @@ final class Table {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       switch (Character.getType(character)) {
-        case Character.CONTROL, Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR ->
+        case Character.CONTROL,
+            Character.FORMAT,
+            Character.LINE_SEPARATOR,
+            Character.PARAGRAPH_SEPARATOR ->
             escaped.append("\\u%04x".formatted((int) character));
         default -> escaped.append(character);
       }

@@ -1,12 +1,15 @@
 package org.netquorum.cli;
 
-import org.netquorum.client.NetquorumClient;
 import java.io.PrintWriter;
-import picocli.CommandLine.Command;
-import org.netquorum.api.TopologyView;
 import org.netquorum.api.LinkStatus;
-@Command(name = "topology", description = "Show which links are up; or convert, generate or load a topology file.",
-    subcommands = {TopologyConvertCommand.class, TopologyGenerateCommand.class, TopologyLoadCommand.class})
+import org.netquorum.api.TopologyView;
+import org.netquorum.client.NetquorumClient;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "topology",
+    description = "Show which links are up; or convert, generate or load a topology file.",
+    subcommands = {TopologyLoadCommand.class})
 final class TopologyCommand extends ViewCommand<TopologyView> {
   @Override
   TopologyView sendRequest(NetquorumClient client) {
@@ -17,7 +20,11 @@ final class TopologyCommand extends ViewCommand<TopologyView> {
   void printResponse(TopologyView view, PrintWriter output) {
     Table table = new Table("SOURCE", "TARGET", "STATE", "DAMPED");
     for (LinkStatus link : view.getLinksList()) {
-      table.addRow(Table.formatPort(link.getSource(), link.getSourcePort()), Table.formatPort(link.getTarget(), link.getTargetPort()), link.getState(), link.getDamped());
+      table.addRow(
+          Table.formatPort(link.getSource(), link.getSourcePort()),
+          Table.formatPort(link.getTarget(), link.getTargetPort()),
+          link.getState(),
+          link.getDamped());
     }
     table.print(output);
     printAge(view.getAgeMs(), view.getStaleSwitchesList(), output);

@@ -1,41 +1,39 @@
 package org.netquorum.server.api;
 
 import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.ContentTooLargeException;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.TlsKeyPair;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.file.FileService;
+import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.BindableService;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.client.NetquorumException;
-import io.grpc.MethodDescriptor;
-import org.netquorum.api.Reason;
-import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.HttpResponse;
-import io.grpc.ServerMethodDefinition;
-import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.Server;
-import io.grpc.ServerInterceptors;
-import com.linecorp.armeria.common.SessionProtocol;
-import com.linecorp.armeria.common.TlsKeyPair;
-import com.linecorp.armeria.common.HttpHeaderNames;
 import org.netquorum.api.InventoryServiceGrpc;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.time.Duration;
-import io.grpc.ServerServiceDefinition;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.ContentTooLargeException;
-import java.net.InetSocketAddress;
-import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
-import com.linecorp.armeria.common.util.Exceptions;
-import com.linecorp.armeria.server.file.FileService;
-import com.linecorp.armeria.server.grpc.GrpcService;
-import com.linecorp.armeria.server.grpc.GrpcServiceBuilder;
-import java.util.concurrent.CompletionException;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
@@ -63,34 +61,53 @@ public final class ApiServer implements AutoCloseable {
    * @param port the port, or 0 for any free one
    * @param credentials null for neither TLS nor tokens
    */
-  public ApiServer(String address, int port, @Nullable Credentials credentials, List<? extends BindableService> services, PrometheusMeterRegistry registry, BooleanSupplier ready) throws IOException {
+  public ApiServer(
+      String address,
+      int port,
+      @Nullable Credentials credentials,
+      List<? extends BindableService> services,
+      PrometheusMeterRegistry registry,
+      BooleanSupplier ready)
+      throws IOException {
     this.address = address;
     this.port = port;
-    Authorizer authorizer = new Authorizer(credentials == null ? null : TokenFile.read(credentials.tokens()));
-    ServerBuilder builder = Server.builder()
-        .port(new InetSocketAddress(address, port), credentials == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
-        .defaultHostname("netquorum")
-        .disableServerHeader()
-        .disableDateHeader()
-        .errorHandler(new HttpErrors())
-        .maxRequestLength(MAX_REQUEST_BYTES)
-        .requestTimeout(HTTP_TIMEOUT)
-        // Pings find watchers that vanished without closing their connection.
-        .idleTimeout(Duration.ofMinutes(5), true)
-        .pingInterval(Duration.ofSeconds(30))
-        .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
-        // A client that fails over cancels all its calls at once.
-        .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1);
+    Authorizer authorizer =
+        new Authorizer(credentials == null ? null : TokenFile.read(credentials.tokens()));
+    ServerBuilder builder =
+        Server.builder()
+            .port(
+                new InetSocketAddress(address, port),
+                credentials == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
+            .defaultHostname("netquorum")
+            .disableServerHeader()
+            .disableDateHeader()
+            .errorHandler(new HttpErrors())
+            .maxRequestLength(MAX_REQUEST_BYTES)
+            .requestTimeout(HTTP_TIMEOUT)
+            // Pings find watchers that vanished without closing their connection.
+            .idleTimeout(Duration.ofMinutes(5), true)
+            .pingInterval(Duration.ofSeconds(30))
+            .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
+            // A client that fails over cancels all its calls at once.
+            .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1);
     if (credentials != null) {
-      builder.tls(TlsKeyPair.of(credentials.privateKey().toFile(), credentials.certificate().toFile()));
+      builder.tls(
+          TlsKeyPair.of(credentials.privateKey().toFile(), credentials.certificate().toFile()));
     }
     List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
     for (BindableService service : services) {
-      service.bindService().getMethods().forEach(method -> methods.add(CallTracker.trackMethod(method, registry)));
+      service
+          .bindService()
+          .getMethods()
+          .forEach(method -> methods.add(CallTracker.trackMethod(method, registry)));
     }
     methods.forEach(method -> addGrpcMethod(builder, method, authorizer));
     HttpGateway gateway = new HttpGateway(methods, authorizer);
-    builder.route().path(HttpRoute.INVENTORY_PATH).maxRequestLength(MAX_TOPOLOGY_BYTES).build(gateway);
+    builder
+        .route()
+        .path(HttpRoute.INVENTORY_PATH)
+        .maxRequestLength(MAX_TOPOLOGY_BYTES)
+        .build(gateway);
     builder.serviceUnder("/v1/", gateway);
     addMonitoring(builder, authorizer, registry, ready);
     addWebPage(builder);
@@ -98,24 +115,42 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Binds one method; each has its own gRPC service, since the size limit is per service. */
-  private static void addGrpcMethod(ServerBuilder builder, ServerMethodDefinition<?, ?> method, Authorizer authorizer) {
+  private static void addGrpcMethod(
+      ServerBuilder builder, ServerMethodDefinition<?, ?> method, Authorizer authorizer) {
     MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
-    int maxBytes = descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod()) ? MAX_TOPOLOGY_BYTES : MAX_REQUEST_BYTES;
-    GrpcService service = GrpcService.builder()
-        .addService(ServerInterceptors.intercept(ServerServiceDefinition.builder(Objects.requireNonNull(descriptor.getServiceName())).addMethod(method).build(), authorizer))
-        .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-        .maxRequestMessageLength(maxBytes)
-        .exceptionHandler((context, status, cause, trailers) -> convertGrpcFailure(status, cause, trailers, maxBytes))
-        .build();
-    builder.route().maxRequestLength(maxBytes).path("/" + descriptor.getFullMethodName()).build(service);
+    int maxBytes =
+        descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
+            ? MAX_TOPOLOGY_BYTES
+            : MAX_REQUEST_BYTES;
+    GrpcService service =
+        GrpcService.builder()
+            .addService(
+                ServerInterceptors.intercept(
+                    ServerServiceDefinition.builder(
+                            Objects.requireNonNull(descriptor.getServiceName()))
+                        .addMethod(method)
+                        .build(),
+                    authorizer))
+            .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+            .maxRequestMessageLength(maxBytes)
+            .exceptionHandler((context, status, cause, trailers) ->
+                convertGrpcFailure(status, cause, trailers, maxBytes))
+            .build();
+    builder
+        .route()
+        .maxRequestLength(maxBytes)
+        .path("/" + descriptor.getFullMethodName())
+        .build(service);
   }
 
   /** Gives a reason to a request that was too large to reach its service. */
-  private static @Nullable Status convertGrpcFailure(Status status, Throwable cause, Metadata trailers, int maxBytes) {
+  private static @Nullable Status convertGrpcFailure(
+      Status status, Throwable cause, Metadata trailers, int maxBytes) {
     if (NetquorumException.hasReason(trailers)) {
       return status;
     }
-    if (!(cause instanceof ContentTooLargeException) && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+    if (!(cause instanceof ContentTooLargeException)
+        && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
       return null;
     }
     StatusRuntimeException refusal = HttpErrors.createSizeError(maxBytes).toStatusException();
@@ -123,27 +158,42 @@ public final class ApiServer implements AutoCloseable {
     return refusal.getStatus();
   }
 
-  private static void addMonitoring(ServerBuilder builder, Authorizer authorizer, PrometheusMeterRegistry registry, BooleanSupplier ready) {
+  private static void addMonitoring(
+      ServerBuilder builder,
+      Authorizer authorizer,
+      PrometheusMeterRegistry registry,
+      BooleanSupplier ready) {
     builder.service("/healthz", (context, request) -> HttpResponse.of("ok\n"));
-    builder.service("/readyz", (context, request) -> {
-      if (!ready.getAsBoolean()) {
-        throw new NetquorumException(Reason.NO_QUORUM, "this controller is not ready; /v1/status lists the problems");
-      }
-      return HttpResponse.of("ok\n");
-    });
+    builder.service(
+        "/readyz",
+        (context, request) -> {
+          if (!ready.getAsBoolean()) {
+            throw new NetquorumException(
+                Reason.NO_QUORUM, "this controller is not ready; /v1/status lists the problems");
+          }
+          return HttpResponse.of("ok\n");
+        });
     MediaType textFormat = MediaType.PLAIN_TEXT_UTF_8.withParameter("version", "0.0.4");
-    builder.service("/metrics", (context, request) -> {
-      authorizer.requireRole(Role.READER, request.headers().get(HttpHeaderNames.AUTHORIZATION));
-      return HttpResponse.of(() -> HttpResponse.of(HttpStatus.OK, textFormat, registry.scrape()), context.blockingTaskExecutor());
-    });
+    builder.service(
+        "/metrics",
+        (context, request) -> {
+          authorizer.requireRole(Role.READER, request.headers().get(HttpHeaderNames.AUTHORIZATION));
+          return HttpResponse.of(
+              () -> HttpResponse.of(HttpStatus.OK, textFormat, registry.scrape()),
+              context.blockingTaskExecutor());
+        });
   }
 
   private static void addWebPage(ServerBuilder builder) {
-    builder.serviceUnder("/", FileService.builder(ApiServer.class.getClassLoader(), "org/netquorum/console")
-        .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'; form-action 'none'")
-        .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
-        .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
-        .build());
+    builder.serviceUnder(
+        "/",
+        FileService.builder(ApiServer.class.getClassLoader(), "org/netquorum/console")
+            .setHeader(
+                HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                "default-src 'self'; frame-ancestors 'none'; form-action 'none'")
+            .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
+            .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
+            .build());
   }
 
   /** Starts listening, and returns when the port is bound. */
@@ -151,7 +201,10 @@ public final class ApiServer implements AutoCloseable {
     try {
       server.start().join();
     } catch (CompletionException failure) {
-      throw new IOException("cannot listen for API requests on %s:%d: %s".formatted(address, port, Throwables.getRootCause(failure).getMessage()), failure);
+      throw new IOException(
+          "cannot listen for API requests on %s:%d: %s"
+              .formatted(address, port, Throwables.getRootCause(failure).getMessage()),
+          failure);
     }
   }
 

@@ -1,32 +1,35 @@
 package org.netquorum.server.api;
 
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.netquorum.client.NetquorumException;
-import io.grpc.Context;
-import io.grpc.ServerMethodDefinition;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.Contexts;
-import java.time.Duration;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
-import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 
 /**
  * Wraps the handler of one method: it records the outcome and duration of each call, and runs the
  * call in a {@link Context} that is cancelled when the caller has gone.
  */
 final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
-  private static final Duration[] BUCKETS = IntStream.of(1, 2, 5, 10, 25, 50, 75, 100, 250, 500, 1_000, 5_000).mapToObj(Duration::ofMillis).toArray(Duration[]::new);
+  private static final Duration[] BUCKETS =
+      IntStream.of(1, 2, 5, 10, 25, 50, 75, 100, 250, 500, 1_000, 5_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
 
   private final ServerCallHandler<Q, R> handler;
   private final MeterRegistry registry;
@@ -38,10 +41,15 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
     this.handler = method.getServerCallHandler();
     this.registry = registry;
     methodName = Objects.requireNonNull(method.getMethodDescriptor().getBareMethodName());
-    durations = Timer.builder("netquorum.api.duration").tag("method", methodName).serviceLevelObjectives(BUCKETS).register(registry);
+    durations =
+        Timer.builder("netquorum.api.duration")
+            .tag("method", methodName)
+            .serviceLevelObjectives(BUCKETS)
+            .register(registry);
   }
 
-  static <Q, R> ServerMethodDefinition<Q, R> trackMethod(ServerMethodDefinition<Q, R> method, MeterRegistry registry) {
+  static <Q, R> ServerMethodDefinition<Q, R> trackMethod(
+      ServerMethodDefinition<Q, R> method, MeterRegistry registry) {
     return method.withServerCallHandler(new CallTracker<>(method, registry));
   }
 
@@ -53,15 +61,17 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
   @Override
   public ServerCall.Listener<Q> startCall(ServerCall<Q, R> call, Metadata headers) {
     long startNanos = System.nanoTime();
-    ServerCall<Q, R> measuredCall = new SimpleForwardingServerCall<>(call) {
-      @Override
-      public void close(Status status, Metadata trailers) {
-        recordCall(status, trailers, System.nanoTime() - startNanos);
-        super.close(status, trailers);
-      }
-    };
+    ServerCall<Q, R> measuredCall =
+        new SimpleForwardingServerCall<>(call) {
+          @Override
+          public void close(Status status, Metadata trailers) {
+            recordCall(status, trailers, System.nanoTime() - startNanos);
+            super.close(status, trailers);
+          }
+        };
     Context.CancellableContext context = Context.ROOT.withCancellation();
-    return new SimpleForwardingServerCallListener<>(Contexts.interceptCall(context, measuredCall, headers, handler)) {
+    return new SimpleForwardingServerCallListener<>(
+        Contexts.interceptCall(context, measuredCall, headers, handler)) {
       @Override
       public void onHalfClose() {
         try {
@@ -81,7 +91,11 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
 
   private void recordCall(Status status, Metadata trailers, long durationNanos) {
     String outcome = status.isOk() ? "OK" : NetquorumException.parseReason(trailers).name();
-    outcomeCounters.computeIfAbsent(outcome, key -> registry.counter("netquorum.api.requests", "method", methodName, "outcome", key)).increment();
+    outcomeCounters
+        .computeIfAbsent(
+            outcome,
+            key -> registry.counter("netquorum.api.requests", "method", methodName, "outcome", key))
+        .increment();
     durations.record(durationNanos, TimeUnit.NANOSECONDS);
   }
 }

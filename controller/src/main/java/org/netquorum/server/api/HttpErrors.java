@@ -1,37 +1,37 @@
 package org.netquorum.server.api;
 
-import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.server.ServerErrorHandler;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.client.NetquorumException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.netquorum.api.Reason;
-import com.linecorp.armeria.server.ServiceRequestContext;
-import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.RequestHeaders;
-import com.linecorp.armeria.server.ServiceConfig;
-import com.linecorp.armeria.server.ServerErrorHandler;
-import com.linecorp.armeria.common.AggregatedHttpResponse;
-import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.ResponseHeaders;
+import org.netquorum.client.NetquorumException;
+
 /** Renders every HTTP error, the server library's included, as a reason and a message. */
 final class HttpErrors implements ServerErrorHandler {
   static AggregatedHttpResponse createResponse(NetquorumException error) {
-    HttpStatus status = switch (error.getReason()) {
-      case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST;
-      case NOT_FOUND -> HttpStatus.NOT_FOUND;
-      case ALREADY_EXISTS, NO_PATH, NO_CAPACITY -> HttpStatus.CONFLICT;
-      case NO_QUORUM, STALE_VIEW -> HttpStatus.SERVICE_UNAVAILABLE;
-      case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
-      case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
-      case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
-      case OUTCOME_UNKNOWN, REASON_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.GATEWAY_TIMEOUT;
-    };
+    HttpStatus status =
+        switch (error.getReason()) {
+          case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST;
+          case NOT_FOUND -> HttpStatus.NOT_FOUND;
+          case ALREADY_EXISTS, NO_PATH, NO_CAPACITY -> HttpStatus.CONFLICT;
+          case NO_QUORUM, STALE_VIEW -> HttpStatus.SERVICE_UNAVAILABLE;
+          case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
+          case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+          case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
+          case OUTCOME_UNKNOWN, REASON_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.GATEWAY_TIMEOUT;
+        };
     return createResponse(ResponseHeaders.of(status), error);
   }
 
@@ -40,21 +40,35 @@ final class HttpErrors implements ServerErrorHandler {
     if (error.getReason() == Reason.UNAUTHENTICATED) {
       builder.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
-    return AggregatedHttpResponse.of(builder.build(), HttpData.wrap(JsonMessageWriter.toJson(error)));
+    return AggregatedHttpResponse.of(
+        builder.build(), HttpData.wrap(JsonMessageWriter.toJson(error)));
   }
 
   static NetquorumException createSizeError(long maxBytes) {
-    return new NetquorumException(Reason.INVALID_ARGUMENT, "the request body exceeds the limit of " + maxBytes + " bytes");
+    return new NetquorumException(
+        Reason.INVALID_ARGUMENT, "the request body exceeds the limit of " + maxBytes + " bytes");
   }
 
   @Override
-  public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable failure) {
-    return Exceptions.peel(failure) instanceof NetquorumException error ? createResponse(error).toHttpResponse() : null;
+  public @Nullable HttpResponse onServiceException(
+      ServiceRequestContext context, Throwable failure) {
+    return Exceptions.peel(failure) instanceof NetquorumException error
+        ? createResponse(error).toHttpResponse()
+        : null;
   }
 
   @Override
-  public AggregatedHttpResponse renderStatus(@Nullable ServiceRequestContext context, ServiceConfig config, @Nullable RequestHeaders request, HttpStatus status, @Nullable String description, @Nullable Throwable cause) {
-    String target = request == null ? "" : ": " + request.method() + " " + JsonMessageReader.quoteText(request.path());
+  public AggregatedHttpResponse renderStatus(
+      @Nullable ServiceRequestContext context,
+      ServiceConfig config,
+      @Nullable RequestHeaders request,
+      HttpStatus status,
+      @Nullable String description,
+      @Nullable Throwable cause) {
+    String target =
+        request == null
+            ? ""
+            : ": " + request.method() + " " + JsonMessageReader.quoteText(request.path());
     String message = Objects.requireNonNullElse(description, status.reasonPhrase()) + target;
     NetquorumException error;
     if (status.equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE)) {
@@ -62,7 +76,9 @@ final class HttpErrors implements ServerErrorHandler {
     } else if (status.equals(HttpStatus.NOT_FOUND)) {
       error = new NetquorumException(Reason.NOT_FOUND, message);
     } else {
-      error = new NetquorumException(status.isClientError() ? Reason.INVALID_ARGUMENT : Reason.OUTCOME_UNKNOWN, message);
+      error =
+          new NetquorumException(
+              status.isClientError() ? Reason.INVALID_ARGUMENT : Reason.OUTCOME_UNKNOWN, message);
     }
     return createResponse(ResponseHeaders.of(status), error);
   }

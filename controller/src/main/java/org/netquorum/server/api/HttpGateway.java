@@ -1,5 +1,17 @@
 package org.netquorum.server.api;
 
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,23 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.netquorum.client.NetquorumException;
-import io.grpc.MethodDescriptor;
-import org.netquorum.api.Reason;
-import com.linecorp.armeria.server.ServiceRequestContext;
-import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.HttpResponse;
-import io.grpc.ServerMethodDefinition;
-import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.common.HttpRequest;
-import com.linecorp.armeria.common.HttpHeaderNames;
-import io.grpc.ServerServiceDefinition;
-import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.ResponseHeaders;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
@@ -32,13 +31,15 @@ final class HttpGateway implements HttpService {
 
   HttpGateway(List<ServerMethodDefinition<?, ?>> definitions, Authorizer authorizer) {
     this.authorizer = authorizer;
-definitions.forEach(method -> methods.put(method.getMethodDescriptor().getFullMethodName(), method));
+    definitions.forEach(
+        method -> methods.put(method.getMethodDescriptor().getFullMethodName(), method));
   }
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     // The library's normalized path would drop ";x" and merge "//", so ids come from the raw one.
-    QueryStringDecoder target = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(context.rawPath());
+    QueryStringDecoder target =
+        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(context.rawPath());
     List<String> allowedVerbs = new ArrayList<>();
     for (HttpRoute route : HttpRoute.ALL) {
       Matcher match = route.path().matcher(target.rawPath());
@@ -47,7 +48,9 @@ definitions.forEach(method -> methods.put(method.getMethodDescriptor().getFullMe
         continue;
       }
       if (route.verb() == request.method()) {
-        authorizer.requireRole(Authorizer.getRequiredRole(route.method()), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        authorizer.requireRole(
+            Authorizer.getRequiredRole(route.method()),
+            request.headers().get(HttpHeaderNames.AUTHORIZATION));
         return serveMethod(context, request, method, getParameters(route, match, target));
       }
       allowedVerbs.add(route.verb().name());
@@ -57,14 +60,25 @@ definitions.forEach(method -> methods.put(method.getMethodDescriptor().getFullMe
       throw new NetquorumException(Reason.NOT_FOUND, "no route has the path " + path);
     }
     return HttpErrors.createResponse(
-        ResponseHeaders.of(HttpStatus.METHOD_NOT_ALLOWED, HttpHeaderNames.ALLOW, String.join(", ", allowedVerbs)),
-        new NetquorumException(Reason.INVALID_ARGUMENT, "the method for %s must be one of %s, but is %s".formatted(path, allowedVerbs, request.method()))).toHttpResponse();
+            ResponseHeaders.of(
+                HttpStatus.METHOD_NOT_ALLOWED,
+                HttpHeaderNames.ALLOW,
+                String.join(", ", allowedVerbs)),
+            new NetquorumException(
+                Reason.INVALID_ARGUMENT,
+                "the method for %s must be one of %s, but is %s"
+                    .formatted(path, allowedVerbs, request.method())))
+        .toHttpResponse();
   }
 
-  private static List<Map.Entry<String, String>> getParameters(HttpRoute route, Matcher match, QueryStringDecoder target) {
+  private static List<Map.Entry<String, String>> getParameters(
+      HttpRoute route, Matcher match, QueryStringDecoder target) {
     List<Map.Entry<String, String>> parameters = new ArrayList<>();
     try {
-      target.parameters().forEach((name, values) -> values.forEach(value -> parameters.add(Map.entry(name, value))));
+      target
+          .parameters()
+          .forEach(
+              (name, values) -> values.forEach(value -> parameters.add(Map.entry(name, value))));
       if (route.pathField() != null) {
         parameters.add(Map.entry(route.pathField(), new QueryStringDecoder(match.group(1)).path()));
       }
@@ -79,34 +93,56 @@ definitions.forEach(method -> methods.put(method.getMethodDescriptor().getFullMe
   }
 
   private static NetquorumException createEncodingError(QueryStringDecoder target) {
-    return new NetquorumException(Reason.INVALID_ARGUMENT, "the URL must be percent-encoded UTF-8, but is " + JsonMessageReader.quoteText(target.uri()));
+    return new NetquorumException(
+        Reason.INVALID_ARGUMENT,
+        "the URL must be percent-encoded UTF-8, but is "
+            + JsonMessageReader.quoteText(target.uri()));
   }
 
-  private static <Q, R> HttpResponse serveMethod(ServiceRequestContext context, HttpRequest request, ServerMethodDefinition<Q, R> method, List<Map.Entry<String, String>> parameters) {
+  private static <Q, R> HttpResponse serveMethod(
+      ServiceRequestContext context,
+      HttpRequest request,
+      ServerMethodDefinition<Q, R> method,
+      List<Map.Entry<String, String>> parameters) {
     MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
-    Q prototype = ((MethodDescriptor.PrototypeMarshaller<Q>) descriptor.getRequestMarshaller()).getMessagePrototype();
+    Q prototype =
+        ((MethodDescriptor.PrototypeMarshaller<Q>) descriptor.getRequestMarshaller())
+            .getMessagePrototype();
     return HttpResponse.of(
-        request.aggregate()
-            .thenCompose(body -> convertMessage(context, body.content().length(), () -> parseRequest(prototype, body.content().array(), parameters)))
-            .thenComposeAsync(message -> LocalCall.start(context, method, message), context.eventLoop())
-            .thenCompose(response -> convertMessage(context, response.getSerializedSize(), () -> JsonMessageWriter.toJson(response)))
+        request
+            .aggregate()
+            .thenCompose(body ->
+                convertMessage(
+                    context,
+                    body.content().length(),
+                    () -> parseRequest(prototype, body.content().array(), parameters)))
+            .thenComposeAsync(
+                message -> LocalCall.start(context, method, message), context.eventLoop())
+            .thenCompose(response ->
+                convertMessage(
+                    context,
+                    response.getSerializedSize(),
+                    () -> JsonMessageWriter.toJson(response)))
             .thenApply(json -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, json)));
   }
 
   /** Converts a small message at once, and a large one off the event loop. */
-  private static <T> CompletableFuture<T> convertMessage(ServiceRequestContext context, int sizeBytes, Supplier<T> conversion) {
+  private static <T> CompletableFuture<T> convertMessage(
+      ServiceRequestContext context, int sizeBytes, Supplier<T> conversion) {
     return sizeBytes <= ApiServer.MAX_REQUEST_BYTES
         ? CompletableFuture.completedFuture(conversion.get())
         : CompletableFuture.supplyAsync(conversion, context.blockingTaskExecutor());
   }
 
   @SuppressWarnings("unchecked") // The builder of a Q builds a Q.
-  private static <Q> Q parseRequest(@Nullable Q prototype, byte[] body, List<Map.Entry<String, String>> parameters) {
+  private static <Q> Q parseRequest(
+      @Nullable Q prototype, byte[] body, List<Map.Entry<String, String>> parameters) {
     Message.Builder builder = ((Message) Objects.requireNonNull(prototype)).newBuilderForType();
     if (body.length > 0) {
       JsonMessageReader.mergeBody(body, builder);
     }
-    parameters.forEach(parameter -> JsonMessageReader.mergeParameter(parameter.getKey(), parameter.getValue(), builder));
+    parameters.forEach(parameter ->
+        JsonMessageReader.mergeParameter(parameter.getKey(), parameter.getValue(), builder));
     return (Q) builder.build();
   }
 }

@@ -1,44 +1,59 @@
 package org.netquorum.server.api;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.netquorum.api.InventoryServiceGrpc;
-import io.grpc.MethodDescriptor;
-import org.netquorum.api.ClusterServiceGrpc;
 import com.linecorp.armeria.common.HttpMethod;
-import org.netquorum.api.ReservationServiceGrpc;
-import org.netquorum.api.QuorumServiceGrpc;
-import org.netquorum.api.OwnershipServiceGrpc;
-import org.netquorum.api.ViewServiceGrpc;
+import io.grpc.MethodDescriptor;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.QuorumServiceGrpc;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ViewServiceGrpc;
 
 /**
  * The HTTP form of a unary gRPC method.
  *
  * @param path matches the undecoded path; its one group, if any, is the value of pathField
  */
-record HttpRoute(HttpMethod verb, Pattern path, @Nullable String pathField, MethodDescriptor<?, ?> method) {
+record HttpRoute(
+    HttpMethod verb, Pattern path, @Nullable String pathField, MethodDescriptor<?, ?> method) {
   static final String INVENTORY_PATH = "/v1/inventory";
 
-  static final List<HttpRoute> ALL = List.of(
-      create(HttpMethod.PUT, "/v1/reservations/{id}", ReservationServiceGrpc.getReserveMethod()),
-      create(HttpMethod.PATCH, "/v1/reservations/{id}", ReservationServiceGrpc.getResizeMethod()),
-      create(HttpMethod.DELETE, "/v1/reservations/{id}", ReservationServiceGrpc.getReleaseMethod()),
-      create(HttpMethod.GET, "/v1/reservations/{id}", ReservationServiceGrpc.getGetReservationMethod()),
-      create(HttpMethod.GET, "/v1/reservations", ReservationServiceGrpc.getListReservationsMethod()),
-      create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
-      create(HttpMethod.GET, INVENTORY_PATH, InventoryServiceGrpc.getGetInventoryMethod()),
-      create(HttpMethod.PUT, INVENTORY_PATH, InventoryServiceGrpc.getLoadTopologyMethod()),
-      create(HttpMethod.GET, "/v1/switches/{id}/owner", OwnershipServiceGrpc.getGetOwnerMethod()),
-      create(HttpMethod.GET, "/v1/topology", ViewServiceGrpc.getGetTopologyMethod()),
-      create(HttpMethod.GET, "/v1/load", ViewServiceGrpc.getGetLoadMethod()),
-      create(HttpMethod.GET, "/v1/quorums", QuorumServiceGrpc.getGetQuorumsMethod()),
-      create(HttpMethod.PUT, "/v1/quorums/{class}", QuorumServiceGrpc.getSetQuorumMethod()),
-      create(HttpMethod.GET, "/v1/status", ClusterServiceGrpc.getGetStatusMethod()));
+  static final List<HttpRoute> ALL =
+      List.of(
+          create(
+              HttpMethod.PUT, "/v1/reservations/{id}", ReservationServiceGrpc.getReserveMethod()),
+          create(
+              HttpMethod.PATCH, "/v1/reservations/{id}", ReservationServiceGrpc.getResizeMethod()),
+          create(
+              HttpMethod.DELETE,
+              "/v1/reservations/{id}",
+              ReservationServiceGrpc.getReleaseMethod()),
+          create(
+              HttpMethod.GET,
+              "/v1/reservations/{id}",
+              ReservationServiceGrpc.getGetReservationMethod()),
+          create(
+              HttpMethod.GET,
+              "/v1/reservations",
+              ReservationServiceGrpc.getListReservationsMethod()),
+          create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
+          create(HttpMethod.GET, INVENTORY_PATH, InventoryServiceGrpc.getGetInventoryMethod()),
+          create(HttpMethod.PUT, INVENTORY_PATH, InventoryServiceGrpc.getLoadTopologyMethod()),
+          create(
+              HttpMethod.GET, "/v1/switches/{id}/owner", OwnershipServiceGrpc.getGetOwnerMethod()),
+          create(HttpMethod.GET, "/v1/topology", ViewServiceGrpc.getGetTopologyMethod()),
+          create(HttpMethod.GET, "/v1/load", ViewServiceGrpc.getGetLoadMethod()),
+          create(HttpMethod.GET, "/v1/quorums", QuorumServiceGrpc.getGetQuorumsMethod()),
+          create(HttpMethod.PUT, "/v1/quorums/{class}", QuorumServiceGrpc.getSetQuorumMethod()),
+          create(HttpMethod.GET, "/v1/status", ClusterServiceGrpc.getGetStatusMethod()));
 
   private static HttpRoute create(HttpMethod verb, String template, MethodDescriptor<?, ?> method) {
     int start = template.indexOf('{');
     String pathField = start < 0 ? null : template.substring(start + 1, template.indexOf('}'));
-    return new HttpRoute(verb, Pattern.compile(template.replaceFirst("\\{\\w+}", "([^/]*)")), pathField, method);
+    return new HttpRoute(
+        verb, Pattern.compile(template.replaceFirst("\\{\\w+}", "([^/]*)")), pathField, method);
   }
 }

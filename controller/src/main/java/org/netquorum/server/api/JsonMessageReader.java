@@ -1,25 +1,26 @@
 package org.netquorum.server.api;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.api.Reason;
-import java.nio.charset.StandardCharsets;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Message;
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import java.math.BigDecimal;
+import org.netquorum.client.NetquorumException;
 
 /** Reads request messages strictly. Each error names the field and its value. */
 final class JsonMessageReader {
-  private static final JsonFactory FACTORY = JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final BigDecimal MAX_UINT64 = new BigDecimal(Long.toUnsignedString(-1));
 
@@ -37,11 +38,18 @@ final class JsonMessageReader {
       }
     } catch (JsonProcessingException failure) {
       JsonLocation location = Objects.requireNonNullElse(failure.getLocation(), JsonLocation.NA);
-      throw new NetquorumException(Reason.INVALID_ARGUMENT,
-          "body is not valid JSON at line %d, column %d: %s".formatted(location.getLineNr(), location.getColumnNr(),
-              failure.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", "")));
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT,
+          "body is not valid JSON at line %d, column %d: %s"
+              .formatted(
+                  location.getLineNr(),
+                  location.getColumnNr(),
+                  failure
+                      .getOriginalMessage()
+                      .replaceFirst(" \\((start marker|for \\w+ starting) at .*", "")));
     } catch (IOException failure) {
-      throw new NetquorumException(Reason.INVALID_ARGUMENT, "body is not valid UTF-8: " + failure.getMessage());
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT, "body is not valid UTF-8: " + failure.getMessage());
     }
   }
 
@@ -53,13 +61,16 @@ final class JsonMessageReader {
     }
     Object value = parseScalar(field, name, text);
     if (builder.hasField(field) && !builder.getField(field).equals(value)) {
-      throw new NetquorumException(Reason.INVALID_ARGUMENT,
-          "%s has two values: %s and %s".formatted(name, quoteText(builder.getField(field).toString()), quoteText(text)));
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT,
+          "%s has two values: %s and %s"
+              .formatted(name, quoteText(builder.getField(field).toString()), quoteText(text)));
     }
     builder.setField(field, value);
   }
 
-  private static void mergeObject(JsonParser parser, Message.Builder builder, String prefix) throws IOException {
+  private static void mergeObject(JsonParser parser, Message.Builder builder, String prefix)
+      throws IOException {
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       String name = parser.currentName();
       JsonToken token = parser.nextToken();
@@ -71,7 +82,8 @@ final class JsonMessageReader {
         builder.setField(field, readValue(parser, builder, field, prefix + name));
       } else if (token == JsonToken.START_ARRAY) {
         for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-          builder.addRepeatedField(field, readValue(parser, builder, field, prefix + name + "[" + index + "]"));
+          builder.addRepeatedField(
+              field, readValue(parser, builder, field, prefix + name + "[" + index + "]"));
         }
       } else {
         throw createError(prefix + name, "an array", describeToken(parser));
@@ -79,26 +91,36 @@ final class JsonMessageReader {
     }
   }
 
-  private static FieldDescriptor findField(Message.Builder builder, String prefix, String name, String value) {
+  private static FieldDescriptor findField(
+      Message.Builder builder, String prefix, String name, String value) {
     FieldDescriptor field = builder.getDescriptorForType().findFieldByName(name);
     if (field == null) {
-      throw new NetquorumException(Reason.INVALID_ARGUMENT,
-          "unknown field %s with value %s; the fields are %s".formatted(quoteText(prefix + name), value,
-              builder.getDescriptorForType().getFields().stream().map(FieldDescriptor::getName).toList()));
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT,
+          "unknown field %s with value %s; the fields are %s"
+              .formatted(
+                  quoteText(prefix + name),
+                  value,
+                  builder.getDescriptorForType().getFields().stream()
+                      .map(FieldDescriptor::getName)
+                      .toList()));
     }
     return field;
   }
 
-  private static Object readValue(JsonParser parser, Message.Builder parent, FieldDescriptor field, String path) throws IOException {
+  private static Object readValue(
+      JsonParser parser, Message.Builder parent, FieldDescriptor field, String path)
+      throws IOException {
     JsonToken token = parser.currentToken();
-    boolean typeMatches = switch (field.getJavaType()) {
-      case MESSAGE -> token == JsonToken.START_OBJECT;
-      case BOOLEAN -> token.isBoolean();
-      case STRING, ENUM, BYTE_STRING -> token == JsonToken.VALUE_STRING;
-      // Protobuf's JSON printers quote 64-bit integers.
-      case LONG -> token.isNumeric() || token == JsonToken.VALUE_STRING;
-      case INT, FLOAT, DOUBLE -> token.isNumeric();
-    };
+    boolean typeMatches =
+        switch (field.getJavaType()) {
+          case MESSAGE -> token == JsonToken.START_OBJECT;
+          case BOOLEAN -> token.isBoolean();
+          case STRING, ENUM, BYTE_STRING -> token == JsonToken.VALUE_STRING;
+          // Protobuf's JSON printers quote 64-bit integers.
+          case LONG -> token.isNumeric() || token == JsonToken.VALUE_STRING;
+          case INT, FLOAT, DOUBLE -> token.isNumeric();
+        };
     if (!typeMatches) {
       throw createError(path, describeType(field), describeToken(parser));
     }
@@ -111,14 +133,16 @@ final class JsonMessageReader {
   }
 
   private static Object parseScalar(FieldDescriptor field, String path, String text) {
-    Object value = switch (field.getJavaType()) {
-      // Protobuf would encode an unpaired surrogate as "?", which merges distinct ids.
-      case STRING -> StandardCharsets.UTF_8.newEncoder().canEncode(text) ? text : null;
-      case BOOLEAN -> text.equals("true") || text.equals("false") ? Boolean.valueOf(text) : null;
-      case ENUM -> field.getEnumType().findValueByName(text);
-      case INT, LONG -> parseInteger(field, text);
-      case FLOAT, DOUBLE, BYTE_STRING, MESSAGE -> null;
-    };
+    Object value =
+        switch (field.getJavaType()) {
+          // Protobuf would encode an unpaired surrogate as "?", which merges distinct ids.
+          case STRING -> StandardCharsets.UTF_8.newEncoder().canEncode(text) ? text : null;
+          case BOOLEAN ->
+              text.equals("true") || text.equals("false") ? Boolean.valueOf(text) : null;
+          case ENUM -> field.getEnumType().findValueByName(text);
+          case INT, LONG -> parseInteger(field, text);
+          case FLOAT, DOUBLE, BYTE_STRING, MESSAGE -> null;
+        };
     if (value == null) {
       throw createError(path, describeType(field), quoteText(text));
     }
@@ -151,7 +175,12 @@ final class JsonMessageReader {
       case STRING -> "a Unicode string";
       case BOOL -> "true or false";
       case MESSAGE -> "a JSON object";
-      case ENUM -> "one of " + field.getEnumType().getValues().stream().skip(1).map(EnumValueDescriptor::getName).toList();
+      case ENUM ->
+          "one of "
+              + field.getEnumType().getValues().stream()
+                  .skip(1)
+                  .map(EnumValueDescriptor::getName)
+                  .toList();
       case UINT32, FIXED32 -> "an unsigned 32-bit integer";
       case UINT64, FIXED64 -> "an unsigned 64-bit integer";
       case INT32 -> "a 32-bit integer";
@@ -179,6 +208,7 @@ final class JsonMessageReader {
   }
 
   private static NetquorumException createError(String path, String expected, String actual) {
-    return new NetquorumException(Reason.INVALID_ARGUMENT, "%s must be %s, but is %s".formatted(path, expected, actual));
+    return new NetquorumException(
+        Reason.INVALID_ARGUMENT, "%s must be %s, but is %s".formatted(path, expected, actual));
   }
 }

@@ -1,16 +1,17 @@
 package org.netquorum.server.api;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.netquorum.client.NetquorumException;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Message;
+
 /**
  * Prints messages with the schema's field names and with default values. Unlike the standard
  * protobuf mapping, it prints 64-bit integers as JSON numbers.
@@ -67,7 +68,8 @@ public final class JsonMessageWriter {
     generator.writeEndObject();
   }
 
-  private static void writeValue(JsonGenerator generator, FieldDescriptor field, Object value) throws IOException {
+  private static void writeValue(JsonGenerator generator, FieldDescriptor field, Object value)
+      throws IOException {
     switch (field.getType()) {
       case UINT32, FIXED32 -> generator.writeNumber(Integer.toUnsignedLong((Integer) value));
       case UINT64, FIXED64 -> generator.writeNumber(Long.toUnsignedString((Long) value));

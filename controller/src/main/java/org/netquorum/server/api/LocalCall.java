@@ -1,16 +1,17 @@
 package org.netquorum.server.api;
 
+import com.google.protobuf.Message;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumException;
-import io.grpc.ServerCall;
-import io.grpc.ServerMethodDefinition;
-import io.grpc.MethodDescriptor;
-import com.linecorp.armeria.server.ServiceRequestContext;
-import com.google.protobuf.Message;
+
 /** A unary gRPC call made for an HTTP request. It is cancelled if the connection closes first. */
 final class LocalCall<Q, R> extends ServerCall<Q, R> {
   private final MethodDescriptor<Q, R> descriptor;
@@ -25,19 +26,24 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
   }
 
   /** Calls {@code method}. The future completes on the event loop of {@code context}. */
-  static <Q, R> CompletableFuture<Message> start(ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
-    LocalCall<Q, R> call = new LocalCall<>(method.getMethodDescriptor(), context.eventLoop().withoutContext());
+  static <Q, R> CompletableFuture<Message> start(
+      ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
+    LocalCall<Q, R> call =
+        new LocalCall<>(method.getMethodDescriptor(), context.eventLoop().withoutContext());
     Listener<Q> listener = method.getServerCallHandler().startCall(call, new Metadata());
     listener.onMessage(request);
     listener.onHalfClose();
-    context.log().whenComplete().thenRun(() -> {
-      if (call.result.isDone()) {
-        listener.onComplete();
-      } else {
-        call.cancelled = true;
-        listener.onCancel();
-      }
-    });
+    context
+        .log()
+        .whenComplete()
+        .thenRun(() -> {
+          if (call.result.isDone()) {
+            listener.onComplete();
+          } else {
+            call.cancelled = true;
+            listener.onCancel();
+          }
+        });
     return call.result;
   }
 
@@ -58,7 +64,8 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
       if (status.isOk() && response != null) {
         result.complete(response);
       } else {
-        result.completeExceptionally(NetquorumException.fromThrowable(status.asRuntimeException(trailers)));
+        result.completeExceptionally(
+            NetquorumException.fromThrowable(status.asRuntimeException(trailers)));
       }
     });
   }
