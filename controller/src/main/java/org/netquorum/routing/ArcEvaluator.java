@@ -1,0 +1,98 @@
+package org.netquorum.routing;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Computes on demand the weight of an arc over the usable links. Results are memoized until {@link
+ * #reset}, so a search tests each link at most once and sees one consistent set of links.
+ */
+final class ArcEvaluator {
+  private final SearchGraph graph;
+  private final LinkFilter filter;
+
+  // A sparse set, which clears in constant time: slotByArc[arc] is valid if arcs[slot] == arc.
+  private final int[] slotByArc;
+  private final IntArrayList arcs = new IntArrayList();
+  private final LongArrayList weights = new LongArrayList();
+  private final LongArrayList bestAlternatives = new LongArrayList();
+
+  ArcEvaluator(SearchGraph graph, LinkFilter filter) {
+    this.graph = graph;
+    this.filter = filter;
+    slotByArc = new int[graph.arcTargets().length];
+  }
+
+  void reset() {
+    arcs.clear();
+    weights.clear();
+    bestAlternatives.clear();
+  }
+
+  /** Returns the weight of {@code arc} if it has been computed, otherwise {@code lowerBound}. */
+  long getKnownWeight(int arc, long lowerBound) {
+    int slot = slotByArc[arc];
+    return slot < arcs.size() && arcs.getInt(slot) == arc ? weights.getLong(slot) : lowerBound;
+  }
+
+  /** Returns {@link Weights#INFINITY} if no alternative of {@code arc} is usable. */
+  long computeWeight(int arc) {
+    long bestWeight = getKnownWeight(arc, -1);
+    if (bestWeight >= 0) {
+      return bestWeight;
+    }
+    bestWeight = Weights.INFINITY;
+    long bestAlternative = 0;
+    int end = graph.alternativeOffsets()[(arc >> 1) + 1];
+    for (int index = graph.alternativeOffsets()[arc >> 1]; index < end; index++) {
+      long alternative = SearchGraph.orientAlternative(graph.alternatives()[index], arc);
+      long lowerBound =
+          SearchGraph.computeLowerBound(alternative, graph.inventory(), graph.lowerBounds());
+      if (lowerBound >= bestWeight) {
+        break;
+      }
+      long weight = computeAlternativeWeight(alternative, lowerBound, bestWeight);
+      if (weight < bestWeight) {
+        bestWeight = weight;
+        bestAlternative = alternative;
+      }
+      if (weight == lowerBound) {
+        break;
+      }
+    }
+    slotByArc[arc] = arcs.size();
+    arcs.add(arc);
+    weights.add(bestWeight);
+    bestAlternatives.add(bestAlternative);
+    return bestWeight;
+  }
+
+  /** Writes the links of a computed arc to {@code links} and returns the offset after them. */
+  int copyLinks(int arc, int[] links, int offset) {
+    long alternative = bestAlternatives.getLong(slotByArc[arc]);
+    int first = SearchGraph.getFirst(alternative);
+    int second = SearchGraph.getSecond(alternative);
+    if (second == SearchGraph.NO_ARC) {
+      links[offset] = first;
+      return offset + 1;
+    }
+    return copyLinks(second, links, copyLinks(first, links, offset));
+  }
+
+  /** Returns the weight, or any value of at least {@code limit} if the weight is at least that. */
+  private long computeAlternativeWeight(long alternative, long lowerBound, long limit) {
+    int first = SearchGraph.getFirst(alternative);
+    int second = SearchGraph.getSecond(alternative);
+    if (second == SearchGraph.NO_ARC) {
+      return filter.isUsable(first) ? lowerBound : Weights.INFINITY;
+    }
+    long secondBound = getKnownWeight(second, graph.lowerBounds()[second >> 1]);
+    if (graph.lowerBounds()[first >> 1] + secondBound >= limit) {
+      return Weights.INFINITY;
+    }
+    long firstWeight = computeWeight(first);
+    return firstWeight + secondBound >= limit
+        ? Weights.INFINITY
+        : firstWeight + computeWeight(second);
+  }
+}

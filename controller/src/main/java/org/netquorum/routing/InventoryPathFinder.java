@@ -1,0 +1,78 @@
+package org.netquorum.routing;
+
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LinkStateTable;
+
+/** Runs a search and, if it fails, the further searches that identify the reason. */
+final class InventoryPathFinder implements PathFinder {
+  private static final int MAX_IDLE_SEARCHES = 64;
+  private static final PathResult NO_PATH = new PathResult.NoPath();
+  private static final PathResult STALE_VIEW = new PathResult.StaleView();
+
+  private final Supplier<BidirectionalSearch> searchFactory;
+
+  /** Unlike thread-local values, these are collected with a superseded inventory version. */
+  private final ArrayBlockingQueue<BidirectionalSearch> idleSearches =
+      new ArrayBlockingQueue<>(MAX_IDLE_SEARCHES);
+
+  InventoryPathFinder(Supplier<BidirectionalSearch> searchFactory) {
+    this.searchFactory = searchFactory;
+  }
+
+  @Override
+  public PathResult findPath(PathQuery query, LinkStateTable linkStates) {
+    BidirectionalSearch search = idleSearches.poll();
+    if (search == null) {
+      search = searchFactory.get();
+    }
+    boolean wasCurrent = linkStates.isCurrent();
+    PathResult result;
+    search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
+    if (search.findPath(query)) {
+      result = new PathResult.Found(search.getLinks());
+    } else {
+      PathResult refusal = wasCurrent ? classifyRefusal(search, query, linkStates) : STALE_VIEW;
+      result = linkStates.isCurrent() ? refusal : STALE_VIEW;
+    }
+    idleSearches.offer(search);
+    return result;
+  }
+
+  /**
+   * A failed search depends only on the links that it tested, so it would fail too if all others
+   * were usable. Hence the full links that it tested are a cut, and stale links matter only if it
+   * tested one.
+   */
+  private static PathResult classifyRefusal(
+      BidirectionalSearch search, PathQuery query, LinkStateTable linkStates) {
+    LinkFilter filter = search.getFilter();
+    if (existsWithStaleLinks(search, query, linkStates, query.hasCapacity())) {
+      return STALE_VIEW;
+    }
+    int[] fullLinks = filter.getFullLinks();
+    if (fullLinks.length == 0) {
+      return NO_PATH;
+    }
+    filter.reset(linkStates, null, /* allowStale= */ false);
+    if (search.findPath(query)) {
+      return new PathResult.NoCapacity(fullLinks);
+    }
+    return existsWithStaleLinks(search, query, linkStates, null) ? STALE_VIEW : NO_PATH;
+  }
+
+  /** Repeats a failed search with stale links allowed, if it excluded any. */
+  private static boolean existsWithStaleLinks(
+      BidirectionalSearch search,
+      PathQuery query,
+      LinkStateTable linkStates,
+      @Nullable IntPredicate hasCapacity) {
+    if (!search.getFilter().hasExcludedStale()) {
+      return false;
+    }
+    search.getFilter().reset(linkStates, hasCapacity, /* allowStale= */ true);
+    return search.findPath(query);
+  }
+}

@@ -1,0 +1,47 @@
+package org.netquorum.routing;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+
+/** Decides which directed links one search may use, and records why it excluded the others. */
+final class LinkFilter {
+  private final IntArrayList fullLinks = new IntArrayList();
+  private @Nullable LinkStateTable linkStates;
+  private @Nullable IntPredicate hasCapacity;
+  private boolean allowStale;
+  private boolean excludedStale;
+
+  /** Starts a search; a null {@code hasCapacity} ignores capacity. */
+  void reset(LinkStateTable linkStates, @Nullable IntPredicate hasCapacity, boolean allowStale) {
+    this.linkStates = linkStates;
+    this.hasCapacity = hasCapacity;
+    this.allowStale = allowStale;
+    excludedStale = false;
+    fullLinks.clear();
+  }
+
+  boolean isUsable(int directedLink) {
+    LinkState state = Objects.requireNonNull(linkStates).getState(directedLink);
+    if (state != LinkState.UP && !(allowStale && state == LinkState.STALE)) {
+      excludedStale |= state == LinkState.STALE;
+      return false;
+    }
+    if (hasCapacity != null && !hasCapacity.test(directedLink)) {
+      fullLinks.add(directedLink);
+      return false;
+    }
+    return true;
+  }
+
+  boolean hasExcludedStale() {
+    return excludedStale;
+  }
+
+  int[] getFullLinks() {
+    return fullLinks.toIntArray();
+  }
+}

@@ -1,0 +1,68 @@
+package org.netquorum.routing;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+
+/** Builds inventories and link states for the routing tests. */
+final class TestNetworks {
+  static final LinkStateTable ALL_UP = new FixedStates(_ -> LinkState.UP, true);
+
+  record FixedStates(IntFunction<LinkState> stateByLink, boolean isCurrent)
+      implements LinkStateTable {
+    @Override
+    public LinkState getState(int directedLink) {
+      return stateByLink.apply(directedLink >> 1);
+    }
+
+    @Override
+    public long getChangeCount() {
+      return 0;
+    }
+  }
+
+  private TestNetworks() {}
+
+  /** Link {@code i} joins {@code endpoints[2i]} and {@code endpoints[2i + 1]}. */
+  static Inventory createInventory(int switchCount, int[] endpoints, int[] delaysMicros) {
+    return new Inventory(
+        1,
+        IntStream.range(0, switchCount)
+            .mapToObj(index -> new Inventory.Switch("s" + index, index + 1, "region"))
+            .toList(),
+        endpoints,
+        IntStream.rangeClosed(1, endpoints.length).toArray(),
+        new long[delaysMicros.length],
+        delaysMicros);
+  }
+
+  /** Ranges from chains to expanders, with parallel links, self-loops, zero and huge delays. */
+  static Inventory createRandomInventory(Random random) {
+    int switchCount = random.nextInt(2, random.nextBoolean() ? 12 : 120);
+    int linkCount = random.nextInt(6 * switchCount);
+    int maxStride = random.nextBoolean() ? switchCount : random.nextInt(1, 8);
+    int delayBound = new int[] {1, 3, 1000, Integer.MAX_VALUE}[random.nextInt(4)];
+    int[] endpoints = new int[2 * linkCount];
+    for (int link = 0; link < endpoints.length; link += 2) {
+      endpoints[link] = random.nextInt(switchCount);
+      endpoints[link + 1] = (endpoints[link] + random.nextInt(1, maxStride + 1)) % switchCount;
+    }
+    return createInventory(switchCount, endpoints, random.ints(linkCount, 0, delayBound).toArray());
+  }
+
+  static LinkStateTable createRandomStates(Inventory inventory, Random random) {
+    double randomShare = random.nextBoolean() ? 0 : random.nextDouble(0.7);
+    LinkState[] states = new LinkState[inventory.getDirectedLinkCount() / 2];
+    Arrays.setAll(
+        states,
+        _ ->
+            random.nextDouble() < randomShare
+                ? LinkState.values()[random.nextInt(LinkState.values().length)]
+                : LinkState.UP);
+    return new FixedStates(link -> states[link], true);
+  }
+}
