@@ -1,0 +1,204 @@
+package org.netquorum.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.storage.wire.Manifest;
+
+/** An exclusively locked data directory: its file names, its manifest and its quarantine. */
+final class DataDirectory implements AutoCloseable {
+  static final int FORMAT_VERSION = 1;
+
+  /** "NQMF". */
+  private static final int MANIFEST_MAGIC = 0x4e514d46;
+
+  private static final int MANIFEST_HEADER_BYTES = 8;
+  private static final Pattern DATA_FILE_NAME = Pattern.compile("(segment|snapshot)-[0-9]{10}");
+
+  /** Closing a second descriptor of the lock file would release this process's POSIX lock. */
+  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lockFile;
+  private final AtomicLong lastFileNumber = new AtomicLong();
+
+  private DataDirectory(Path path, FileChannel lockFile) {
+    this.path = path;
+    this.lockFile = lockFile;
+  }
+
+  /** Locks an existing directory. */
+  static DataDirectory lock(Path directory) throws IOException {
+    Path path = directory.toRealPath();
+    String lockedMessage = "data directory " + path + " is locked by a running controller";
+    if (!LOCKED_PATHS.add(path)) {
+      throw new IOException(lockedMessage);
+    }
+    FileChannel lockFile = null;
+    try {
+      lockFile = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+      if (lockFile.tryLock() == null) {
+        throw new IOException(lockedMessage);
+      }
+      var locked = new DataDirectory(path, lockFile);
+      for (Path file : locked.listDataFiles()) {
+        locked.lastFileNumber.accumulateAndGet(parseFileNumber(file), Math::max);
+      }
+      return locked;
+    } catch (IOException e) {
+      LOCKED_PATHS.remove(path);
+      if (lockFile != null) {
+        lockFile.close();
+      }
+      throw e;
+    }
+  }
+
+  static long parseFileNumber(Path dataFile) {
+    String name = dataFile.toString();
+    return Long.parseLong(name.substring(name.lastIndexOf('-') + 1));
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  static void writeFully(FileChannel channel, ByteBuffer source, long offset) throws IOException {
+    while (source.hasRemaining()) {
+      offset += channel.write(source, offset);
+    }
+  }
+
+  /** Returns fewer than {@code byteCount} bytes only at the end of the file. */
+  static ByteBuffer readRange(Path file, long offset, int byteCount) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return ByteBuffer.wrap(
+          input.skip(offset) < offset ? new byte[0] : input.readNBytes(byteCount));
+    }
+  }
+
+  static int computeChecksum(byte[] bytes, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  Path getManifestFile() {
+    return path.resolve("manifest");
+  }
+
+  Path getSegmentFile(long fileNumber) {
+    return path.resolve(String.format(Locale.ROOT, "segment-%010d", fileNumber));
+  }
+
+  Path getSnapshotFile(long fileNumber) {
+    return path.resolve(String.format(Locale.ROOT, "snapshot-%010d", fileNumber));
+  }
+
+  /** Callable from any thread. */
+  long allocateFileNumber() {
+    return lastFileNumber.incrementAndGet();
+  }
+
+  /** Returns all segment and snapshot files, whether or not the manifest names them. */
+  List<Path> listDataFiles() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .filter(file -> DATA_FILE_NAME.matcher(file.getFileName().toString()).matches())
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns null if the directory holds no state. */
+  @Nullable Manifest readManifest() throws IOException {
+    Path file = getManifestFile();
+    if (!Files.exists(file)) {
+      if (listDataFiles().isEmpty()) {
+        return null;
+      }
+      throw new CorruptFileException(file, "the file is missing");
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    int checksumOffset = bytes.limit() - Integer.BYTES;
+    if (checksumOffset < MANIFEST_HEADER_BYTES
+        || bytes.getInt() != MANIFEST_MAGIC
+        || bytes.getInt(checksumOffset) != computeChecksum(bytes.array(), 0, checksumOffset)) {
+      throw new CorruptFileException(file, "checksum mismatch");
+    }
+    int version = bytes.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          file + ": format version is " + version + ", and this release reads " + FORMAT_VERSION);
+    }
+    return Manifest.parseFrom(bytes.limit(checksumOffset));
+  }
+
+  /** Replaces the manifest atomically and durably. The files that it names must be durable. */
+  void writeManifest(Manifest manifest) throws IOException {
+    byte[] payload = manifest.toByteArray();
+    ByteBuffer bytes = ByteBuffer.allocate(MANIFEST_HEADER_BYTES + payload.length + Integer.BYTES);
+    bytes.putInt(MANIFEST_MAGIC).putInt(FORMAT_VERSION).put(payload);
+    bytes.putInt(computeChecksum(bytes.array(), 0, bytes.position()));
+    Path temporaryFile = path.resolve("manifest.tmp");
+    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      writeFully(channel, bytes.flip(), 0);
+      channel.force(true);
+    }
+    Files.move(temporaryFile, getManifestFile(), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(path);
+  }
+
+  /** Makes a new file's content and name durable. */
+  void syncNewFile(Path file) throws IOException {
+    syncPath(file);
+    syncPath(path);
+  }
+
+  /** Copies the manifest and all data files to a new subdirectory, and returns its path. */
+  Path quarantineFiles() throws IOException {
+    Path quarantine = Files.createTempDirectory(path, "corrupt-");
+    List<Path> files = new ArrayList<>(listDataFiles());
+    files.add(getManifestFile());
+    for (Path file : files) {
+      if (Files.exists(file)) {
+        syncPath(Files.copy(file, quarantine.resolve(file.getFileName())));
+      }
+    }
+    syncNewFile(quarantine);
+    return quarantine;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lockFile.isOpen()) {
+      lockFile.close();
+      LOCKED_PATHS.remove(path);
+    }
+  }
+}

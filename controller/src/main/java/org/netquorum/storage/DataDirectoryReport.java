@@ -1,0 +1,49 @@
+package org.netquorum.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.netquorum.consensus.LogStorage;
+import org.netquorum.model.Member;
+
+/**
+ * The result of checking a stopped controller's data directory against its checksums.
+ *
+ * @param condition what a controller would find at startup
+ * @param lastIndex the end of the intact prefix of the log
+ * @param problems empty if the directory is complete and intact
+ */
+public record DataDirectoryReport(
+    String clusterId,
+    String controller,
+    LogStorage.Condition condition,
+    long term,
+    long snapshotIndex,
+    long lastIndex,
+    List<String> problems) {
+
+  /** Reads the directory without changing its state; throws if a controller is using it. */
+  public static DataDirectoryReport create(Path dataDirectory) throws IOException {
+    if (!Files.isDirectory(dataDirectory)) {
+      throw new IOException("data directory " + dataDirectory + " does not exist");
+    }
+    try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
+      StoredState state = StoredState.read(directory);
+      LogStorage.Condition condition = state.toRecovery().condition();
+      List<String> problems = state.problems();
+      if (problems.isEmpty() && condition != LogStorage.Condition.CLEAN) {
+        problems =
+            List.of(dataDirectory + ": the state is incomplete until it is restored from peers");
+      }
+      return new DataDirectoryReport(
+          state.manifest().getClusterId(),
+          Member.formatId(state.manifest().getControllerId()),
+          condition,
+          state.manifest().getTerm(),
+          state.manifest().getSnapshot().getIndex(),
+          state.getNextIndex() - 1,
+          problems);
+    }
+  }
+}

@@ -1,0 +1,334 @@
+package org.netquorum.storage;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ClusterBootstrap;
+import org.netquorum.consensus.LogEntry;
+import org.netquorum.consensus.LogStorage;
+import org.netquorum.consensus.SnapshotInfo;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.Vote;
+import org.netquorum.model.Member;
+import org.netquorum.storage.wire.Manifest;
+import org.netquorum.storage.wire.SnapshotRecord;
+import org.netquorum.storage.wire.StoredCondition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log's storage in a data directory. The disk thread writes the log, with one fsync for all
+ * queued {@link #sync} calls; the snapshot thread handles snapshots and spare segments. A failure
+ * on either is thrown on the log thread, which halts the process.
+ */
+public final class FileLogStorage implements LogStorage, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileLogStorage.class);
+  private static final int SEGMENT_BYTES = 8 << 20;
+
+  private final DataDirectory directory;
+  private final String clusterId;
+  private final int controllerId;
+  private final Executor logThread;
+  private final IoThread diskThread;
+  private final IoThread snapshotThread;
+  private final SegmentPool pool;
+  private final SnapshotFiles snapshotFiles;
+
+  /** Confined to the disk thread. */
+  private final List<Runnable> syncCallbacks = new ArrayList<>();
+
+  private volatile @Nullable LogWriter writer;
+  private volatile @Nullable SnapshotRecord newestSnapshot;
+
+  private FileLogStorage(
+      DataDirectory directory,
+      String clusterId,
+      int controllerId,
+      Executor logThread,
+      int segmentBytes) {
+    this.directory = directory;
+    this.clusterId = clusterId;
+    this.controllerId = controllerId;
+    this.logThread = logThread;
+    Consumer<Throwable> failureHandler =
+        failure ->
+            logThread.execute(() -> {
+              throw createFailure(directory, failure);
+            });
+    diskThread = new IoThread("disk", failureHandler);
+    snapshotThread = new IoThread("snapshot", failureHandler);
+    pool = new SegmentPool(directory, snapshotThread, segmentBytes);
+    snapshotFiles = new SnapshotFiles(directory);
+  }
+
+  /**
+   * Locks a data directory; a missing or empty one recovers as {@code EMPTY}.
+   *
+   * @throws IOException if it is locked, has a newer format, or belongs to another controller
+   */
+  public static FileLogStorage open(
+      Path dataDirectory, String clusterId, int controllerId, Executor logThread)
+      throws IOException {
+    return open(dataDirectory, clusterId, controllerId, logThread, SEGMENT_BYTES);
+  }
+
+  static FileLogStorage open(
+      Path dataDirectory, String clusterId, int controllerId, Executor logThread, int segmentBytes)
+      throws IOException {
+    if (!Files.isDirectory(dataDirectory)) {
+      Files.createDirectories(dataDirectory);
+      DataDirectory.syncPath(dataDirectory.resolve(".."));
+    }
+    DataDirectory directory = DataDirectory.lock(dataDirectory);
+    try {
+      checkIdentity(directory, clusterId, controllerId);
+    } catch (CorruptFileException e) {
+      LOGGER.debug("recovery will quarantine the directory", e);
+    } catch (IOException e) {
+      directory.close();
+      throw e;
+    }
+    return new FileLogStorage(directory, clusterId, controllerId, logThread, segmentBytes);
+  }
+
+  /** Stores the first state of a founding member, and returns once it is durable. */
+  public static void initialize(
+      Path dataDirectory, String clusterId, int controllerId, List<Member> members)
+      throws IOException {
+    BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    try (FileLogStorage storage = open(dataDirectory, clusterId, controllerId, callbacks::add)) {
+      ClusterBootstrap.initialize(storage, members, () -> {});
+    } catch (IllegalStateException e) {
+      throw new IOException(dataDirectory + ": " + e.getMessage(), e);
+    }
+    try {
+      callbacks.forEach(Runnable::run);
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public Recovery recover() {
+    try {
+      StoredState state = StoredState.read(directory);
+      if (!state.problems().isEmpty()) {
+        LOGGER.error(
+            "corrupt data directory, to be repaired from peers; its files are copied to {}: {}",
+            directory.quarantineFiles(),
+            String.join("; ", state.problems()));
+      }
+      startWriter(state);
+      return state.toRecovery();
+    } catch (IOException e) {
+      throw createFailure(directory, e);
+    }
+  }
+
+  @Override
+  public void saveVote(Vote vote) {
+    diskThread.submit(() ->
+        getWriter()
+            .editManifest()
+            .setTerm(vote.term())
+            .setVotedId(vote.candidateId())
+            .setVotedIncarnation(vote.candidateIncarnation()));
+  }
+
+  @Override
+  public void append(List<LogEntry> entries) {
+    diskThread.submit(() -> getWriter().append(entries));
+  }
+
+  @Override
+  public void truncateFrom(long index) {
+    diskThread.submit(() -> getWriter().truncateFrom(index));
+  }
+
+  @Override
+  public void resetTo(long nextIndex) {
+    diskThread.submit(() -> getWriter().resetTo(nextIndex));
+  }
+
+  @Override
+  public void compactThrough(long index) {
+    diskThread.submit(() -> getWriter().compactThrough(index));
+  }
+
+  @Override
+  public void markRepaired() {
+    diskThread.submit(
+        () -> getWriter().editManifest().setCondition(StoredCondition.STORED_CONDITION_CLEAN));
+  }
+
+  @Override
+  public void sync(Runnable onDurable) {
+    diskThread.submit(() -> syncCallbacks.add(onDurable));
+  }
+
+  @Override
+  public void readEntries(
+      long fromIndex, long throughIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    diskThread.submit(
+        () -> complete(callback, getWriter().readEntries(fromIndex, throughIndex, maxBytes)));
+  }
+
+  @Override
+  public void writeSnapshot(
+      long index, long term, StateMachine.Snapshot content, Consumer<SnapshotInfo> onDurable) {
+    snapshotThread.submit(() -> {
+      SnapshotRecord record = snapshotFiles.write(index, term, content);
+      commitSnapshot(record, () -> onDurable.accept(SnapshotFiles.toInfo(record)));
+    });
+  }
+
+  @Override
+  public void loadSnapshot(SnapshotParser parser) {
+    snapshotThread.submit(() ->
+        logThread.execute(snapshotFiles.parse(Objects.requireNonNull(newestSnapshot), parser)));
+  }
+
+  @Override
+  public void readSnapshotChunk(
+      SnapshotInfo snapshot, long offset, int maxBytes, Consumer<ByteString> callback) {
+    diskThread.submit(() -> {
+      SnapshotRecord record = newestSnapshot;
+      ByteString chunk = ByteString.EMPTY;
+      if (record != null && SnapshotFiles.toInfo(record).equals(snapshot) && offset >= 0) {
+        Path file = directory.getSnapshotFile(record.getFileNumber());
+        chunk = ByteString.copyFrom(DataDirectory.readRange(file, offset, maxBytes));
+      }
+      complete(callback, chunk);
+    });
+  }
+
+  @Override
+  public void writeReceivedChunk(long offset, ByteString chunk, Runnable onWritten) {
+    snapshotThread.submit(() -> {
+      snapshotFiles.writeReceivedChunk(offset, chunk);
+      logThread.execute(onWritten);
+    });
+  }
+
+  @Override
+  public void finishReceivedSnapshot(SnapshotInfo snapshot, Consumer<Boolean> callback) {
+    snapshotThread.submit(() -> {
+      SnapshotRecord record = snapshotFiles.finishReceivedFile(snapshot);
+      if (record == null) {
+        complete(callback, false);
+      } else {
+        commitSnapshot(record, () -> callback.accept(true));
+      }
+    });
+  }
+
+  /** Completes the queued operations and unlocks the directory. Blocks. */
+  @Override
+  public void close() throws IOException {
+    LogWriter openWriter = writer;
+    try (directory;
+        openWriter) {
+      snapshotThread.stop();
+      diskThread.stop();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while closing " + directory.getPath());
+    }
+  }
+
+  private static void checkIdentity(DataDirectory directory, String clusterId, int controllerId)
+      throws IOException {
+    Manifest manifest = directory.readManifest();
+    if (manifest != null
+        && (!manifest.getClusterId().equals(clusterId)
+            || manifest.getControllerId() != controllerId)) {
+      throw new IOException(
+          "data directory %s belongs to controller c%d of cluster %s, expected c%d of cluster %s"
+              .formatted(
+                  directory.getPath(),
+                  manifest.getControllerId(),
+                  manifest.getClusterId(),
+                  controllerId,
+                  clusterId));
+    }
+  }
+
+  private static UncheckedIOException createFailure(DataDirectory directory, Throwable cause) {
+    return new UncheckedIOException(
+        "cannot use data directory " + directory.getPath() + ": " + cause,
+        cause instanceof IOException ioCause ? ioCause : new IOException(cause));
+  }
+
+  private void startWriter(StoredState state) throws IOException {
+    Manifest manifest =
+        state.manifest().toBuilder().setClusterId(clusterId).setControllerId(controllerId).build();
+    if (manifest.getCondition() != StoredCondition.STORED_CONDITION_CLEAN) {
+      // The condition must be durable before a new segment file exists.
+      directory.writeManifest(manifest);
+    }
+    List<Path> unusedFiles = new ArrayList<>(directory.listDataFiles());
+    for (Segment segment : state.segments()) {
+      // After a process crash, the last batch may exist only in the page cache.
+      DataDirectory.syncPath(segment.getFile());
+      unusedFiles.remove(segment.getFile());
+    }
+    var newWriter =
+        new LogWriter(directory, pool, manifest, state.segments(), state.getNextIndex());
+    writer = newWriter;
+    newWriter.sync();
+    if (manifest.hasSnapshot()) {
+      newestSnapshot = manifest.getSnapshot();
+      unusedFiles.remove(directory.getSnapshotFile(manifest.getSnapshot().getFileNumber()));
+    }
+    for (Path file : unusedFiles) {
+      if (file.equals(directory.getSegmentFile(DataDirectory.parseFileNumber(file)))) {
+        pool.releaseFile(file);
+      } else {
+        Files.delete(file);
+      }
+    }
+    diskThread.setHooks(this::completeSyncs, newWriter::writeEndMarker);
+  }
+
+  private void completeSyncs() throws IOException {
+    if (!syncCallbacks.isEmpty()) {
+      getWriter().sync();
+      List<Runnable> callbacks = List.copyOf(syncCallbacks);
+      syncCallbacks.clear();
+      logThread.execute(() -> callbacks.forEach(Runnable::run));
+    }
+  }
+
+  private void commitSnapshot(SnapshotRecord record, Runnable onDurable) {
+    diskThread.submit(() -> {
+      getWriter().editManifest().setSnapshot(record);
+      getWriter().sync();
+      SnapshotRecord replaced = newestSnapshot;
+      newestSnapshot = record;
+      if (replaced != null) {
+        snapshotThread.submit(
+            () -> Files.delete(directory.getSnapshotFile(replaced.getFileNumber())));
+      }
+      logThread.execute(onDurable);
+    });
+  }
+
+  private <T> void complete(Consumer<T> callback, T result) {
+    logThread.execute(() -> callback.accept(result));
+  }
+
+  private LogWriter getWriter() {
+    return Objects.requireNonNull(writer, "recover() must be called first");
+  }
+}
