@@ -11,9 +11,12 @@ import org.netquorum.api.Reason;
  * A failed request. Only a request that failed with {@code OUTCOME_UNKNOWN} may have taken effect.
  */
 public final class NetquorumException extends RuntimeException {
+  /** The name of the gRPC trailer that carries the reason. */
+  public static final String REASON_TRAILER = "netquorum-reason";
+
   private static final long serialVersionUID = 1;
   private static final Metadata.Key<String> REASON_KEY =
-      Metadata.Key.of("netquorum-reason", Metadata.ASCII_STRING_MARSHALLER);
+      Metadata.Key.of(REASON_TRAILER, Metadata.ASCII_STRING_MARSHALLER);
 
   private final Reason reason;
 

@@ -1,5 +1,6 @@
 package org.netquorum.client;
 
+import com.google.common.base.Throwables;
 import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -116,6 +117,16 @@ final class RetryingCall<Q, R> {
     return outcomeUnknown || lastRefusal == null ? failure : lastRefusal;
   }
 
+  private static String describeStatus(Status status) {
+    if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+      return "timeout";
+    }
+    Throwable cause = status.getCause();
+    String detail =
+        cause == null ? status.getDescription() : Throwables.getRootCause(cause).getMessage();
+    return detail == null ? status.getCode().name() : detail.lines().findFirst().orElse("");
+  }
+
   private final class Attempt extends ClientCall.Listener<R> implements Endpoint.ActiveCall {
     private final Endpoint endpoint;
     private final TransmissionTracer tracer = new TransmissionTracer();
@@ -174,14 +185,11 @@ final class RetryingCall<Q, R> {
         handleFailure(endpoint, lastRefusal);
       } else {
         endpoint.suspend();
-        Throwable cause = status.getCause();
-        String detail = cause == null ? status.getDescription() : cause.getMessage();
         handleFailure(
             endpoint,
             new NetquorumException(
                 tracer.transmitted && kind != Kind.READ ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
-                "no answer from %s: %s: %s"
-                    .formatted(endpoint.getUrl(), status.getCode(), detail)));
+                "no answer from %s: %s".formatted(endpoint.getUrl(), describeStatus(status))));
       }
     }
   }

@@ -132,7 +132,7 @@ async function updatePath() {
   if (id === null) {
     return;
   }
-  const reservation = await fetchJson(`v1/reservations/${encodeURIComponent(id)}`);
+  const reservation = await fetchJson(`v1/reservations/?id=${encodeURIComponent(id)}`);
   if (id !== selectedId) {
     return;
   }

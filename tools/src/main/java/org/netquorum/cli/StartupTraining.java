@@ -50,7 +50,7 @@ public final class StartupTraining {
         String[] words =
             Stream.concat(
                     Arrays.stream(line.split(" ")),
-                    Stream.of("--timeout=0.3", "--directory=" + directory))
+                    Stream.of("--timeout=5", "--directory=" + directory))
                 .toArray(String[]::new);
         Main.createCommandLine(words).execute(words);
       }

@@ -3,14 +3,17 @@ package org.netquorum.server.api;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.BindableService;
@@ -102,6 +105,7 @@ public final class ApiServer implements AutoCloseable {
           .forEach(method -> methods.add(CallTracker.trackMethod(method, registry)));
     }
     methods.forEach(method -> addGrpcMethod(builder, method, authorizer));
+    builder.route().post("regex:^/netquorum\\.v1\\..*$").build(ApiServer::refuseUnknownMethod);
     HttpGateway gateway = new HttpGateway(methods, authorizer);
     builder
         .route()
@@ -143,13 +147,26 @@ public final class ApiServer implements AutoCloseable {
         .build(service);
   }
 
+  /** Answers a gRPC method that this version lacks with a reason, so that it is not retried. */
+  private static HttpResponse refuseUnknownMethod(
+      ServiceRequestContext context, HttpRequest request) {
+    return HttpResponse.of(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .endOfStream(true)
+            .add(HttpHeaderNames.CONTENT_TYPE, "application/grpc")
+            .addInt("grpc-status", Status.Code.UNIMPLEMENTED.value())
+            .add("grpc-message", "this controller has no method " + context.path())
+            .add(NetquorumException.REASON_TRAILER, Reason.INVALID_ARGUMENT.name())
+            .build());
+  }
+
   /** Gives a reason to a request that was too large to reach its service. */
   private static @Nullable Status convertGrpcFailure(
       Status status, Throwable cause, Metadata trailers, int maxBytes) {
     if (NetquorumException.hasReason(trailers)) {
       return status;
     }
-    if (!(cause instanceof ContentTooLargeException)
+    if (!(Throwables.getRootCause(cause) instanceof ContentTooLargeException)
         && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
       return null;
     }
@@ -193,7 +210,9 @@ public final class ApiServer implements AutoCloseable {
                 "default-src 'self'; frame-ancestors 'none'; form-action 'none'")
             .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
             .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
-            .build());
+            .build()
+            .orElse((context, request) ->
+                HttpResponse.ofFailure(HttpErrors.createPathError(context.path()))));
   }
 
   /** Starts listening, and returns when the port is bound. */

@@ -28,6 +28,12 @@ public final class ArmeriaFlags implements FlagsProvider {
     return Sampler.never();
   }
 
+  /** Query values are ids and tokens, never file names. */
+  @Override
+  public Boolean allowDoubleDotsInQueryString() {
+    return true;
+  }
+
   /** Discards the library's own meters; {@link CallTracker} records the useful ones. */
   @Override
   public MeterRegistry meterRegistry() {

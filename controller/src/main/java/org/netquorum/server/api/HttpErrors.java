@@ -44,6 +44,11 @@ final class HttpErrors implements ServerErrorHandler {
         builder.build(), HttpData.wrap(JsonMessageWriter.toJson(error)));
   }
 
+  static NetquorumException createPathError(String path) {
+    return new NetquorumException(
+        Reason.NOT_FOUND, "no route has the path " + JsonMessageReader.quoteText(path));
+  }
+
   static NetquorumException createSizeError(long maxBytes) {
     return new NetquorumException(
         Reason.INVALID_ARGUMENT, "the request body exceeds the limit of " + maxBytes + " bytes");

@@ -57,7 +57,7 @@ final class HttpGateway implements HttpService {
     }
     String path = JsonMessageReader.quoteText(target.rawPath());
     if (allowedVerbs.isEmpty()) {
-      throw new NetquorumException(Reason.NOT_FOUND, "no route has the path " + path);
+      throw HttpErrors.createPathError(target.rawPath());
     }
     return HttpErrors.createResponse(
             ResponseHeaders.of(
@@ -79,7 +79,8 @@ final class HttpGateway implements HttpService {
           .parameters()
           .forEach(
               (name, values) -> values.forEach(value -> parameters.add(Map.entry(name, value))));
-      if (route.pathField() != null) {
+      // An empty segment leaves the id to the query, since a path cannot hold an id such as "..".
+      if (route.pathField() != null && !match.group(1).isEmpty()) {
         parameters.add(Map.entry(route.pathField(), new QueryStringDecoder(match.group(1)).path()));
       }
       // The decoder substitutes U+FFFD for malformed UTF-8, which would merge distinct ids.

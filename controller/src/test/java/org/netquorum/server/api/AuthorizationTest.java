@@ -1,0 +1,175 @@
+package org.netquorum.server.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.Topology;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.security.CertificateAuthority;
+import org.netquorum.security.PemFiles;
+import org.netquorum.security.Role;
+import org.netquorum.security.TokenFile;
+
+@Timeout(60)
+class AuthorizationTest {
+  private static Path authorityFile;
+  private static ApiServer server;
+  private static URI url;
+  private static HttpClient http;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws Exception {
+    CertificateAuthority authority =
+        CertificateAuthority.create(
+            "authority", Files.createDirectory(directory.resolve("authority")));
+    authority.issueCertificate("c1", List.of("127.0.0.1"), directory);
+    authorityFile = directory.resolve("authority").resolve(PemFiles.CERTIFICATE);
+    Path tokens =
+        Files.writeString(
+            directory.resolve("tokens.json"),
+            TokenFile.format(
+                Map.of(
+                    Role.READER,
+                    "reader",
+                    Role.APPLICATION,
+                    "application",
+                    Role.OPERATOR,
+                    "operator")));
+    Credentials credentials =
+        new Credentials(
+            authorityFile,
+            directory.resolve(PemFiles.CERTIFICATE),
+            directory.resolve(PemFiles.PRIVATE_KEY),
+            tokens,
+            authorityFile);
+    server =
+        new ApiServer(
+            "127.0.0.1",
+            0,
+            credentials,
+            new EchoServices().createServices(),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            () -> true);
+    server.start();
+    url = URI.create("https://127.0.0.1:" + server.getPort());
+    JdkSslContext tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authorityFile.toFile())
+                .build();
+    http = HttpClient.newBuilder().sslContext(tls.context()).build();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    http.close();
+    server.close();
+  }
+
+  private static int getHttpStatus(String token, String verb, String path) throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(url.resolve(path)).method(verb, HttpRequest.BodyPublishers.noBody());
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
+  private static int getGrpcStatus(CompletableFuture<?> call) {
+    return call.handle((response, failure) ->
+            failure == null
+                ? 200
+                : HttpErrors.createResponse(NetquorumException.fromThrowable(failure))
+                    .status()
+                    .code())
+        .join();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ",401,401,401",
+    "wrong,401,401,401",
+    "reader,200,403,403",
+    "application,200,200,403",
+    "operator,200,200,200"
+  })
+  void roleLimitsBothProtocols(String token, int read, int reserve, int loadTopology)
+      throws Exception {
+    assertEquals(read, getHttpStatus(token, "GET", "/v1/reservations/r1"));
+    assertEquals(read, getHttpStatus(token, "GET", "/metrics"));
+    assertEquals(reserve, getHttpStatus(token, "PUT", "/v1/reservations/r1"));
+    assertEquals(loadTopology, getHttpStatus(token, "PUT", "/v1/inventory"));
+    try (NetquorumClient client =
+        NetquorumClient.newBuilder(List.of(url))
+            .setAuthorityCertificate(authorityFile)
+            .setToken(token)
+            .build()) {
+      assertEquals(
+          read,
+          getGrpcStatus(client.getReservationAsync(GetReservationRequest.getDefaultInstance())));
+      assertEquals(
+          reserve, getGrpcStatus(client.reserveAsync(ReserveRequest.getDefaultInstance())));
+      assertEquals(
+          loadTopology, getGrpcStatus(client.loadTopologyAsync(Topology.getDefaultInstance())));
+    }
+  }
+
+  @Test
+  void healthChecksAndThePageNeedNoToken() throws Exception {
+    for (String path : List.of("/healthz", "/readyz", "/", "/console.js")) {
+      assertEquals(200, getHttpStatus(null, "GET", path), path);
+    }
+  }
+
+  @Test
+  void unlistedMethodNeedsTheOperatorRole() {
+    assertEquals(
+        Role.OPERATOR,
+        Authorizer.getRequiredRole(
+            ClusterServiceGrpc.getGetStatusMethod().toBuilder()
+                .setFullMethodName("netquorum.v1.ClusterService/GetBackup")
+                .build()));
+  }
+
+  @Test
+  void clientRefusesACertificateOfAnotherAuthority() {
+    try (NetquorumClient client =
+        NetquorumClient.newBuilder(List.of(url)).setToken("operator").build()) {
+      NetquorumException error =
+          assertThrows(
+              NetquorumException.class,
+              () -> client.withSingleAttempt().reserve(ReserveRequest.getDefaultInstance()));
+      assertEquals(Reason.NO_QUORUM, error.getReason());
+      assertTrue(error.getMessage().contains("certif"), error.getMessage());
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.netquorum.server.api;
+
+import io.grpc.BindableService;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.LoadTopologyResponse;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.Topology;
+import org.netquorum.api.WatchReservationsRequest;
+import org.netquorum.client.NetquorumException;
+
+/** Services that answer from another thread with the fields of the request. */
+final class EchoServices {
+  /** Receives the context of each call for the id "hang", which is never answered. */
+  final BlockingQueue<Context> hangingCalls = new LinkedBlockingQueue<>();
+
+  List<BindableService> createServices() {
+    return List.of(new Reservations(), new Inventories());
+  }
+
+  private static <R> void sendResponse(StreamObserver<R> observer, R response) {
+    CompletableFuture.runAsync(() -> {
+      observer.onNext(response);
+      observer.onCompleted();
+    });
+  }
+
+  private final class Reservations extends ReservationServiceGrpc.ReservationServiceImplBase {
+    @Override
+    public void reserve(ReserveRequest request, StreamObserver<Reservation> observer) {
+      Reservation.Builder reservation =
+          Reservation.newBuilder()
+              .setId(request.getId())
+              .setState(request.getWaitFor())
+              .setBandwidthMbps(request.getBandwidthMbps());
+      if (request.hasMatch()) {
+        reservation.setMatch(request.getMatch());
+      }
+      sendResponse(observer, reservation.build());
+    }
+
+    @Override
+    public void getReservation(
+        GetReservationRequest request, StreamObserver<Reservation> observer) {
+      String id = request.getId();
+      if (id.equals("hang")) {
+        hangingCalls.add(Context.current());
+      } else if (id.equals("throw")) {
+        throw new NetquorumException(Reason.NOT_FOUND, "thrown");
+      } else if (id.startsWith("fail-")) {
+        observer.onError(
+            new NetquorumException(Reason.valueOf(id.substring(5)), "caf\u00e9")
+                .toStatusException());
+      } else {
+        sendResponse(observer, Reservation.newBuilder().setId(id).build());
+      }
+    }
+
+    @Override
+    public void watchReservations(
+        WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
+      hangingCalls.add(Context.current());
+      observer.onNext(ReservationEvents.newBuilder().setResumeIndex(1).build());
+    }
+  }
+
+  private static final class Inventories extends InventoryServiceGrpc.InventoryServiceImplBase {
+    @Override
+    public void loadTopology(Topology request, StreamObserver<LoadTopologyResponse> observer) {
+      sendResponse(
+          observer,
+          LoadTopologyResponse.newBuilder().setSwitchCount(request.getNodesCount()).build());
+    }
+  }
+}
