@@ -1,0 +1,244 @@
+package org.netquorum.southbound;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.Owner;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.TrafficMatch;
+
+/**
+ * Three controllers, a full mesh of five switches and the committed log, in virtual time. Port
+ * {@code n + 1} of every switch leads to switch {@code n}.
+ */
+final class DataPlaneFixture {
+  static final int SWITCH_COUNT = 5;
+  static final int CONTROLLER_COUNT = 3;
+  static final long INCARNATION = 77;
+
+  final VirtualTime time = new VirtualTime();
+  final SeededBug bug;
+  final Inventory inventory = createInventory();
+  final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
+  final List<FakeSwitch> switches = new ArrayList<>();
+  final List<Consumer<FakeController>> log = new ArrayList<>();
+  final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
+  BooleanSupplier messageLoss = () -> false;
+
+  /** Entries after this index are committed but not visible. */
+  long visibleLimit = Long.MAX_VALUE;
+
+  private final List<FakeController> controllers = new ArrayList<>();
+  private final Map<Integer, List<Owner>> ownerHistory = new HashMap<>();
+  private final BitSet usedSlots = new BitSet();
+  private int nextLabel = 16;
+
+  DataPlaneFixture(SeededBug bug) {
+    this.bug = bug;
+    for (int id = 1; id <= CONTROLLER_COUNT; id++) {
+      controllers.add(new FakeController(this, id));
+    }
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      FakeSwitch created = new FakeSwitch(this, index);
+      for (int link : inventory.getOutgoingLinks(index)) {
+        created.upByPort.put(inventory.getSourcePort(link), true);
+      }
+      switches.add(created);
+      ownerHistory.put(index, new ArrayList<>(List.of(Owner.NONE)));
+    }
+  }
+
+  /** Returns a reconciled network in which controller {@code n % 3 + 1} owns switch n. */
+  static DataPlaneFixture start(SeededBug bug) {
+    DataPlaneFixture fixture = new DataPlaneFixture(bug);
+    fixture.commitInventory();
+    fixture.connectAll();
+    fixture.time.advanceMillis(50);
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      fixture.assignOwner(index, index % CONTROLLER_COUNT + 1);
+    }
+    fixture.time.advanceMillis(100);
+    return fixture;
+  }
+
+  private static Inventory createInventory() {
+    List<Inventory.Switch> nodes = new ArrayList<>();
+    IntArrayList sources = new IntArrayList();
+    IntArrayList ports = new IntArrayList();
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      nodes.add(new Inventory.Switch("s" + index, index + 1, "west"));
+      for (int other = 0; other < index; other++) {
+        sources.addAll(IntArrayList.of(index, other));
+        ports.addAll(IntArrayList.of(other + 1, index + 1));
+      }
+    }
+    int linkCount = sources.size() / 2;
+    return new Inventory(
+        1,
+        nodes,
+        sources.toIntArray(),
+        ports.toIntArray(),
+        new long[linkCount],
+        new int[linkCount]);
+  }
+
+  FakeController getController(int id) {
+    return controllers.get(id - 1);
+  }
+
+  FakeSwitch getSwitch(int index) {
+    return switches.get(index);
+  }
+
+  long getVisibleIndex() {
+    return Math.min(log.size(), visibleLimit);
+  }
+
+  long getVisibleEpoch(int switchIndex) {
+    return ownerHistory.get(switchIndex).stream()
+        .filter(owner -> owner.index() <= getVisibleIndex())
+        .toList()
+        .getLast()
+        .epoch();
+  }
+
+  int countExecutedCommands() {
+    return switches.stream().mapToInt(fake -> fake.executed.size()).sum();
+  }
+
+  void connectAll() {
+    for (FakeSwitch fake : switches) {
+      controllers.stream().filter(c -> fake.findConnection(c) == null).forEach(fake::connect);
+    }
+  }
+
+  void commitInventory() {
+    log.add(controller -> controller.applyInventory(inventory));
+  }
+
+  void assignOwner(int switchIndex, int controllerId) {
+    assignOwner(switchIndex, controllerId, INCARNATION);
+  }
+
+  void assignOwner(int switchIndex, int controllerId, long incarnation) {
+    List<Owner> history = ownerHistory.get(switchIndex);
+    Owner owner = new Owner(controllerId, incarnation, history.size(), log.size() + 1);
+    history.add(owner);
+    log.add(controller -> controller.applyOwner(switchIndex, owner));
+  }
+
+  /** Commits a reservation along {@code route}, a list of switches, and returns its slot. */
+  int reserve(TrafficMatch match, long bandwidthMbps, int... route) {
+    int slot = usedSlots.nextClearBit(0);
+    long index = log.size() + 1;
+    Demand demand = new Demand(route[0], route[route.length - 1], 1000, match);
+    commit(
+        slot,
+        new ReservationRecord(
+            "r" + index,
+            slot,
+            index,
+            demand,
+            (1 << 19) + (int) index,
+            Phase.ACTIVE,
+            bandwidthMbps,
+            index,
+            0,
+            index,
+            1,
+            List.of(createPath(bandwidthMbps, route))));
+    return slot;
+  }
+
+  void reroute(int slot, long bandwidthMbps, int... route) {
+    List<PathVersion> paths = new ArrayList<>(records.get(slot).paths());
+    paths.add(createPath(bandwidthMbps, route));
+    revise(slot, Phase.ACTIVE, bandwidthMbps, paths);
+  }
+
+  void resize(int slot, long bandwidthMbps) {
+    List<PathVersion> paths = new ArrayList<>(records.get(slot).paths());
+    PathVersion last = paths.removeLast();
+    paths.add(changeBooking(last, Math.max(last.bookedMbps(), bandwidthMbps)));
+    revise(slot, Phase.ACTIVE, bandwidthMbps, paths);
+  }
+
+  void deactivate(int slot, Phase phase) {
+    revise(slot, phase, records.get(slot).bandwidthMbps(), records.get(slot).paths());
+  }
+
+  /** Commits the retirement of a confirmed revision, if it is still the latest. */
+  void retire(int slot, long revision) {
+    ReservationRecord record = records.get(slot);
+    if (record == null || record.revision() != revision || record.isSettled()) {
+      return;
+    }
+    PathVersion path = record.getCurrentPath();
+    List<PathVersion> paths =
+        path == null ? List.of() : List.of(changeBooking(path, record.bandwidthMbps()));
+    commit(
+        slot,
+        record.phase() == Phase.RELEASED
+            ? null
+            : copy(record, record.phase(), record.bandwidthMbps(), revision, revision, paths));
+  }
+
+  private static PathVersion changeBooking(PathVersion path, long bookedMbps) {
+    return new PathVersion(path.revision(), path.links(), path.labels(), bookedMbps);
+  }
+
+  private void revise(int slot, Phase phase, long bandwidthMbps, List<PathVersion> paths) {
+    ReservationRecord record = records.get(slot);
+    commit(
+        slot, copy(record, phase, bandwidthMbps, log.size() + 1, record.retiredRevision(), paths));
+  }
+
+  private ReservationRecord copy(
+      ReservationRecord record,
+      Phase phase,
+      long bandwidthMbps,
+      long revision,
+      long retiredRevision,
+      List<PathVersion> paths) {
+    return new ReservationRecord(
+        record.id(),
+        record.slot(),
+        record.createdIndex(),
+        record.demand(),
+        record.bindingLabel(),
+        phase,
+        bandwidthMbps,
+        revision,
+        retiredRevision,
+        log.size() + 1,
+        1,
+        List.copyOf(paths));
+  }
+
+  private PathVersion createPath(long bandwidthMbps, int[] route) {
+    int[] links = new int[route.length - 1];
+    int[] labels = new int[links.length];
+    for (int hop = 0; hop < links.length; hop++) {
+      links[hop] = inventory.findLink(route[hop], route[hop + 1] + 1);
+      labels[hop] = nextLabel++;
+    }
+    return new PathVersion(log.size() + 1, links, labels, bandwidthMbps);
+  }
+
+  private void commit(int slot, ReservationRecord after) {
+    ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
+    usedSlots.set(slot, after != null);
+    log.add(controller -> controller.applyRecord(slot, after));
+    invariants.onCommitted(before, after);
+  }
+}

@@ -1,0 +1,160 @@
+package org.netquorum.southbound;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
+import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Role;
+
+/** Named invariants of the switches' tables. They do not use the production rule layout. */
+final class DataPlaneInvariants {
+  private final DataPlaneFixture fixture;
+
+  /** By path revision: the restart counts of the switches when the path was committed. */
+  private final Map<Long, int[]> restartCounts = new HashMap<>();
+
+  DataPlaneInvariants(DataPlaneFixture fixture) {
+    this.fixture = fixture;
+  }
+
+  private static void require(boolean condition, String invariant, Object subject) {
+    if (!condition) {
+      throw new AssertionError(invariant + " is violated by " + subject);
+    }
+  }
+
+  void checkMaster(int switchIndex, long generation, long epochAtConnect) {
+    String subject = "generation " + generation + " at switch " + switchIndex;
+    require(generation >= epochAtConnect, "NoStaleMaster", subject);
+    require(generation <= fixture.getVisibleEpoch(switchIndex), "VisibleEpoch", subject);
+  }
+
+  void checkCommand(FakeSwitch fake, Role role, Command command) {
+    require(role == Role.MASTER, "OnlyMasterWrites", command);
+    switch (command) {
+      case AddRule(FlowRule rule) when rule.meterId() != 0 -> checkIngress(fake, rule);
+      case ModifyMeter modify ->
+          fake.rules.values().stream()
+              .filter(rule -> rule.meterId() == modify.meterId())
+              .forEach(rule -> checkIngress(fake, rule));
+      case DeleteRule(FlowMatch match) -> {
+        for (ReservationRecord record : fixture.records.values()) {
+          for (PathVersion path : record.paths()) {
+            require(
+                Arrays.stream(path.labels()).noneMatch(label -> label == match.label()),
+                "NoValidRuleRemoved",
+                command);
+          }
+        }
+      }
+      case DeleteMeter(int meterId) ->
+          require(!fake.foreignMeterIds.contains(meterId), "NoValidRuleRemoved", command);
+      default -> {}
+    }
+  }
+
+  /** After a commit, the ingress rule must still lead to a path that is booked for its rate. */
+  void onCommitted(ReservationRecord before, ReservationRecord after) {
+    if (after != null && after.getCurrentPath() != null) {
+      restartCounts.putIfAbsent(
+          after.getCurrentPath().revision(),
+          fixture.switches.stream().mapToInt(fake -> fake.restartCount).toArray());
+    }
+    if (before != null) {
+      FakeSwitch source = fixture.getSwitch(before.demand().source());
+      findIngressRules(before).forEach(rule -> checkIngress(source, rule));
+    }
+  }
+
+  private List<FlowRule> findIngressRules(ReservationRecord record) {
+    return fixture.getSwitch(record.demand().source()).rules.values().stream()
+        .filter(rule -> rule.createdIndex() == record.createdIndex() && rule.meterId() != 0)
+        .toList();
+  }
+
+  private void checkIngress(FakeSwitch source, FlowRule rule) {
+    for (ReservationRecord record : fixture.records.values()) {
+      for (PathVersion path : record.paths()) {
+        if (path.labels()[0] == rule.outLabel()) {
+          require(path.revision() <= fixture.getVisibleIndex(), "VisibleIngress", rule);
+          require(
+              source.meterRates.get(rule.meterId()) <= path.bookedMbps() * 1000,
+              "BookedIngress",
+              rule);
+          require(hasRestartedSwitch(path) || isDelivered(record, path, rule), "IngressLast", rule);
+          return;
+        }
+      }
+    }
+    require(false, "BookedIngress", rule);
+  }
+
+  private boolean hasRestartedSwitch(PathVersion path) {
+    return Arrays.stream(path.links())
+        .map(fixture.inventory::getTarget)
+        .anyMatch(index ->
+            fixture.getSwitch(index).restartCount != restartCounts.get(path.revision())[index]);
+  }
+
+  /** Forwards a packet from {@code ingress}, and returns whether it follows {@code path}. */
+  private boolean isDelivered(ReservationRecord record, PathVersion path, FlowRule ingress) {
+    int switchIndex = record.demand().source();
+    FlowRule rule = ingress;
+    for (int link : path.links()) {
+      int nextIndex = fixture.inventory.getTarget(link);
+      if (rule.outPort() != nextIndex + 1) {
+        return false;
+      }
+      rule =
+          fixture
+              .getSwitch(nextIndex)
+              .rules
+              .get(FlowMatch.ofLabel(switchIndex + 1, rule.outLabel()));
+      switchIndex = nextIndex;
+      if (rule == null) {
+        return false;
+      }
+    }
+    TrafficMatch match = record.demand().match();
+    return rule.outLabel() == 0
+        && rule.outPort() == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
+  }
+
+  /** Every record is settled, and the tables hold exactly the rules and meters of the records. */
+  void checkConverged() {
+    int ruleCount = 0;
+    int meterCount = 0;
+    for (ReservationRecord record : fixture.records.values()) {
+      require(record.isSettled(), "Convergence", record);
+      PathVersion path = record.getCurrentPath();
+      if (path != null) {
+        List<FlowRule> ingress = findIngressRules(record);
+        require(
+            ingress.size() == 1 && isDelivered(record, path, ingress.getFirst()),
+            "Convergence",
+            record);
+        FakeSwitch source = fixture.getSwitch(record.demand().source());
+        long rateKbps = source.meterRates.get(ingress.getFirst().meterId());
+        require(rateKbps == record.bandwidthMbps() * 1000, "Convergence", record);
+        ruleCount += path.links().length + 1;
+        meterCount++;
+      }
+    }
+    for (FakeSwitch fake : fixture.switches) {
+      ruleCount -= fake.rules.size();
+      meterCount -= fake.meterRates.size() - fake.foreignMeterIds.size();
+    }
+    require(ruleCount == 0, "NoOrphans", -ruleCount + " rules");
+    require(meterCount == 0, "NoOrphans", -meterCount + " meters");
+  }
+}

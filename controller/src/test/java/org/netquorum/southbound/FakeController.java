@@ -1,0 +1,288 @@
+package org.netquorum.southbound;
+
+import static org.netquorum.southbound.VirtualTime.MILLISECOND;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.Member;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.StateClass;
+import org.netquorum.model.SwitchObserver;
+import org.netquorum.southbound.wire.HopBatch;
+import org.netquorum.southbound.wire.HopId;
+
+/** A production {@link Southbound} on a replica that applies the fixture's log, and may lag. */
+final class FakeController
+    implements ReplicatedLog, ReservationTable, OwnerTable, PeerChannel, SwitchObserver {
+  final int id;
+  final VirtualTime.PausableScheduler scheduler;
+  final Southbound southbound;
+  final Set<Integer> connectedSwitches = new HashSet<>();
+
+  /** The observer calls other than {@link #onVouched}, as text. */
+  final List<String> observations = new ArrayList<>();
+
+  final Map<Integer, Long> vouchedNanos = new HashMap<>();
+
+  /** While true, the replica applies nothing and its reads fail. */
+  boolean partitioned;
+
+  private final DataPlaneFixture fixture;
+  private final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
+  private final Map<Integer, Owner> owners = new HashMap<>();
+  private final TreeMap<Long, List<Runnable>> visibilityWaits = new TreeMap<>();
+  private Inventory inventory = Inventory.EMPTY;
+  private ReservationTable.Listener tableListener;
+  private Consumer<int[]> ownerListener;
+  private Receiver receiver;
+  private int appliedIndex;
+
+  FakeController(DataPlaneFixture fixture, int id) {
+    this.fixture = fixture;
+    this.id = id;
+    scheduler = fixture.time.createScheduler();
+    ConnectionListener connectionListener =
+        new ConnectionListener() {
+          @Override
+          public void onSwitchConnected(int switchIndex) {
+            connectedSwitches.add(switchIndex);
+          }
+
+          @Override
+          public void onSwitchDisconnected(int switchIndex) {
+            connectedSwitches.remove(switchIndex);
+          }
+        };
+    southbound =
+        new Southbound(
+            scheduler,
+            scheduler,
+            this,
+            this,
+            this,
+            this,
+            fixture::retire,
+            connectionListener,
+            this);
+    southbound.start();
+    scheduler.repeat((2 + id) * MILLISECOND, this::catchUp);
+  }
+
+  /** Replaces the records as a snapshot does, without per-record notifications. */
+  void loadSnapshot() {
+    ReservationTable.Listener listener = tableListener;
+    tableListener = new ReservationTable.Listener() {};
+    Consumer<int[]> savedOwnerListener = ownerListener;
+    ownerListener = _ -> {};
+    partitioned = false;
+    catchUp();
+    tableListener = listener;
+    ownerListener = savedOwnerListener;
+    listener.onSnapshotLoaded();
+    ownerListener.accept(IntStream.range(0, inventory.getSwitchCount()).toArray());
+  }
+
+  private void catchUp() {
+    while (!partitioned && appliedIndex < fixture.log.size()) {
+      fixture.log.get(appliedIndex++).accept(this);
+    }
+    while (!visibilityWaits.isEmpty() && visibilityWaits.firstKey() <= getVisibleIndex(null)) {
+      visibilityWaits.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+  }
+
+  void applyInventory(Inventory next) {
+    inventory = next;
+    tableListener.onInventoryChanged(next);
+  }
+
+  void applyOwner(int switchIndex, Owner owner) {
+    owners.put(switchIndex, owner);
+    ownerListener.accept(new int[] {switchIndex});
+  }
+
+  void applyRecord(int slot, ReservationRecord after) {
+    ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
+    tableListener.onRecordChanged(before, after);
+    PathVersion path = after == null ? null : after.getCurrentPath();
+    if (fixture.bug == SeededBug.INGRESS_FIRST && path != null) {
+      HopBatch.Builder batch = HopBatch.newBuilder();
+      for (int hop = 0; hop < path.links().length; hop++) {
+        batch.addConfirmations(
+            HopId.newBuilder().setSlot(slot).setPathRevision(path.revision()).setIndex(hop));
+      }
+      receive(id, batch.build().toByteArray());
+    }
+  }
+
+  private void receive(int senderId, byte[] message) {
+    try {
+      receiver.receive(senderId, message);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void send(int controllerId, byte[] message) {
+    FakeController peer = fixture.getController(controllerId);
+    if (!partitioned && !fixture.messageLoss.getAsBoolean()) {
+      peer.scheduler.schedule(MILLISECOND, () -> peer.receive(id, message));
+    }
+  }
+
+  @Override
+  public void setReceiver(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void read(StateClass stateClass, long key, ReadCallback callback) {
+    boolean skipped =
+        fixture.bug == SeededBug.SKIP_OWNERSHIP_READ && stateClass == StateClass.OWNERSHIP;
+    scheduler.schedule(
+        3 * MILLISECOND,
+        () -> {
+          catchUp();
+          callback.onComplete(skipped || !partitioned);
+        });
+  }
+
+  @Override
+  public void runWhenVisible(StateClass stateClass, long index, Runnable action) {
+    if (index <= getVisibleIndex(stateClass)) {
+      action.run();
+    } else {
+      visibilityWaits.computeIfAbsent(index, _ -> new ArrayList<>()).add(action);
+    }
+  }
+
+  @Override
+  public long getVisibleIndex(StateClass stateClass) {
+    return fixture.bug == SeededBug.SKIP_VISIBILITY
+        ? appliedIndex
+        : Math.min(appliedIndex, fixture.getVisibleIndex());
+  }
+
+  @Override
+  public int getLocalId() {
+    return id;
+  }
+
+  @Override
+  public long getIncarnation() {
+    return DataPlaneFixture.INCARNATION;
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public int getLeaderId() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isReady() {
+    return !partitioned;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void addListener(ReplicatedLog.Listener listener) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void addListener(ReservationTable.Listener listener) {
+    tableListener = listener;
+  }
+
+  @Override
+  public void addListener(Consumer<int[]> listener) {
+    ownerListener = listener;
+  }
+
+  @Override
+  public Inventory getInventory() {
+    return inventory;
+  }
+
+  @Override
+  public ReservationRecord getRecord(int slot) {
+    return records.get(slot);
+  }
+
+  @Override
+  public ReservationRecord[] copyRecords() {
+    ReservationRecord[] copy = new ReservationRecord[records.isEmpty() ? 0 : records.lastKey() + 1];
+    records.forEach((slot, record) -> copy[slot] = record);
+    return copy;
+  }
+
+  @Override
+  public Owner getOwner(int switchIndex) {
+    return owners.getOrDefault(switchIndex, Owner.NONE);
+  }
+
+  @Override
+  public void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos) {
+    observations.add("ports " + switchIndex + " epoch " + epoch + " " + Arrays.toString(upPorts));
+  }
+
+  @Override
+  public void onPortChanged(int switchIndex, int port, boolean up) {
+    observations.add("port " + switchIndex + ":" + port + (up ? " up" : " down"));
+  }
+
+  @Override
+  public void onVouched(int switchIndex, long requestNanos) {
+    vouchedNanos.put(switchIndex, requestNanos);
+  }
+
+  @Override
+  public void onUnreachable(int switchIndex, long epoch) {
+    observations.add("unreachable " + switchIndex + " epoch " + epoch);
+  }
+
+  @Override
+  public void onReleased(int switchIndex) {
+    observations.add("released " + switchIndex);
+  }
+
+  @Override
+  public void onPortStatistics(int switchIndex, long requestNanos, int[] ports, long[] bytes) {
+    observations.add(
+        "statistics " + switchIndex + " " + Arrays.toString(ports) + " " + Arrays.toString(bytes));
+  }
+}

@@ -1,0 +1,266 @@
+package org.netquorum.southbound;
+
+import static org.netquorum.southbound.VirtualTime.MILLISECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
+import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Role;
+import org.netquorum.southbound.openflow.SwitchConnection;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
+import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+
+/**
+ * A switch with the role behaviour of Open vSwitch. It executes the commands between two barriers
+ * in reverse order, which OpenFlow allows.
+ */
+final class FakeSwitch {
+  private record Sent(int xid, ControllerMessage message) {}
+
+  final int index;
+  final Map<FlowMatch, FlowRule> rules = new LinkedHashMap<>();
+  final Map<Integer, Long> meterRates = new TreeMap<>();
+  final List<Integer> foreignMeterIds = new ArrayList<>();
+  final Map<Integer, Boolean> upByPort = new TreeMap<>();
+  final List<Command> executed = new ArrayList<>();
+  final List<Connection> connections = new ArrayList<>();
+  long generation = -1;
+  int restartCount;
+  boolean silent;
+  long nanosPerCommand;
+  Predicate<Command> refusal = _ -> false;
+  private final DataPlaneFixture fixture;
+  private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+  private boolean busy;
+
+  FakeSwitch(DataPlaneFixture fixture, int index) {
+    this.fixture = fixture;
+    this.index = index;
+  }
+
+  Connection connect(FakeController controller) {
+    Connection connection = new Connection(controller);
+    connections.add(connection);
+    controller.scheduler.execute(
+        () -> connection.handler = controller.southbound.accept(connection));
+    return connection;
+  }
+
+  Connection findConnection(FakeController controller) {
+    return connections.stream().filter(c -> c.controller == controller).findFirst().orElse(null);
+  }
+
+  void restart() {
+    List.copyOf(connections).forEach(Connection::close);
+    rules.clear();
+    meterRates.clear();
+    generation = -1;
+    restartCount++;
+  }
+
+  void setPortUp(int port, boolean up) {
+    upByPort.put(port, up);
+    connections.forEach(c -> c.reply(0, new SwitchMessage.PortStatus(new Port(port, up), false)));
+  }
+
+  void setSilent(boolean silent) {
+    this.silent = silent;
+    processBacklog();
+  }
+
+  private void processBacklog() {
+    while (!silent && !busy && !backlog.isEmpty()) {
+      backlog.remove().run();
+    }
+  }
+
+  private ErrorReply execute(Command command) {
+    if (refusal.test(command)) {
+      return new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
+    }
+    switch (command) {
+      case AddRule(FlowRule rule) -> {
+        if (rule.meterId() != 0 && !meterRates.containsKey(rule.meterId())) {
+          return new ErrorReply(12, 2);
+        }
+        rules.put(rule.match(), rule);
+      }
+      case DeleteRule(FlowMatch match) -> rules.remove(match);
+      case AddMeter(int meterId, long rateKbps) -> {
+        if (meterRates.putIfAbsent(meterId, rateKbps) != null) {
+          return new ErrorReply(12, 1);
+        }
+      }
+      case ModifyMeter(int meterId, long rateKbps) -> {
+        if (meterRates.replace(meterId, rateKbps) == null) {
+          return new ErrorReply(12, 3);
+        }
+      }
+      case DeleteMeter(int meterId) -> {
+        meterRates.remove(meterId);
+        rules.values().removeIf(rule -> rule.meterId() == meterId);
+      }
+      case DeleteUnrecognizedRule _ -> {}
+    }
+    executed.add(command);
+    return null;
+  }
+
+  final class Connection implements SwitchConnection {
+    final FakeController controller;
+    Role role = Role.EQUAL;
+    int echoCount;
+    private final long epochAtConnect = fixture.getVisibleEpoch(index);
+    private List<Sent> buffered = new ArrayList<>();
+    private Handler handler;
+    private boolean closed;
+
+    Connection(FakeController controller) {
+      this.controller = controller;
+    }
+
+    @Override
+    public void send(int xid, ControllerMessage message) {
+      int position = buffered.size();
+      while (message instanceof Command
+          && position > 0
+          && buffered.get(position - 1).message() instanceof Command) {
+        position--;
+      }
+      buffered.add(position, new Sent(xid, message));
+      if (fixture.bug == SeededBug.WRITE_BEFORE_ROLE_REPLY
+          && message instanceof RoleRequest request
+          && request.role() == Role.MASTER) {
+        reply(xid, new SwitchMessage.RoleReply(Role.MASTER, request.generation()));
+      }
+    }
+
+    @Override
+    public void flush() {
+      List<Sent> messages = buffered;
+      buffered = new ArrayList<>();
+      fixture.time.schedule(
+          MILLISECOND,
+          () -> {
+            messages.forEach(sent -> backlog.add(() -> process(sent.xid(), sent.message())));
+            processBacklog();
+          });
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        connections.remove(this);
+        controller.scheduler.schedule(MILLISECOND, () -> handler.onClosed());
+      }
+    }
+
+    private void reply(int xid, SwitchMessage message) {
+      if (!closed) {
+        controller.scheduler.schedule(MILLISECOND, () -> handler.onMessage(xid, message));
+      }
+    }
+
+    private void process(int xid, ControllerMessage message) {
+      if (closed) {
+        return;
+      }
+      switch (message) {
+        case Request request -> answer(xid, request);
+        case RoleRequest request -> changeRole(xid, request);
+        case ControllerMessage.EchoReply _ -> {}
+        case Command command -> {
+          ErrorReply error = role == Role.SLAVE ? new ErrorReply(1, 10) : execute(command);
+          if (error == null) {
+            fixture.invariants.checkCommand(FakeSwitch.this, role, command);
+          } else if (fixture.bug != SeededBug.BARRIER_MEANS_SUCCESS) {
+            reply(xid, error);
+          }
+          if (nanosPerCommand > 0) {
+            busy = true;
+            fixture.time.schedule(
+                nanosPerCommand,
+                () -> {
+                  busy = false;
+                  processBacklog();
+                });
+          }
+        }
+      }
+    }
+
+    private void changeRole(int xid, RoleRequest request) {
+      if (request.role() != Role.NO_CHANGE) {
+        if (request.generation() < generation) {
+          reply(xid, new ErrorReply(11, 0));
+          return;
+        }
+        if (request.role() == Role.MASTER) {
+          fixture.invariants.checkMaster(index, request.generation(), epochAtConnect);
+          for (Connection other : connections) {
+            if (other != this && other.role == Role.MASTER) {
+              other.role = Role.SLAVE;
+              other.reply(0, new SwitchMessage.RoleStatus(Role.SLAVE));
+            }
+          }
+        }
+        generation = request.generation();
+        role = request.role();
+      }
+      reply(xid, new SwitchMessage.RoleReply(role, generation));
+    }
+
+    private void answer(int xid, Request request) {
+      switch (request) {
+        case HELLO -> reply(xid, new SwitchMessage.Hello(true));
+        case HELLO_FAILED -> close();
+        case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
+        case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
+        case ECHO -> {
+          echoCount++;
+          reply(xid, Signal.ECHO_REPLY);
+        }
+        case PORTS -> {
+          upByPort.forEach((port, up) ->
+              reply(xid, new SwitchMessage.Ports(List.of(new Port(port, up)), false)));
+          reply(xid, new SwitchMessage.Ports(List.of(new Port(FlowRule.LOCAL_PORT, true)), true));
+        }
+        case PORT_STATISTICS -> {
+          reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, false));
+          reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, true));
+        }
+        case RULES -> {
+          for (FlowRule rule : rules.values()) {
+            reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), new int[0], false));
+          }
+          int[] meterIds = foreignMeterIds.stream().mapToInt(Integer::intValue).toArray();
+          reply(xid, new SwitchMessage.Rules(List.of(), List.of(), meterIds, true));
+        }
+        case METERS -> {
+          List<SwitchMessage.Meter> meters = new ArrayList<>();
+          meterRates.forEach((meterId, rate) -> meters.add(new SwitchMessage.Meter(meterId, rate)));
+          reply(xid, new SwitchMessage.Meters(meters, true));
+        }
+      }
+    }
+  }
+}

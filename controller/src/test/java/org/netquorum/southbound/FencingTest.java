@@ -1,0 +1,94 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.netquorum.southbound.openflow.Role;
+
+class FencingTest {
+  private static List<Role> getRoles(FakeSwitch fake) {
+    return fake.connections.stream().map(connection -> connection.role).toList();
+  }
+
+  @Test
+  void ownerIsMasterWithItsEpochAndStandbysAreSlaves() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    assertEquals(List.of(Role.MASTER, Role.SLAVE, Role.SLAVE), getRoles(fixture.getSwitch(0)));
+    fixture.assignOwner(0, 3);
+    fixture.time.advanceMillis(100);
+    assertEquals(List.of(Role.SLAVE, Role.SLAVE, Role.MASTER), getRoles(fixture.getSwitch(0)));
+    assertEquals(2, fixture.getSwitch(0).generation);
+    assertTrue(fixture.getController(1).observations.contains("released 0"));
+  }
+
+  @Test
+  void epochOfAnEarlierIncarnationIsNotUsed() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    fixture.assignOwner(0, 2, DataPlaneFixture.INCARNATION - 1);
+    fixture.time.advanceMillis(1000);
+    assertEquals(List.of(Role.SLAVE, Role.SLAVE, Role.SLAVE), getRoles(fixture.getSwitch(0)));
+  }
+
+  @Test
+  void deposedOwnerDoesNotFenceARestartedSwitch() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    fixture.reserve(null, 100, 0, 1);
+    fixture.time.advanceMillis(100);
+    fixture.getController(1).partitioned = true;
+    fixture.assignOwner(0, 2);
+    fixture.getSwitch(0).restart();
+    fixture.getSwitch(0).connect(fixture.getController(1));
+    fixture.time.advanceMillis(5000);
+    assertEquals(-1, fixture.getSwitch(0).generation);
+    assertEquals(Map.of(), fixture.getSwitch(0).rules);
+  }
+
+  /** The owner's connection is new, so it has write access although its request is refused. */
+  private static DataPlaneFixture reconnectToSwitchWithHigherGeneration(SeededBug bug) {
+    DataPlaneFixture fixture = DataPlaneFixture.start(bug);
+    fixture.getSwitch(0).restart();
+    fixture.getSwitch(0).generation = 50;
+    fixture.reserve(null, 100, 1, 0);
+    fixture.time.advanceMillis(100);
+    fixture.getSwitch(0).connect(fixture.getController(1));
+    fixture.time.advanceMillis(5000);
+    return fixture;
+  }
+
+  @Test
+  void refusedOwnerWritesNothingAndDoesNotAdoptTheGeneration() {
+    DataPlaneFixture fixture = reconnectToSwitchWithHigherGeneration(SeededBug.NONE);
+    assertEquals(List.of(), fixture.getSwitch(0).executed);
+    assertEquals(
+        List.of(
+            "switch \"s0\" refused the MASTER request of epoch 1: it holds a higher generation"),
+        fixture.getController(1).southbound.getProblems());
+  }
+
+  @Test
+  void seededWriteBeforeTheRoleReplyViolatesAnInvariant() {
+    AssertionError failure =
+        assertThrows(
+            AssertionError.class,
+            () -> reconnectToSwitchWithHigherGeneration(SeededBug.WRITE_BEFORE_ROLE_REPLY));
+    assertTrue(failure.getMessage().startsWith("OnlyMasterWrites"), failure.getMessage());
+  }
+
+  @Test
+  void secondConnectionOfASwitchTakesOverWhenTheFirstCloses() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    FakeController owner = fixture.getController(1);
+    FakeSwitch.Connection first = fixture.getSwitch(0).findConnection(owner);
+    FakeSwitch.Connection second = fixture.getSwitch(0).connect(owner);
+    fixture.time.advanceMillis(1000);
+    assertEquals(List.of(Role.MASTER, Role.SLAVE), List.of(first.role, second.role));
+    first.close();
+    fixture.time.advanceMillis(100);
+    assertEquals(Role.MASTER, second.role);
+    assertTrue(owner.connectedSwitches.contains(0));
+  }
+}

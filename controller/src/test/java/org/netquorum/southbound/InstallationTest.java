@@ -1,0 +1,188 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+
+class InstallationTest {
+  private static final TrafficMatch MATCH = new TrafficMatch(9, 7, 0, 0, 0x0a010000, 16, 10);
+
+  private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+  private final FakeSwitch source = fixture.getSwitch(0);
+
+  private void awaitConvergence() {
+    fixture.time.advanceMillis(5000);
+    fixture.invariants.checkConverged();
+  }
+
+  private boolean isSettled(int slot) {
+    return fixture.records.get(slot).isSettled();
+  }
+
+  @Test
+  void reservationCostsOneCommandPerRuleAndOneForTheMeter() {
+    int slot = fixture.reserve(MATCH, 100, 0, 1, 2, 3);
+    fixture.time.advanceMillis(30);
+    assertTrue(isSettled(slot), "the unasked confirmations must suffice");
+    awaitConvergence();
+    assertEquals(5, fixture.countExecutedCommands());
+    fixture.deactivate(slot, Phase.RELEASED);
+    awaitConvergence();
+    assertEquals(10, fixture.countExecutedCommands());
+  }
+
+  @Test
+  void resizeOnTheSamePathChangesOnlyTheMeter() {
+    int slot = fixture.reserve(null, 100, 0, 1, 2);
+    awaitConvergence();
+    int commandCount = fixture.countExecutedCommands();
+    fixture.resize(slot, 250);
+    awaitConvergence();
+    assertEquals(commandCount + 1, fixture.countExecutedCommands());
+    assertEquals(new ControllerMessage.ModifyMeter(1, 250_000), source.executed.getLast());
+  }
+
+  @Test
+  void newIngressOwnerKeepsTheOldRuleUntilTheNewPathIsConfirmed() {
+    int slot = fixture.reserve(MATCH, 100, 0, 1, 2);
+    awaitConvergence();
+    Map<FlowMatch, FlowRule> oldRules = Map.copyOf(source.rules);
+    fixture.getSwitch(3).setSilent(true);
+    fixture.reroute(slot, 200, 0, 3, 2);
+    fixture.time.advanceMillis(200);
+    fixture.assignOwner(0, 2);
+    fixture.time.advanceMillis(1000);
+    assertEquals(oldRules, source.rules);
+    assertFalse(isSettled(slot));
+    fixture.getSwitch(3).setSilent(false);
+    awaitConvergence();
+  }
+
+  @Test
+  void ingressWaitsUntilItsRevisionIsVisible() {
+    fixture.visibleLimit = fixture.getVisibleIndex();
+    fixture.reserve(null, 100, 0, 1);
+    fixture.time.advanceMillis(1000);
+    assertEquals(0, source.rules.size());
+    assertEquals(1, fixture.getSwitch(1).rules.size());
+    fixture.visibleLimit = Long.MAX_VALUE;
+    awaitConvergence();
+  }
+
+  @Test
+  void lostConfirmationsAreRequestedAgain() {
+    fixture.messageLoss = () -> true;
+    int slot = fixture.reserve(null, 100, 0, 1, 2);
+    fixture.time.advanceMillis(3000);
+    assertFalse(isSettled(slot));
+    fixture.messageLoss = () -> false;
+    awaitConvergence();
+  }
+
+  @Test
+  void deadHopBlocksOnlyItsOwnReservations() {
+    fixture.getSwitch(1).restart();
+    int blocked = fixture.reserve(null, 100, 0, 1, 2);
+    int healthy = fixture.reserve(null, 100, 0, 3, 2);
+    fixture.time.advanceMillis(100);
+    assertFalse(isSettled(blocked));
+    assertTrue(isSettled(healthy));
+    fixture.deactivate(blocked, Phase.RELEASED);
+    awaitConvergence();
+  }
+
+  @Test
+  void releaseCompletesWhileANewReservationWithTheSameMatchIsBlocked() {
+    int released = fixture.reserve(MATCH, 100, 0, 1);
+    awaitConvergence();
+    fixture.getSwitch(3).setSilent(true);
+    fixture.deactivate(released, Phase.RELEASED);
+    int created = fixture.reserve(MATCH, 50, 0, 3);
+    fixture.time.advanceMillis(500);
+    assertEquals(Set.of(created), fixture.records.keySet());
+    assertEquals(0, source.rules.size());
+    fixture.getSwitch(3).setSilent(false);
+    awaitConvergence();
+  }
+
+  @Test
+  void refusedRuleIsReportedAndRetriedWithoutBlockingOthers() {
+    int refused = fixture.reserve(null, 100, 0, 1, 2);
+    long createdIndex = fixture.records.get(refused).createdIndex();
+    fixture.getSwitch(1).refusal =
+        command -> command instanceof AddRule add && add.rule().createdIndex() == createdIndex;
+    int accepted = fixture.reserve(null, 100, 0, 1, 2);
+    fixture.time.advanceMillis(1000);
+    assertFalse(isSettled(refused));
+    assertTrue(isSettled(accepted));
+    String problem = fixture.getController(2).southbound.getProblems().getFirst();
+    assertTrue(problem.matches("switch \"s1\" refused .* error type 5, code 1"), problem);
+    fixture.getSwitch(1).refusal = _ -> false;
+    awaitConvergence();
+    assertEquals(List.of(), fixture.getController(2).southbound.getProblems());
+  }
+
+  @Test
+  void takeoverOfCorrectTablesWritesNothing() {
+    // More records than one task of the scan covers.
+    for (int count = 0; count < 9000; count++) {
+      fixture.reserve(null, 10, count % 5, (count + 1) % 5);
+    }
+    awaitConvergence();
+    int commandCount = fixture.countExecutedCommands();
+    for (int index = 0; index < DataPlaneFixture.SWITCH_COUNT; index++) {
+      fixture.assignOwner(index, 3);
+    }
+    awaitConvergence();
+    assertEquals(commandCount, fixture.countExecutedCommands());
+    assertEquals(5, fixture.getController(3).southbound.getReconciledSwitchCount());
+  }
+
+  @Test
+  void reconciliationRepairsDifferencesAndKeepsForeignMeters() {
+    fixture.reserve(MATCH, 100, 0, 1, 2);
+    awaitConvergence();
+    FlowMatch orphanHop = FlowMatch.ofLabel(2, 5000);
+    FlowMatch orphanIngress = FlowMatch.ofLabel(0, 600_000);
+    source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
+    source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 2, 5002, 3));
+    source.meterRates.putAll(Map.of(1, 7L, 2, 7L, 3, 7L, 4, 7L));
+    source.foreignMeterIds.add(3);
+    fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
+    fixture.assignOwner(1, 1);
+    fixture.time.advanceMillis(100);
+    fixture.assignOwner(0, 2);
+    awaitConvergence();
+    assertEquals(Map.of(1, 100_000L, 3, 7L), source.meterRates);
+  }
+
+  @Test
+  void meterCreatedByAnotherWriterIsNoticedThroughItsError() {
+    source.meterRates.put(1, 7L);
+    source.foreignMeterIds.add(1);
+    fixture.reserve(null, 100, 0, 1);
+    awaitConvergence();
+    assertEquals(Map.of(1, 7L, 2, 100_000L), source.meterRates);
+  }
+
+  @Test
+  void restartedSwitchGetsItsRulesAgain() {
+    fixture.reserve(MATCH, 100, 0, 1, 2);
+    fixture.reserve(null, 100, 3, 0, 2);
+    awaitConvergence();
+    source.restart();
+    fixture.connectAll();
+    awaitConvergence();
+  }
+}

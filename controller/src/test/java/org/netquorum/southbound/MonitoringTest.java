@@ -1,0 +1,152 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.southbound.VirtualTime.MILLISECOND;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.TrafficMatch;
+
+/** All durations are in virtual time. Controller 3 owns only switch 2. */
+class MonitoringTest {
+  private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+  private final FakeController owner = fixture.getController(3);
+  private final FakeSwitch monitored = fixture.getSwitch(2);
+
+  private List<String> takeObservations(long advanceMillis) {
+    fixture.time.advanceMillis(advanceMillis);
+    List<String> observations = List.copyOf(owner.observations);
+    owner.observations.clear();
+    return observations;
+  }
+
+  private long getAgeMillis() {
+    return (owner.scheduler.getNanos() - owner.vouchedNanos.get(2)) / MILLISECOND;
+  }
+
+  @BeforeEach
+  void checkInitialPortList() {
+    assertEquals(List.of("ports 2 epoch 1 [1, 2, 4, 5]"), takeObservations(500));
+  }
+
+  @Test
+  void onlyTheOwnerReportsPortChangesAndCounters() {
+    monitored.setPortUp(4, false);
+    owner.southbound.requestPortStatistics(2);
+    owner.southbound.requestPortStatistics(0);
+    assertEquals(List.of("port 2:4 down", "statistics 2 [1, 2] [100, 200]"), takeObservations(10));
+    assertFalse(fixture.getController(1).observations.contains("port 2:4 down"));
+  }
+
+  @Test
+  void idleSwitchIsProbedEvery160Milliseconds() {
+    int echoCount = monitored.findConnection(owner).echoCount;
+    fixture.time.advanceMillis(16_000);
+    assertEquals(100, monitored.findConnection(owner).echoCount - echoCount);
+    assertTrue(getAgeMillis() <= 162);
+  }
+
+  @Test
+  void silentSwitchIsUnreachableAndItsPortsAreReadAgainWhenItAnswers() {
+    monitored.setSilent(true);
+    assertEquals(List.of(), takeObservations(900));
+    assertEquals(List.of("unreachable 2 epoch 1"), takeObservations(400));
+    monitored.upByPort.put(1, false);
+    monitored.setSilent(false);
+    assertEquals(List.of("ports 2 epoch 1 [2, 4, 5]"), takeObservations(100));
+  }
+
+  @Test
+  void connectionsOfASwitchThatStaysSilentAreClosed() {
+    monitored.setSilent(true);
+    fixture.time.advanceMillis(3500);
+    assertFalse(owner.connectedSwitches.contains(2));
+    fixture.time.advanceMillis(20_000);
+    assertEquals(List.of(), monitored.connections);
+    assertEquals(3, fixture.getSwitch(0).connections.size());
+  }
+
+  @Test
+  void pauseOfTheControllerDoesNotMakeSwitchesUnreachable() {
+    owner.scheduler.setPaused(true);
+    fixture.time.advanceMillis(60_000);
+    owner.scheduler.setPaused(false);
+    assertEquals(List.of(), takeObservations(2000));
+    assertEquals(DataPlaneFixture.SWITCH_COUNT, owner.connectedSwitches.size());
+  }
+
+  @Test
+  void switchLimitedTo2000CommandsPerSecondStaysWithinTheAgeBound() {
+    monitored.nanosPerCommand = 500_000;
+    for (int count = 0; count < 6000; count++) {
+      fixture.reserve(null, 1, 0, 2);
+    }
+    for (int step = 0; step < 350; step++) {
+      assertEquals(List.of(), takeObservations(10));
+      assertTrue(getAgeMillis() < 400, "age " + getAgeMillis() + " ms");
+    }
+    fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void switchLimitedTo200CommandsPerSecondIsNotUnreachable() {
+    monitored.nanosPerCommand = 5_000_000;
+    for (int count = 0; count < 1000; count++) {
+      fixture.reserve(null, 1, 0, 2);
+    }
+    assertEquals(List.of(), takeObservations(7000));
+    fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void ownerWithoutAConnectionReportsTheSwitchUnreachable() {
+    fixture.getSwitch(0).restart();
+    fixture.time.advanceMillis(10);
+    fixture.assignOwner(0, 3);
+    assertEquals(List.of("unreachable 0 epoch 2"), takeObservations(100));
+    assertEquals(1, owner.southbound.getReconciledSwitchCount());
+  }
+
+  @Test
+  void unknownPortIsReportedUntilAReservationUsesIt() {
+    monitored.setPortUp(9, true);
+    fixture.time.advanceMillis(1100);
+    assertEquals(
+        List.of("switch \"s2\" has ports that no inventory link and no reservation match names: 9"),
+        owner.southbound.getProblems());
+    fixture.reserve(new TrafficMatch(9, 0, 0, 0, 0, 0, 10), 10, 2, 0);
+    fixture.time.advanceMillis(1100);
+    assertEquals(List.of(), owner.southbound.getProblems());
+  }
+
+  @Test
+  void missingInventoryPortIsReported() {
+    monitored.upByPort.remove(5);
+    fixture.assignOwner(2, 3);
+    fixture.time.advanceMillis(1100);
+    assertEquals(
+        List.of("switch \"s2\" lacks ports that the inventory lists: 5"),
+        owner.southbound.getProblems());
+  }
+
+  @Test
+  void unknownSwitchIsReportedAndAdoptedWhenTheInventoryListsIt() {
+    DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE);
+    FakeController controller = empty.getController(1);
+    empty.getSwitch(4).connect(controller);
+    empty.time.advanceMillis(2000);
+    assertEquals(
+        List.of(
+            "the switch with dpid 5 (0x0000000000000005) is connected but is not in the inventory"),
+        controller.southbound.getProblems());
+    assertEquals(Set.of(), controller.connectedSwitches);
+    empty.commitInventory();
+    empty.time.advanceMillis(100);
+    assertEquals(List.of(), controller.southbound.getProblems());
+    assertEquals(Set.of(4), controller.connectedSwitches);
+  }
+}

@@ -1,0 +1,150 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.southbound.DataPlaneFixture.CONTROLLER_COUNT;
+import static org.netquorum.southbound.DataPlaneFixture.SWITCH_COUNT;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.Demand;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.TrafficMatch;
+
+/** Seeded reservation changes under faults, followed by a phase in which the tables converge. */
+class RandomFaultSimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("southbound.seeds", 200);
+  private static final int STEP_COUNT = 400;
+
+  @Test
+  void invariantsHoldAndTablesConvergeUnderFaults() {
+    runSeeds(SeededBug.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INGRESS_FIRST, IngressLast",
+    "SKIP_OWNERSHIP_READ, NoStaleMaster",
+    "SKIP_VISIBILITY, Visible",
+    "BARRIER_MEANS_SUCCESS, is violated"
+  })
+  void seededBugViolatesAnInvariant(SeededBug bug, String expectedText) {
+    String message = assertThrows(AssertionError.class, () -> runSeeds(bug)).getMessage();
+    assertTrue(message.contains(expectedText), message);
+  }
+
+  private static void runSeeds(SeededBug bug) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        runSeed(bug, new SplittableRandom(seed));
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed " + seed + ": " + failure, failure);
+      }
+    }
+  }
+
+  private static void runSeed(SeededBug bug, RandomGenerator random) {
+    DataPlaneFixture fixture = DataPlaneFixture.start(bug);
+    fixture.messageLoss = () -> random.nextInt(10) == 0;
+    fixture.switches.forEach(fake -> fake.refusal = _ -> random.nextInt(50) == 0);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      if (random.nextInt(4) == 0) {
+        injectFault(fixture, random);
+      } else {
+        changeReservation(fixture, random);
+      }
+      fixture.time.advanceMillis(random.nextInt(random.nextInt(20) == 0 ? 500 : 10));
+    }
+
+    fixture.messageLoss = () -> false;
+    fixture.switches.forEach(fake -> fake.refusal = _ -> false);
+    repairFaults(fixture);
+    fixture.time.advanceMillis(100);
+    fixture.connectAll();
+    fixture.time.advanceMillis(10_000);
+    fixture.invariants.checkConverged();
+    int reconciledCount = 0;
+    for (int id = 1; id <= CONTROLLER_COUNT; id++) {
+      reconciledCount += fixture.getController(id).southbound.getReconciledSwitchCount();
+      assertEquals(List.of(), fixture.getController(id).southbound.getProblems());
+    }
+    assertEquals(SWITCH_COUNT, reconciledCount);
+  }
+
+  private static void injectFault(DataPlaneFixture fixture, RandomGenerator random) {
+    FakeSwitch fake = fixture.getSwitch(random.nextInt(SWITCH_COUNT));
+    FakeController controller = fixture.getController(1 + random.nextInt(CONTROLLER_COUNT));
+    switch (random.nextInt(14)) {
+      case 0, 1, 2 -> fixture.assignOwner(fake.index, controller.id);
+      case 3 -> controller.partitioned = true;
+      case 4 -> controller.scheduler.setPaused(true);
+      case 5 -> fake.setSilent(true);
+      case 6 -> fixture.visibleLimit = fixture.getVisibleIndex();
+      case 7 -> fake.restart();
+      case 8 -> {
+        if (fake.findConnection(controller) != null) {
+          fake.findConnection(controller).close();
+        }
+      }
+      case 9 -> controller.scheduler.execute(controller::loadSnapshot);
+      case 10, 11 -> fixture.connectAll();
+      default -> repairFaults(fixture);
+    }
+  }
+
+  private static void repairFaults(DataPlaneFixture fixture) {
+    fixture.visibleLimit = Long.MAX_VALUE;
+    fixture.switches.forEach(fake -> fake.setSilent(false));
+    for (int id = 1; id <= CONTROLLER_COUNT; id++) {
+      fixture.getController(id).partitioned = false;
+      fixture.getController(id).scheduler.setPaused(false);
+    }
+  }
+
+  private static void changeReservation(DataPlaneFixture fixture, RandomGenerator random) {
+    List<ReservationRecord> unreleased =
+        fixture.records.values().stream().filter(r -> r.phase() != Phase.RELEASED).toList();
+    long bandwidthMbps = 1 + random.nextInt(100);
+    if (unreleased.size() <= random.nextInt(12)) {
+      int source = random.nextInt(SWITCH_COUNT);
+      int destination = (source + 1 + random.nextInt(SWITCH_COUNT - 1)) % SWITCH_COUNT;
+      // One match per switch, so that new and released records often share it.
+      TrafficMatch match = new TrafficMatch(9, 0, 0, 0, 0, 0, 10);
+      boolean taken =
+          unreleased.stream()
+              .anyMatch(r -> r.demand().source() == source && r.demand().match() != null);
+      fixture.reserve(
+          taken ? null : match, bandwidthMbps, createRoute(source, destination, random));
+      return;
+    }
+    ReservationRecord record = unreleased.get(random.nextInt(unreleased.size()));
+    Demand demand = record.demand();
+    switch (record.phase() == Phase.ACTIVE ? random.nextInt(5) : random.nextInt(3)) {
+      case 0 -> fixture.deactivate(record.slot(), Phase.RELEASED);
+      case 1, 2 ->
+          fixture.reroute(
+              record.slot(),
+              bandwidthMbps,
+              createRoute(demand.source(), demand.destination(), random));
+      case 3 -> fixture.resize(record.slot(), bandwidthMbps);
+      default -> fixture.deactivate(record.slot(), Phase.DOWN);
+    }
+  }
+
+  private static int[] createRoute(int source, int destination, RandomGenerator random) {
+    IntArrayList route = IntArrayList.of(source, destination);
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      if (!route.contains(index) && random.nextBoolean()) {
+        route.add(1 + random.nextInt(route.size() - 1), index);
+      }
+    }
+    return route.toIntArray();
+  }
+}

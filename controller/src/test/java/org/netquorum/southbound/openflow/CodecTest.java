@@ -1,0 +1,339 @@
+package org.netquorum.southbound.openflow;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
+import org.projectfloodlight.openflow.protocol.OFBarrierRequest;
+import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFEchoReply;
+import org.projectfloodlight.openflow.protocol.OFEchoRequest;
+import org.projectfloodlight.openflow.protocol.OFErrorMsg;
+import org.projectfloodlight.openflow.protocol.OFFactories;
+import org.projectfloodlight.openflow.protocol.OFFactory;
+import org.projectfloodlight.openflow.protocol.OFFeaturesRequest;
+import org.projectfloodlight.openflow.protocol.OFFlowAdd;
+import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
+import org.projectfloodlight.openflow.protocol.OFFlowStatsEntry;
+import org.projectfloodlight.openflow.protocol.OFHello;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFMeterConfig;
+import org.projectfloodlight.openflow.protocol.OFMeterConfigStatsRequest;
+import org.projectfloodlight.openflow.protocol.OFMeterFlags;
+import org.projectfloodlight.openflow.protocol.OFMeterMod;
+import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
+import org.projectfloodlight.openflow.protocol.OFPortConfig;
+import org.projectfloodlight.openflow.protocol.OFPortDesc;
+import org.projectfloodlight.openflow.protocol.OFPortDescStatsRequest;
+import org.projectfloodlight.openflow.protocol.OFPortReason;
+import org.projectfloodlight.openflow.protocol.OFPortState;
+import org.projectfloodlight.openflow.protocol.OFPortStatsEntry;
+import org.projectfloodlight.openflow.protocol.OFPortStatsRequest;
+import org.projectfloodlight.openflow.protocol.OFRoleRequest;
+import org.projectfloodlight.openflow.protocol.OFRoleRequestFailedCode;
+import org.projectfloodlight.openflow.protocol.OFStatsReplyFlags;
+import org.projectfloodlight.openflow.protocol.OFVersion;
+import org.projectfloodlight.openflow.protocol.action.OFAction;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
+import org.projectfloodlight.openflow.protocol.match.Match;
+import org.projectfloodlight.openflow.protocol.match.MatchField;
+import org.projectfloodlight.openflow.protocol.meterband.OFMeterBand;
+import org.projectfloodlight.openflow.types.DatapathId;
+import org.projectfloodlight.openflow.types.EthType;
+import org.projectfloodlight.openflow.types.IPv4Address;
+import org.projectfloodlight.openflow.types.IPv4AddressWithMask;
+import org.projectfloodlight.openflow.types.OFAuxId;
+import org.projectfloodlight.openflow.types.OFGroup;
+import org.projectfloodlight.openflow.types.OFPort;
+import org.projectfloodlight.openflow.types.OFVlanVidMatch;
+import org.projectfloodlight.openflow.types.TableId;
+import org.projectfloodlight.openflow.types.U32;
+import org.projectfloodlight.openflow.types.U64;
+
+/** Compares the codec with openflowj, an independent implementation of the wire format. */
+class CodecTest {
+  private static final OFFactory FACTORY = OFFactories.getFactory(OFVersion.OF_13);
+  private static final U64 COOKIE = U64.of(0x4e51_0000_0000_002aL);
+  private static final FlowRule IPV4_INGRESS =
+      new FlowRule(new FlowMatch(3, 0, 100, 0x0a000001, 32, 0xc0a80000, 16), 42, 7, 16, 2);
+  private static final FlowRule EGRESS = new FlowRule(FlowMatch.ofLabel(1, 17), 42, 0, 0, 1);
+
+  private static OFMessage encode(ControllerMessage message) throws Exception {
+    ByteBuf buffer = Unpooled.buffer();
+    MessageEncoder.encode(5, message, buffer);
+    OFMessage parsed = OFFactories.getGenericReader().readFrom(buffer);
+    assertFalse(buffer.isReadable());
+    assertEquals(5, parsed.getXid());
+    return parsed;
+  }
+
+  private static SwitchMessage decode(OFMessage message) {
+    ByteBuf buffer = Unpooled.buffer();
+    message.writeTo(buffer);
+    return MessageDecoder.decode(buffer.slice());
+  }
+
+  private static SwitchMessage decodeHex(String hex) {
+    return MessageDecoder.decode(Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)));
+  }
+
+  private static OFFlowStatsEntry.Builder listRule(FlowRule rule) throws Exception {
+    OFFlowAdd add = (OFFlowAdd) encode(new ControllerMessage.AddRule(rule));
+    return FACTORY
+        .buildFlowStatsEntry()
+        .setTableId(add.getTableId())
+        .setPriority(add.getPriority())
+        .setCookie(add.getCookie())
+        .setMatch(add.getMatch())
+        .setInstructions(add.getInstructions());
+  }
+
+  private static SwitchMessage.Rules decodeRules(OFFlowStatsEntry.Builder... entries) {
+    return (SwitchMessage.Rules)
+        decode(
+            FACTORY
+                .buildFlowStatsReply()
+                .setEntries(Stream.of(entries).map(OFFlowStatsEntry.Builder::build).toList())
+                .build());
+  }
+
+  private static OFInstruction applyActions(OFAction... actions) {
+    return FACTORY.instructions().applyActions(List.of(actions));
+  }
+
+  private static OFPortDesc.Builder describePort(int number) {
+    return FACTORY.buildPortDesc().setPortNo(OFPort.of(number)).setName("eth" + number);
+  }
+
+  @Test
+  void ingressRuleMatchesMetersAndPushes() throws Exception {
+    Match match =
+        FACTORY
+            .buildMatch()
+            .setExact(MatchField.IN_PORT, OFPort.of(3))
+            .setExact(MatchField.ETH_TYPE, EthType.IPv4)
+            .setExact(MatchField.VLAN_VID, OFVlanVidMatch.ofVlan(100))
+            .setExact(MatchField.IPV4_SRC, IPv4Address.of("10.0.0.1"))
+            .setMasked(MatchField.IPV4_DST, IPv4AddressWithMask.of("192.168.0.0/16"))
+            .build();
+    OFInstruction actions =
+        applyActions(
+            FACTORY.actions().pushMpls(EthType.MPLS_UNICAST),
+            FACTORY.actions().setField(FACTORY.oxms().mplsLabel(U32.of(16))),
+            FACTORY.actions().output(OFPort.of(2), 0));
+    assertEquals(
+        FACTORY
+            .buildFlowAdd()
+            .setXid(5)
+            .setCookie(COOKIE)
+            .setTableId(TableId.ZERO)
+            .setPriority(30_000 + (16 * 33 + 32) * 4 + 3)
+            .setMatch(match)
+            .setInstructions(List.of(FACTORY.instructions().meter(7), actions))
+            .build(),
+        encode(new ControllerMessage.AddRule(IPV4_INGRESS)));
+  }
+
+  @Test
+  void egressToThePortOfArrivalUsesInPort() throws Exception {
+    OFFlowAdd add = (OFFlowAdd) encode(new ControllerMessage.AddRule(EGRESS));
+    assertEquals(U32.of(17), add.getMatch().get(MatchField.MPLS_LABEL));
+    assertEquals(
+        List.of(
+            applyActions(
+                FACTORY.actions().popMpls(EthType.IPv4),
+                FACTORY.actions().output(OFPort.IN_PORT, 0))),
+        add.getInstructions());
+  }
+
+  @Test
+  void deletionIsStrictAndLimitedToOurCookie() throws Exception {
+    OFFlowDeleteStrict delete =
+        (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteRule(EGRESS.match()));
+    assertEquals(listRule(EGRESS).getMatch(), delete.getMatch());
+    assertEquals(listRule(EGRESS).getPriority(), delete.getPriority());
+    assertEquals(COOKIE.applyMask(delete.getCookieMask()), delete.getCookie());
+    assertEquals(U64.of(0xffffL << 48), delete.getCookieMask());
+    assertEquals(OFPort.ANY, delete.getOutPort());
+    assertEquals(OFGroup.ANY, delete.getOutGroup());
+  }
+
+  @Test
+  void meterRatesAreUnsignedKilobits() throws Exception {
+    List<OFMeterBand> bands = List.of(FACTORY.meterBands().drop(4_000_000_000L, 0));
+    OFMeterMod add = (OFMeterMod) encode(new ControllerMessage.AddMeter(9, 4_000_000_000L));
+    assertEquals(OFMeterModCommand.ADD, add.getCommand());
+    assertEquals(Set.of(OFMeterFlags.KBPS), add.getFlags());
+    assertEquals(9, add.getMeterId());
+    assertEquals(bands, add.getMeters());
+    assertEquals(
+        OFMeterModCommand.MODIFY,
+        ((OFMeterMod) encode(new ControllerMessage.ModifyMeter(9, 1))).getCommand());
+    assertEquals(
+        OFMeterModCommand.DELETE,
+        ((OFMeterMod) encode(new ControllerMessage.DeleteMeter(9))).getCommand());
+    OFMeterConfig meter =
+        FACTORY.buildMeterConfig().setMeterId(9).setEntries(bands).setFlags(add.getFlags()).build();
+    OFMeterConfig inPackets = meter.createBuilder().setFlags(Set.of(OFMeterFlags.PKTPS)).build();
+    assertEquals(
+        new SwitchMessage.Meters(
+            List.of(new SwitchMessage.Meter(9, 4_000_000_000L), new SwitchMessage.Meter(9, 0)),
+            true),
+        decode(FACTORY.buildMeterConfigStatsReply().setEntries(List.of(meter, inPackets)).build()));
+  }
+
+  @Test
+  void requestsHaveTheirTypesAndSelectEverything() throws Exception {
+    assertInstanceOf(OFHello.class, encode(Request.HELLO));
+    assertInstanceOf(OFErrorMsg.class, encode(Request.HELLO_FAILED));
+    assertInstanceOf(OFFeaturesRequest.class, encode(Request.FEATURES));
+    assertInstanceOf(OFEchoRequest.class, encode(Request.ECHO));
+    assertInstanceOf(OFBarrierRequest.class, encode(Request.BARRIER));
+    assertInstanceOf(OFPortDescStatsRequest.class, encode(Request.PORTS));
+    assertEquals(OFPort.ANY, ((OFPortStatsRequest) encode(Request.PORT_STATISTICS)).getPortNo());
+    assertEquals(0xffffffffL, ((OFMeterConfigStatsRequest) encode(Request.METERS)).getMeterId());
+    assertEquals(
+        FACTORY
+            .buildFlowStatsRequest()
+            .setXid(5)
+            .setTableId(TableId.ALL)
+            .setOutGroup(OFGroup.ANY)
+            .build(),
+        encode(Request.RULES));
+    byte[] data = {1, 2, 3};
+    assertArrayEquals(
+        data, ((OFEchoReply) encode(new ControllerMessage.EchoReply(data))).getData());
+    OFRoleRequest role = (OFRoleRequest) encode(new ControllerMessage.RoleRequest(Role.MASTER, 12));
+    assertEquals(OFControllerRole.ROLE_MASTER, role.getRole());
+    assertEquals(U64.of(12), role.getGenerationId());
+  }
+
+  @Test
+  void everyRuleOfTheLayoutIsReadBackUnchanged() throws Exception {
+    List<FlowRule> rules = new ArrayList<>(List.of(IPV4_INGRESS, EGRESS));
+    rules.add(new FlowRule(FlowMatch.ofLabel(0, 1 << 19), 42, 1, 99, 4));
+    rules.add(new FlowRule(FlowMatch.ofLabel(2, 16), 42, 0, 0, FlowRule.LOCAL_PORT));
+    for (int length = 0; length <= 32; length++) {
+      int address = (int) (-1L << (32 - length));
+      rules.add(
+          new FlowRule(new FlowMatch(0, 0, 0, address, length, address, length), 1, 1, 16, 2));
+    }
+    for (FlowRule rule : rules) {
+      assertEquals(List.of(rule), decodeRules(listRule(rule)).rules());
+    }
+  }
+
+  @Test
+  void rulesOutsideTheLayoutAreClassified() throws Exception {
+    Match arp = FACTORY.buildMatch().setExact(MatchField.ETH_TYPE, EthType.ARP).build();
+    SwitchMessage.Rules rules =
+        decodeRules(
+            listRule(IPV4_INGRESS).setCookie(U64.of(1)),
+            listRule(EGRESS).setInstructions(List.of()),
+            listRule(EGRESS).setMatch(arp).setPriority(3).setTableId(TableId.of(2)));
+    assertArrayEquals(new int[] {7}, rules.foreignMeterIds());
+    assertEquals(List.of(new FlowRule(EGRESS.match(), 42, 0, 0, 0)), rules.rules());
+    OFFlowDeleteStrict delete = (OFFlowDeleteStrict) encode(rules.unrecognizedRules().getFirst());
+    assertEquals(arp, delete.getMatch());
+    assertEquals(3, delete.getPriority());
+    assertEquals(TableId.of(2), delete.getTableId());
+  }
+
+  @Test
+  void portsAndCountersAreDecoded() {
+    List<OFPortDesc> ports =
+        List.of(
+            describePort(1).setState(Set.of(OFPortState.LIVE)).build(),
+            describePort(2).setState(Set.of(OFPortState.LINK_DOWN)).build(),
+            describePort(3).setConfig(Set.of(OFPortConfig.PORT_DOWN)).build());
+    assertEquals(
+        new SwitchMessage.Ports(
+            List.of(new Port(1, true), new Port(2, false), new Port(3, false)), false),
+        decode(
+            FACTORY
+                .buildPortDescStatsReply()
+                .setFlags(Set.of(OFStatsReplyFlags.REPLY_MORE))
+                .setEntries(ports)
+                .build()));
+    assertEquals(
+        new SwitchMessage.PortStatus(new Port(1, false), true),
+        decode(
+            FACTORY
+                .buildPortStatus()
+                .setReason(OFPortReason.DELETE)
+                .setDesc(ports.get(0))
+                .build()));
+    OFPortStatsEntry counters =
+        FACTORY.buildPortStatsEntry().setPortNo(OFPort.of(4)).setTxBytes(U64.of(1234)).build();
+    var statistics =
+        (SwitchMessage.PortStatistics)
+            decode(FACTORY.buildPortStatsReply().setEntries(List.of(counters, counters)).build());
+    assertArrayEquals(new int[] {4, 4}, statistics.ports());
+    assertArrayEquals(new long[] {1234, 1234}, statistics.transmittedBytes());
+  }
+
+  @Test
+  void handshakeRolesAndErrorsAreDecoded() {
+    assertEquals(
+        new SwitchMessage.Features(-2, 3),
+        decode(
+            FACTORY
+                .buildFeaturesReply()
+                .setDatapathId(DatapathId.of(-2))
+                .setAuxiliaryId(OFAuxId.of(3))
+                .build()));
+    assertEquals(
+        new SwitchMessage.RoleReply(Role.SLAVE, 8),
+        decode(
+            FACTORY
+                .buildRoleReply()
+                .setRole(OFControllerRole.ROLE_SLAVE)
+                .setGenerationId(U64.of(8))
+                .build()));
+    OFMessage stale =
+        FACTORY
+            .errorMsgs()
+            .buildRoleRequestFailedErrorMsg()
+            .setCode(OFRoleRequestFailedCode.STALE)
+            .build();
+    assertTrue(((SwitchMessage.ErrorReply) decode(stale)).isStaleGeneration());
+    OFMessage slave =
+        FACTORY.errorMsgs().buildBadRequestErrorMsg().setCode(OFBadRequestCode.IS_SLAVE).build();
+    assertTrue(((SwitchMessage.ErrorReply) decode(slave)).isSlaveWrite());
+    assertEquals(
+        new SwitchMessage.RoleStatus(Role.SLAVE),
+        decodeHex(
+            "0404002000000000" + "4f4e460000000777" + "0000000300000000" + "0000000000000009"));
+  }
+
+  @Test
+  void versionIsNegotiatedByHeaderOrBitmap() {
+    assertEquals(new SwitchMessage.Hello(false), decodeHex("0100000800000001"));
+    assertEquals(new SwitchMessage.Hello(true), decodeHex("0600000800000001"));
+    assertEquals(new SwitchMessage.Hello(true), decodeHex("06000010000000010001000800000052"));
+    assertEquals(new SwitchMessage.Hello(false), decodeHex("06000010000000010001000800000042"));
+  }
+
+  @Test
+  void equalPrioritiesImplyEqualMasks() {
+    Set<Integer> priorities = new HashSet<>();
+    for (int mask = 0; mask < 4 * 33 * 33; mask++) {
+      FlowMatch match = new FlowMatch(mask % 2, 0, mask / 2 % 2, 0, mask / 4 % 33, 0, mask / 132);
+      assertTrue(priorities.add(match.getPriority()) && match.getPriority() <= 0xffff);
+    }
+  }
+}
