@@ -23,6 +23,8 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // Cluster commands.
+          BenchCommand.class,
+          CheckCommand.class,
           // Client commands.
           ReservationCommands.Reserve.class,
           ReservationCommands.Resize.class,

@@ -1,0 +1,303 @@
+package org.netquorum.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.history.HistoryFile;
+import org.netquorum.history.NetworkIndex;
+import org.netquorum.history.wire.Call;
+import org.netquorum.history.wire.ControllerFault;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.Header;
+import org.netquorum.history.wire.ReservationValue;
+import org.netquorum.local.FaultInjector;
+import org.netquorum.local.FaultInjector.Fault;
+
+/** One run: initial listing, preload, timed workload with its faults, and the final audit. */
+public final class BenchRun {
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long PROBE_INTERVAL_MILLIS = 25;
+  private static final long START_DELAY_MICROS = 100_000;
+
+  private final BenchOptions options;
+  private final WorkloadOptions workloadOptions;
+  private final ClusterClients clients;
+  private final EmulatorClient emulators;
+  private final HistoryFile history;
+  private final Consumer<String> progress;
+  private final NetworkIndex network;
+  private final LiveReservations reservations;
+  private final String runName = Long.toString(MicrosClock.getMicros() / 1000, 36) + "-";
+  private final List<Map<String, Object>> events = new ArrayList<>();
+  private final Set<Operation> failedElements = new HashSet<>();
+  private long originMicros;
+
+  private BenchRun(
+      BenchOptions options,
+      WorkloadOptions workloadOptions,
+      ClusterClients clients,
+      EmulatorClient emulators,
+      HistoryFile history,
+      Consumer<String> progress) {
+    this.options = options;
+    this.workloadOptions = workloadOptions;
+    this.clients = clients;
+    this.emulators = emulators;
+    this.history = history;
+    this.progress = progress;
+    network = new NetworkIndex(clients.getBulkClient().getInventory());
+    reservations = new LiveReservations(network);
+    if (network.getSwitchCount() == 0) {
+      throw new IllegalArgumentException("the cluster has no switches; load a topology first");
+    }
+  }
+
+  /** Runs against the cluster of {@code directory/cluster.json}, and returns the report. */
+  public static Map<String, Object> execute(
+      Path directory,
+      BenchOptions options,
+      WorkloadOptions workloadOptions,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    options.validateValues();
+    ClusterFile cluster = ClusterFile.read(directory);
+    FaultSchedule faults =
+        FaultSchedule.read(options.faultsFile, cluster.controllers(), workloadOptions.seed);
+    Duration timeout = Duration.ofMillis(Math.round(options.timeoutSeconds * 1000));
+    try (ClusterClients clients = new ClusterClients(cluster, timeout, options.threadCount);
+        EmulatorClient emulators = EmulatorClient.connect(cluster);
+        HistoryFile history = HistoryFile.create(options.historyFile)) {
+      BenchRun run = new BenchRun(options, workloadOptions, clients, emulators, history, progress);
+      List<String> existingIds = run.recordInitialState();
+      if (options.traceFile != null) {
+        try (TraceFile trace = TraceFile.open(options.traceFile, run.network)) {
+          return run.runWorkload(trace, faults, new FaultInjector(directory));
+        }
+      }
+      WorkloadGenerator generator =
+          new WorkloadGenerator(
+              run.network, workloadOptions, clients.getRegions(), existingIds, run.runName);
+      progress.accept(
+          "%,d reservations exist; mean bandwidth %.0f Mbit/s"
+              .formatted(existingIds.size(), generator.getMeanBandwidthMbps()));
+      return run.runWorkload(generator, faults, new FaultInjector(directory));
+    }
+  }
+
+  /** Returns the ids that this process may change. Other ids belong to other processes. */
+  private List<String> recordInitialState() {
+    long startMicros = MicrosClock.getMicros();
+    Header.Builder header =
+        Header.newBuilder()
+            .setTopology(network.getTopology())
+            .addAllControllers(clients.getControllerIds())
+            .setIdPrefix(options.traceFile == null ? workloadOptions.idPrefix : "");
+    history.append(startMicros, startMicros, Entry.newBuilder().setHeader(header));
+    List<String> ownIds = new ArrayList<>();
+    clients
+        .getBulkClient()
+        .forEachReservation(reservation -> {
+          if (reservation.getId().startsWith(header.getIdPrefix())) {
+            ReservationValue value = network.toValue(reservation);
+            Call.Builder call =
+                Call.newBuilder()
+                    .setKind(Call.Kind.INITIAL)
+                    .setId(reservation.getId())
+                    .setReply(value);
+            history.append(startMicros, MicrosClock.getMicros(), Entry.newBuilder().setCall(call));
+            reservations.putReservation(reservation, value);
+            ownIds.add(reservation.getId());
+          }
+        });
+    return ownIds;
+  }
+
+  private Map<String, Object> runWorkload(
+      Workload workload, FaultSchedule faults, FaultInjector injector)
+      throws IOException, InterruptedException {
+    boolean recording = options.historyFile != null;
+    String runPrefix = workloadOptions.idPrefix + runName;
+    Measurements measurements =
+        new Measurements(workload.getPhases(), options.intervalMillis * 1000L);
+    RequestSender sender = new RequestSender(clients, network, history, reservations, runPrefix);
+    RestorationTracker restorations =
+        new RestorationTracker(network, emulators, reservations, measurements);
+    NetworkEvents networkEvents = new NetworkEvents(network, emulators, reservations, restorations);
+    List<NetworkEvents.ScheduledFailure> failures =
+        options.failures.stream().map(networkEvents::parseFailure).toList();
+    SwitchRecorder recorder = new SwitchRecorder(network, emulators, history, reservations);
+    Prober prober =
+        new Prober(clients, network, sender, reservations, measurements, runPrefix + "probe-");
+    Dispatcher dispatcher =
+        new Dispatcher(workload, sender, networkEvents::applyOperation, measurements, options);
+    FinalAudit audit = new FinalAudit(clients.getBulkClient(), network, emulators, history);
+    Map<String, Object> extras = new LinkedHashMap<>();
+
+    try (EventScheduler monitor = new EventScheduler("bench-monitor");
+        EventScheduler faultThread = new EventScheduler("bench-faults");
+        EventScheduler probeThread = new EventScheduler("bench-probes")) {
+      if (recording) {
+        recorder.start();
+        monitor.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordEvents);
+      }
+      long preloadStartMicros = MicrosClock.getMicros();
+      dispatcher.runPreload();
+      progress.accept(
+          "preloaded to %,d reservations in %.1f s"
+              .formatted(
+                  reservations.getRoutes().size(),
+                  (MicrosClock.getMicros() - preloadStartMicros) / 1e6));
+      if (options.ruleChangesPerSecond > 0) {
+        emulators.setRuleLimit(options.ruleChangesPerSecond);
+      }
+      restorations.start();
+      originMicros = MicrosClock.getMicros() + START_DELAY_MICROS + workload.getWarmUpMicros();
+      measurements.setOrigin(originMicros);
+      monitor.scheduleEvery(POLL_INTERVAL_MILLIS, restorations::poll);
+      probeThread.scheduleEvery(
+          2 * PROBE_INTERVAL_MILLIS, () -> prober.sampleCluster(recorder.getChangedSwitches()));
+      if (recording) {
+        probeThread.scheduleEvery(PROBE_INTERVAL_MILLIS, prober::probeStrongClasses);
+        probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordSampledTraces);
+      }
+      for (FaultSchedule.Step step : faults.getSteps()) {
+        faultThread.scheduleAt(
+            originMicros + step.atMicros(), () -> injectFault(faults, step, injector, prober));
+      }
+      scheduleNetworkEvents(workload, failures, networkEvents, faultThread);
+
+      dispatcher.runTimed(originMicros);
+      faultThread.finish();
+      networkEvents.awaitChanges();
+      probeThread.finish();
+      prober.finish();
+      progress.accept("reading the final state");
+      try {
+        if (!options.skipAudit) {
+          audit.waitUntilIdle();
+        }
+        monitor.finish();
+        extras.put("restoration", restorations.finish());
+        if (!failedElements.isEmpty()) {
+          failedElements.forEach(failure -> networkEvents.setElementUp(failure, true));
+          networkEvents.awaitChanges();
+          audit.waitUntilIdle();
+        }
+        extras.put("committed_ids", audit.readFinalState(recording && !options.skipAudit));
+      } catch (NetquorumException failure) {
+        monitor.finish();
+        extras.put(
+            "error",
+            "cannot read the final state: " + failure.getReason() + ": " + failure.getMessage());
+      }
+      if (recording) {
+        recorder.recordEvents();
+      }
+      audit.finishHistory();
+    } finally {
+      if (options.ruleChangesPerSecond > 0) {
+        emulators.setRuleLimit(0);
+      }
+    }
+    Map<String, Object> report = measurements.toReport();
+    report.put("events", events);
+    report.putAll(extras);
+    return report;
+  }
+
+  private void scheduleNetworkEvents(
+      Workload workload,
+      List<NetworkEvents.ScheduledFailure> failures,
+      NetworkEvents networkEvents,
+      EventScheduler scheduler) {
+    long phaseStartMicros = originMicros;
+    for (Phase phase : workload.getPhases()) {
+      if (phase.flapsPerSecond() > 0) {
+        scheduler.scheduleAt(
+            phaseStartMicros,
+            () -> networkEvents.startFlaps(phase, options.flappingLinkCount, workloadOptions.seed));
+      }
+      phaseStartMicros += phase.getDurationMicros();
+    }
+    for (NetworkEvents.ScheduledFailure failure : failures) {
+      CompletableFuture<Operation> selected = new CompletableFuture<>();
+      scheduler.scheduleAt(
+          originMicros + failure.atMicros(),
+          () -> {
+            selected.complete(networkEvents.selectElement(failure.element()));
+            setElementUp(networkEvents, selected.join(), false);
+          });
+      if (failure.untilMicros() >= 0) {
+        scheduler.scheduleAt(
+            originMicros + failure.untilMicros(),
+            () -> setElementUp(networkEvents, selected.join(), true));
+      }
+    }
+  }
+
+  private void setElementUp(NetworkEvents networkEvents, Operation failure, boolean up) {
+    networkEvents.setElementUp(failure, up);
+    if (up) {
+      failedElements.remove(failure);
+    } else {
+      failedElements.add(failure);
+    }
+    addEvent(
+        MicrosClock.getMicros(),
+        up ? "repair" : "fail",
+        List.of(failure.switchId() + (failure.port() == 0 ? "" : ":" + failure.port())));
+  }
+
+  private void injectFault(
+      FaultSchedule faults, FaultSchedule.Step step, FaultInjector injector, Prober prober)
+      throws IOException {
+    List<String> targets = faults.selectTargets(step, this::findLeader);
+    String label = FaultSchedule.getLabel(step.fault());
+    long startMicros = MicrosClock.getMicros();
+    injector.injectFault(step.fault(), step.fault() == Fault.HEAL ? List.of() : targets);
+    history.append(
+        startMicros,
+        MicrosClock.getMicros(),
+        Entry.newBuilder()
+            .setControllerFault(
+                ControllerFault.newBuilder().setFault(label).addAllControllers(targets)));
+    if (step.fault() == Fault.PARTITION || step.fault() == Fault.HEAL) {
+      prober.setPartition(step.fault() == Fault.HEAL ? List.of() : targets);
+    }
+    addEvent(startMicros, label, targets);
+  }
+
+  /** Returns the leader that the first ready controller names, or "" during an election. */
+  private String findLeader() {
+    CompletableFuture<String> leader = new CompletableFuture<>();
+    for (String id : clients.getControllerIds()) {
+      clients
+          .getControllerClient(id)
+          .getStatusAsync()
+          .thenAccept(status -> {
+            if (status.getReady() && status.getLeader().equals(id)) {
+              leader.complete(id);
+            }
+          });
+    }
+    return leader.completeOnTimeout("", 3, TimeUnit.SECONDS).join();
+  }
+
+  private void addEvent(long timeMicros, String name, List<String> targets) {
+    long atMillis = (timeMicros - originMicros) / 1000;
+    events.add(Map.of("at_ms", atMillis, "event", name, "targets", targets));
+    progress.accept(atMillis + " ms: " + name + " " + String.join(" ", targets));
+  }
+}

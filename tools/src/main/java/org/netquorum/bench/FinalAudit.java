@@ -1,0 +1,198 @@
+package org.netquorum.bench;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.Packet;
+import org.netquorum.emulator.wire.Rule;
+import org.netquorum.emulator.wire.SwitchTables;
+import org.netquorum.emulator.wire.Trace;
+import org.netquorum.emulator.wire.TraceHop;
+import org.netquorum.history.HistoryFile;
+import org.netquorum.history.NetworkIndex;
+import org.netquorum.history.wire.Call;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.Footer;
+import org.netquorum.history.wire.PacketTrace;
+import org.netquorum.history.wire.ReservationValue;
+import org.netquorum.history.wire.SwitchAudit;
+
+/**
+ * Records the state after a run: reservations, bookings, rules, and a trace of each reservation.
+ * These reads are not atomic, so they count only if the listings before and after them agree.
+ */
+final class FinalAudit {
+  private static final long SETTLE_TIMEOUT_MICROS = 60_000_000;
+
+  /** How long the number of pending reservations must be constant if it does not reach 0. */
+  private static final long STABLE_MICROS = 10_000_000;
+
+  /** How long the cluster must be idle, so that it has noticed the last failure or repair. */
+  private static final long IDLE_MICROS = 1_500_000;
+
+  private static final int TRACE_BATCH_SIZE = 10_000;
+
+  private record Row(ReservationValue value, Packet packet) {}
+
+  private record Listing(long startMicros, long endMicros, Map<String, Row> rows) {}
+
+  private final NetquorumClient client;
+  private final NetworkIndex network;
+  private final EmulatorClient emulators;
+  private final HistoryFile history;
+  private final List<Entry.Builder> auditEntries = new ArrayList<>();
+  private final Footer.Builder footer = Footer.newBuilder();
+  private Listing listing = new Listing(0, 0, Map.of());
+  private long auditStartMicros;
+
+  FinalAudit(
+      NetquorumClient client, NetworkIndex network, EmulatorClient emulators, HistoryFile history) {
+    this.client = client;
+    this.network = network;
+    this.emulators = emulators;
+    this.history = history;
+  }
+
+  /** Waits until no reservation is pending, or those that are make no progress. */
+  void waitUntilIdle() throws InterruptedException {
+    long deadlineMicros = MicrosClock.getMicros() + SETTLE_TIMEOUT_MICROS;
+    List<Integer> previous = List.of();
+    long changeMicros = 0;
+    while (MicrosClock.getMicros() < deadlineMicros) {
+      ClusterStatus status = client.getStatus();
+      if (status.getReady()) {
+        List<Integer> counts =
+            List.of(
+                status.getPendingReservationCount(),
+                status.getDownReservationCount(),
+                status.getReservationCount());
+        if (!counts.equals(previous)) {
+          previous = counts;
+          changeMicros = MicrosClock.getMicros();
+        }
+        if (MicrosClock.getMicros() - changeMicros
+            > (counts.getFirst() == 0 ? IDLE_MICROS : STABLE_MICROS)) {
+          return;
+        }
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  /**
+   * Lists the reservations and, with {@code audit}, reads bookings and switches too.
+   *
+   * @throws NetquorumException if the cluster cannot answer
+   */
+  Set<String> readFinalState(boolean audit) throws InterruptedException {
+    long deadlineMicros = MicrosClock.getMicros() + SETTLE_TIMEOUT_MICROS;
+    listing = listReservations();
+    footer.setListed(true).setAudited(audit);
+    while (audit) {
+      Listing before = listing;
+      auditStartMicros = MicrosClock.getMicros();
+      readBookingsAndSwitches(before);
+      listing = listReservations();
+      footer.setSettled(listing.rows().equals(before.rows()));
+      if (footer.getSettled() || MicrosClock.getMicros() > deadlineMicros) {
+        break;
+      }
+      waitUntilIdle();
+    }
+    return listing.rows().keySet();
+  }
+
+  private Listing listReservations() {
+    long startMicros = MicrosClock.getMicros();
+    Map<String, Row> rows = new TreeMap<>();
+    client.forEachReservation(reservation -> rows.put(reservation.getId(), toRow(reservation)));
+    return new Listing(startMicros, MicrosClock.getMicros(), rows);
+  }
+
+  private Row toRow(Reservation reservation) {
+    return new Row(network.toValue(reservation), EmulatorClient.createPacket(reservation));
+  }
+
+  private void readBookingsAndSwitches(Listing reservations) {
+    auditEntries.clear();
+    List<LinkBooking> links = new ArrayList<>();
+    client.forEachLink(ListLinksRequest.getDefaultInstance(), links::add);
+    auditEntries.add(
+        Entry.newBuilder().setLinkRead(RequestSender.toLinkRead(network, links).setFinal(true)));
+    Long2LongOpenHashMap writeMicrosByRule = new Long2LongOpenHashMap();
+    emulators.dumpTables(tables -> recordTables(tables, writeMicrosByRule));
+    List<Map.Entry<String, Row>> rows = List.copyOf(reservations.rows().entrySet());
+    for (int offset = 0; offset < rows.size(); offset += TRACE_BATCH_SIZE) {
+      List<Map.Entry<String, Row>> batch =
+          rows.subList(offset, Math.min(rows.size(), offset + TRACE_BATCH_SIZE));
+      List<Trace> traces =
+          emulators.tracePackets(batch.stream().map(row -> row.getValue().packet()).toList());
+      for (int index = 0; index < batch.size(); index++) {
+        PacketTrace.Builder trace =
+            SwitchRecorder.toPacketTrace(network, batch.get(index).getKey(), traces.get(index));
+        for (TraceHop hop : traces.get(index).getHopsList()) {
+          trace.addRuleWrittenUs(
+              writeMicrosByRule.get(
+                  hashRule(hop.getSwitch(), hop.getCookie(), hop.getInLabel(), hop.getOutLabel())));
+        }
+        auditEntries.add(Entry.newBuilder().setPacketTrace(trace.setFinal(true)));
+      }
+    }
+  }
+
+  private void recordTables(SwitchTables tables, Long2LongOpenHashMap writeMicrosByRule) {
+    for (Rule rule : tables.getRulesList()) {
+      // Rules with one hash keep the earliest time, which cannot cause a false violation.
+      writeMicrosByRule.mergeLong(
+          hashRule(tables.getSwitch(), rule.getCookie(), rule.getInLabel(), rule.getOutLabel()),
+          rule.getTimeUs(),
+          Math::min);
+    }
+    auditEntries.add(
+        Entry.newBuilder()
+            .setSwitchAudit(
+                SwitchAudit.newBuilder()
+                    .setSwitch(network.findSwitch(tables.getSwitch()))
+                    .setDown(!tables.getUp())
+                    .setRuleCount(tables.getRulesCount())
+                    .setMeterCount(tables.getMetersKbpsCount())));
+  }
+
+  private long hashRule(String switchId, long cookie, int inLabel, int outLabel) {
+    return HashCommon.mix(cookie)
+        ^ ((long) network.findSwitch(switchId) << 40 | (long) inLabel << 20 | outLabel);
+  }
+
+  /** Appends what was read, and the footer. */
+  void finishHistory() {
+    if (footer.getSettled()) {
+      auditEntries.forEach(
+          entry -> history.append(auditStartMicros, listing.startMicros() - 1, entry));
+    }
+    listing
+        .rows()
+        .forEach((id, row) ->
+            history.append(
+                listing.startMicros(),
+                listing.endMicros(),
+                Entry.newBuilder()
+                    .setCall(
+                        Call.newBuilder()
+                            .setKind(Call.Kind.FINAL)
+                            .setId(id)
+                            .setReply(row.value()))));
+    history.append(
+        listing.startMicros(), listing.endMicros(), Entry.newBuilder().setFooter(footer));
+  }
+}

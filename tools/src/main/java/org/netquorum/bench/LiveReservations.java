@@ -1,0 +1,81 @@
+package org.netquorum.bench;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reservation;
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.Packet;
+import org.netquorum.history.NetworkIndex;
+import org.netquorum.history.wire.ReservationValue;
+
+/** The last known path of each reservation. Thread-safe. */
+final class LiveReservations {
+  /** A reservation, a packet that its ingress rule matches, and the directions of its path. */
+  record Route(String id, int source, Packet packet, int[] directions) {
+    Route withDirections(int[] newDirections) {
+      return new Route(id, source, packet, newDirections);
+    }
+  }
+
+  private static final int RECENT_COUNT = 1024;
+
+  private final NetworkIndex network;
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<String> recentIds = new AtomicReferenceArray<>(RECENT_COUNT);
+  private Iterator<Route> sampleCursor = Collections.emptyIterator();
+
+  LiveReservations(NetworkIndex network) {
+    this.network = network;
+  }
+
+  void putReservation(Reservation reservation, ReservationValue value) {
+    Packet packet = EmulatorClient.createPacket(reservation);
+    routes.put(
+        reservation.getId(),
+        new Route(reservation.getId(), value.getSource(), packet, network.getDirections(value)));
+    recentIds.lazySet(ThreadLocalRandom.current().nextInt(RECENT_COUNT), reservation.getId());
+  }
+
+  void updatePath(String id, int[] directions) {
+    routes.computeIfPresent(id, (_, route) -> route.withDirections(directions));
+  }
+
+  void removeReservation(String id) {
+    routes.remove(id);
+  }
+
+  boolean containsId(String id) {
+    return routes.containsKey(id);
+  }
+
+  Collection<Route> getRoutes() {
+    return routes.values();
+  }
+
+  /** Returns a recently written id, which may have been released since, or null. */
+  @Nullable String drawRecentId() {
+    return recentIds.get(ThreadLocalRandom.current().nextInt(RECENT_COUNT));
+  }
+
+  /** Returns up to {@code count} routes: half recently written, and half from a cycle over all. */
+  synchronized List<Route> sampleRoutes(int count) {
+    if (!sampleCursor.hasNext()) {
+      sampleCursor = routes.values().iterator();
+    }
+    List<Route> sample = new ArrayList<>();
+    for (int index = 0; index < count / 2 && sampleCursor.hasNext(); index++) {
+      sample.add(sampleCursor.next());
+      Optional.ofNullable(drawRecentId()).map(routes::get).ifPresent(sample::add);
+    }
+    return sample;
+  }
+}

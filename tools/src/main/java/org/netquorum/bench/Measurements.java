@@ -1,0 +1,220 @@
+package org.netquorum.bench;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.netquorum.api.Quorum;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationState;
+import org.netquorum.bench.RequestSender.Result;
+import org.netquorum.bench.Statistics.Metric;
+
+/**
+ * The measurements of one run: in total, per kind of request, per phase (by scheduled start), and
+ * per interval of the timeline (by completion). Operations before time 0 are left out. Thread-safe.
+ */
+final class Measurements {
+  private static final long NOT_WAITING = -1;
+
+  private record PhaseStatistics(Phase phase, Statistics statistics) {}
+
+  private record Interval(Statistics statistics, Map<String, Object> quorums) {}
+
+  private final long intervalMicros;
+  private final Statistics total = new Statistics(3);
+  private final Map<Operation.Kind, Statistics> statisticsByKind =
+      new EnumMap<>(Operation.Kind.class);
+  private final NavigableMap<Long, PhaseStatistics> phasesByStart = new TreeMap<>();
+  private final NavigableMap<Long, Interval> intervalsByIndex = new TreeMap<>();
+  private final Map<String, Long> unmeasuredOutcomeCounts = new TreeMap<>();
+  private long originMicros;
+  private long durationMicros;
+  private long notInstalledCount;
+  private int pendingWriteCount;
+  private long waitingSinceMicros = NOT_WAITING;
+  private long longestGapMicros;
+
+  Measurements(List<Phase> phases, long intervalMicros) {
+    this.intervalMicros = intervalMicros;
+    for (Phase phase : phases) {
+      phasesByStart.put(durationMicros, new PhaseStatistics(phase, new Statistics(3)));
+      durationMicros += phase.getDurationMicros();
+    }
+  }
+
+  synchronized void setOrigin(long micros) {
+    originMicros = micros;
+  }
+
+  synchronized void recordStart(Operation operation) {
+    if (operation.atMicros() < 0) {
+      return;
+    }
+    durationMicros = Math.max(durationMicros, operation.atMicros());
+    total.recordValue(
+        Metric.SCHEDULE_LAG, MicrosClock.getMicros() - originMicros - operation.atMicros());
+    if (operation.kind().isWrite()) {
+      pendingWriteCount++;
+      if (waitingSinceMicros == NOT_WAITING) {
+        waitingSinceMicros = operation.atMicros();
+      }
+    }
+  }
+
+  /** Counts an operation whose timeout passed before the dispatcher could send it. */
+  synchronized void recordNotSent(Operation operation) {
+    recordOutcome(
+        operation, "NOT_SENT", Metric.FAILURE, MicrosClock.getMicros() - originMicros, Double.NaN);
+  }
+
+  synchronized void recordResult(Operation operation, ReservationState waitFor, Result result) {
+    boolean success = result.reason() == Reason.REASON_UNSPECIFIED;
+    boolean answered =
+        switch (result.reason()) {
+          case REASON_UNSPECIFIED,
+              NOT_FOUND,
+              ALREADY_EXISTS,
+              NO_PATH,
+              NO_CAPACITY,
+              INVALID_ARGUMENT ->
+              true;
+          default -> false;
+        };
+    Operation.Kind kind = operation.kind();
+    Metric metric;
+    if (!answered) {
+      metric = Metric.FAILURE;
+    } else if (!kind.isWrite()) {
+      metric = kind.isViewRead() ? Metric.VIEW_READ : Metric.READ;
+    } else if (success) {
+      metric = waitFor == ReservationState.COMMITTED ? Metric.COMMIT : Metric.INSTALL;
+    } else {
+      metric = Metric.REFUSAL;
+    }
+    long endMicros = result.endMicros() - originMicros;
+    recordOutcome(
+        operation,
+        success ? Statistics.SUCCESS : result.reason().name(),
+        metric,
+        endMicros,
+        result.ageMillis());
+    if (operation.atMicros() >= 0 && kind.isWrite()) {
+      if (metric == Metric.INSTALL && kind != Operation.Kind.RELEASE && !result.installed()) {
+        notInstalledCount++;
+      }
+      recordWriteEnd(endMicros, success, answered);
+    }
+  }
+
+  private void recordOutcome(
+      Operation operation, String outcome, Metric metric, long endMicros, double ageMillis) {
+    if (operation.atMicros() < 0) {
+      unmeasuredOutcomeCounts.merge(outcome, 1L, Long::sum);
+      return;
+    }
+    if (metric != Metric.FAILURE) {
+      durationMicros = Math.max(durationMicros, endMicros);
+    }
+    List<Statistics> subsets = selectSubsets(operation.atMicros(), endMicros);
+    subsets.add(statisticsByKind.computeIfAbsent(operation.kind(), _ -> new Statistics(3)));
+    for (Statistics statistics : subsets) {
+      statistics.recordOutcome(outcome, operation.kind().isWrite());
+      statistics.recordValue(metric, endMicros - operation.atMicros());
+      if (operation.kind().isWrite()) {
+        statistics.recordValue(Metric.WRITE, endMicros - operation.atMicros());
+      }
+      if (!Double.isNaN(ageMillis)) {
+        statistics.recordValue(Metric.VIEW_AGE, Math.round(ageMillis * 1000));
+      }
+    }
+  }
+
+  /** A gap is a time during which writes wait or fail, and none is acknowledged. */
+  private void recordWriteEnd(long endMicros, boolean success, boolean answered) {
+    longestGapMicros = Math.max(longestGapMicros, endMicros - waitingSinceMicros);
+    if (--pendingWriteCount == 0 && answered) {
+      waitingSinceMicros = NOT_WAITING;
+    } else if (success) {
+      waitingSinceMicros = Math.max(waitingSinceMicros, endMicros);
+    }
+  }
+
+  /** Records a value that belongs to no operation of the workload. The times are absolute. */
+  synchronized void recordSample(
+      Metric metric, long startMicros, long endMicros, long valueMicros) {
+    if (startMicros >= originMicros) {
+      selectSubsets(startMicros - originMicros, endMicros - originMicros)
+          .forEach(statistics -> statistics.recordValue(metric, valueMicros));
+    }
+  }
+
+  synchronized void recordQuorums(List<Quorum> quorums) {
+    long nowMicros = MicrosClock.getMicros() - originMicros;
+    if (nowMicros >= 0) {
+      for (Quorum quorum : quorums) {
+        getInterval(nowMicros)
+            .quorums()
+            .put(
+                quorum.getClass_(),
+                Map.of(
+                    "write_quorum",
+                    quorum.getWriteQuorum(),
+                    "read_quorum",
+                    quorum.getReadQuorum()));
+      }
+    }
+  }
+
+  private List<Statistics> selectSubsets(long startMicros, long endMicros) {
+    List<Statistics> subsets = new ArrayList<>(4);
+    subsets.add(total);
+    subsets.add(getInterval(endMicros).statistics());
+    Map.Entry<Long, PhaseStatistics> phase = phasesByStart.floorEntry(startMicros);
+    if (phase != null) {
+      subsets.add(phase.getValue().statistics());
+    }
+    return subsets;
+  }
+
+  private Interval getInterval(long micros) {
+    return intervalsByIndex.computeIfAbsent(
+        micros / intervalMicros, _ -> new Interval(new Statistics(2), new TreeMap<>()));
+  }
+
+  synchronized Map<String, Object> toReport() {
+    double seconds = durationMicros / 1e6;
+    Map<String, Object> report = total.toReport(seconds, true);
+    report.put("duration_seconds", seconds);
+    report.put("longest_write_gap_ms", longestGapMicros / 1e3);
+    report.put("not_installed_count", notInstalledCount);
+    report.put("unmeasured_outcome_counts", unmeasuredOutcomeCounts);
+    Map<String, Object> kinds = new LinkedHashMap<>();
+    statisticsByKind.forEach(
+        (kind, statistics) -> kinds.put(kind.getLabel(), statistics.toReport(seconds, false)));
+    report.put("operations", kinds);
+    List<Object> phases = new ArrayList<>();
+    phasesByStart.forEach((startMicros, entry) -> {
+      Map<String, Object> row = entry.statistics().toReport(entry.phase().seconds(), false);
+      row.put("name", entry.phase().name());
+      row.put("at_ms", startMicros / 1e3);
+      row.put("duration_seconds", entry.phase().seconds());
+      phases.add(row);
+    });
+    report.put("phases", phases);
+    List<Object> timeline = new ArrayList<>();
+    long lastIndex = intervalsByIndex.isEmpty() ? -1 : intervalsByIndex.lastKey();
+    for (long index = 0; index <= lastIndex; index++) {
+      Interval interval = getInterval(index * intervalMicros);
+      Map<String, Object> row = interval.statistics().toReport(intervalMicros / 1e6, false);
+      row.put("at_ms", index * intervalMicros / 1000);
+      row.put("quorums", interval.quorums());
+      timeline.add(row);
+    }
+    report.put("timeline", timeline);
+    return report;
+  }
+}

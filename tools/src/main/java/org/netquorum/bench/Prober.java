@@ -1,0 +1,148 @@
+package org.netquorum.bench;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationState;
+import org.netquorum.bench.Operation.Kind;
+import org.netquorum.bench.Statistics.Metric;
+import org.netquorum.history.NetworkIndex;
+
+/**
+ * Sends a few requests beside the workload, each to one controller and without retries. The
+ * workload's client avoids paused, partitioned and restarted controllers; these requests reach
+ * them.
+ */
+final class Prober {
+  private static final int MAX_IN_FLIGHT_COUNT = 1000;
+  private static final int WATCHED_SWITCH_COUNT = 16;
+
+  private final ClusterClients clients;
+  private final NetworkIndex network;
+  private final RequestSender sender;
+  private final LiveReservations reservations;
+  private final Measurements measurements;
+  private final String idPrefix;
+  private final List<String> controllerIds;
+  private final RandomGenerator random = new SplittableRandom(0);
+  private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+  private final Set<String> reservedIds = ConcurrentHashMap.newKeySet();
+  private volatile List<String> minority = List.of();
+  private long writeCount;
+
+  Prober(
+      ClusterClients clients,
+      NetworkIndex network,
+      RequestSender sender,
+      LiveReservations reservations,
+      Measurements measurements,
+      String idPrefix) {
+    this.clients = clients;
+    this.network = network;
+    this.sender = sender;
+    this.reservations = reservations;
+    this.measurements = measurements;
+    this.idPrefix = idPrefix;
+    controllerIds = clients.getControllerIds();
+  }
+
+  /** Sets one side of the current partition; empty after a heal. */
+  void setPartition(List<String> side) {
+    minority =
+        side.size() <= controllerIds.size() / 2
+            ? side
+            : controllerIds.stream().filter(id -> !side.contains(id)).toList();
+  }
+
+  /** Samples the quorum sizes and the age of the view, which every report contains. */
+  void sampleCluster(List<String> changedSwitches) {
+    clients
+        .getControllerClient(drawElement(controllerIds))
+        .getQuorumsAsync()
+        .thenAccept(quorums -> measurements.recordQuorums(quorums.getQuorumsList()));
+    String switchId =
+        changedSwitches.isEmpty()
+            ? network.getSwitchId(random.nextInt(network.getSwitchCount()))
+            : drawElement(changedSwitches);
+    long startMicros = MicrosClock.getMicros();
+    sendProbe(
+        Operation.createForSwitch(0, Kind.TOPOLOGY, "", switchId, 0),
+        controllerIds,
+        result -> {
+          if (!Double.isNaN(result.ageMillis())) {
+            measurements.recordSample(
+                Metric.VIEW_AGE,
+                startMicros,
+                result.endMicros(),
+                Math.round(result.ageMillis() * 1000));
+          }
+        });
+  }
+
+  /** Sends strong reads to any controller, and a write to the minority side of a partition. */
+  void probeStrongClasses() {
+    String recentId = reservations.drawRecentId();
+    if (recentId != null) {
+      sendProbe(Operation.createForId(0, Kind.GET, "", recentId, 0), controllerIds, _ -> {});
+    }
+    long watched = random.nextInt(WATCHED_SWITCH_COUNT);
+    String switchId =
+        network.getSwitchId((int) (watched * network.getSwitchCount() / WATCHED_SWITCH_COUNT));
+    sendProbe(Operation.createForSwitch(0, Kind.OWNER, "", switchId, 0), controllerIds, _ -> {});
+    List<String> side = minority;
+    if (!side.isEmpty() && network.getDirectionCount() > 0) {
+      int direction = random.nextInt(network.getDirectionCount());
+      Operation reserve =
+          new Operation(
+              0,
+              Kind.RESERVE,
+              "",
+              idPrefix + writeCount++,
+              network.getSwitchId(network.getSource(direction)),
+              0,
+              network.getSwitchId(network.getTarget(direction)),
+              1,
+              1 + network.getLink(direction).getDelayUs());
+      sendProbe(
+          reserve,
+          side,
+          result -> {
+            if (result.reason() == Reason.REASON_UNSPECIFIED
+                || result.reason() == Reason.OUTCOME_UNKNOWN) {
+              reservedIds.add(reserve.id());
+            }
+          });
+    }
+  }
+
+  private void sendProbe(
+      Operation operation, List<String> candidates, Consumer<RequestSender.Result> onResult) {
+    if (permits.tryAcquire()) {
+      sender
+          .sendToController(operation, drawElement(candidates))
+          .thenAccept(onResult)
+          .whenComplete((_, _) -> permits.release());
+    }
+  }
+
+  private String drawElement(List<String> candidates) {
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  /** Waits for all probes, and releases the reservations that they may have made. */
+  void finish() {
+    permits.acquireUninterruptibly(MAX_IN_FLIGHT_COUNT);
+    reservedIds.stream()
+        .map(id ->
+            sender.send(
+                Operation.createForId(0, Kind.RELEASE, "", id, 0), ReservationState.COMMITTED))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+}

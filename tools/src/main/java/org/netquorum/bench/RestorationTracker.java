@@ -1,0 +1,178 @@
+package org.netquorum.bench;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.netquorum.bench.LiveReservations.Route;
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.Event;
+import org.netquorum.emulator.wire.EventLog;
+import org.netquorum.emulator.wire.Trace;
+import org.netquorum.history.NetworkIndex;
+
+/**
+ * Measures the time from a failure to the moment at which an affected reservation's ingress rule
+ * leads to a working path. Both times are the emulators'.
+ *
+ * <p>The {@code on} methods are thread-safe; the others run on one thread at a time.
+ */
+final class RestorationTracker {
+  /** An element is a link index, or the complement of a switch index. */
+  private record Change(int element, boolean up, long timeMicros) {}
+
+  private static final class Outage {
+    private final Route route;
+    private final Change failure;
+    private long tracedMicros;
+
+    Outage(Route route, Change failure) {
+      this.route = route;
+      this.failure = failure;
+      tracedMicros = failure.timeMicros();
+    }
+  }
+
+  private final NetworkIndex network;
+  private final EmulatorClient emulators;
+  private final EmulatorClient.EventCursor ingressEvents;
+  private final LiveReservations reservations;
+  private final Measurements measurements;
+  private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
+  private final Map<String, Outage> outages = new HashMap<>();
+  private final Int2LongOpenHashMap repairMicros = new Int2LongOpenHashMap();
+  private final Long2LongOpenHashMap ingressWriteMicros = new Long2LongOpenHashMap();
+  private final Long2IntOpenHashMap ingressWriteCounts = new Long2IntOpenHashMap();
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  RestorationTracker(
+      NetworkIndex network,
+      EmulatorClient emulators,
+      LiveReservations reservations,
+      Measurements measurements) {
+    this.network = network;
+    this.emulators = emulators;
+    this.reservations = reservations;
+    this.measurements = measurements;
+    ingressEvents = emulators.openEventCursor(EventLog.INGRESS_RULES);
+  }
+
+  void start() {
+    ingressEvents.skipToEnd();
+  }
+
+  void onLinkChange(int link, boolean up, long timeMicros) {
+    changes.add(new Change(link, up, timeMicros));
+  }
+
+  void onSwitchChange(int switchIndex, boolean up, long timeMicros) {
+    changes.add(new Change(~switchIndex, up, timeMicros));
+  }
+
+  /** Finds the reservations of new failures, and traces those whose ingress rule has changed. */
+  void poll() {
+    Int2ObjectOpenHashMap<Change> failures = new Int2ObjectOpenHashMap<>();
+    for (Change change; (change = changes.poll()) != null; ) {
+      if (change.up()) {
+        repairMicros.put(change.element(), change.timeMicros());
+      } else {
+        failures.putIfAbsent(change.element(), change);
+      }
+    }
+    if (!failures.isEmpty()) {
+      reservations.getRoutes().forEach(route -> findOutage(route, failures));
+    }
+    ingressEvents.readEvents(this::recordIngressEvent);
+    int outageCount = outages.size();
+    outages.keySet().removeIf(id -> !reservations.containsId(id));
+    counts.merge("released_count", (long) outageCount - outages.size(), Long::sum);
+    traceOutages(
+        outages.values().stream()
+            .filter(outage -> getIngressMicros(outage) > outage.tracedMicros)
+            .toList());
+  }
+
+  private void findOutage(Route route, Int2ObjectOpenHashMap<Change> failures) {
+    for (int direction : route.directions()) {
+      Change failure = failures.get(~network.getSource(direction));
+      failure = failure == null ? failures.get(direction / 2) : failure;
+      failure = failure == null ? failures.get(~network.getTarget(direction)) : failure;
+      if (failure != null && !outages.containsKey(route.id())) {
+        outages.put(route.id(), new Outage(route, failure));
+        incrementCount("affected_count");
+      }
+    }
+  }
+
+  private void recordIngressEvent(Event event) {
+    long key = toIngressKey(network.findSwitch(event.getSwitch()), event.getInLabel());
+    if (event.getType() == Event.Type.RULE_ADDED) {
+      ingressWriteMicros.put(key, event.getTimeUs());
+      ingressWriteCounts.addTo(key, 1);
+    } else {
+      ingressWriteMicros.remove(key);
+    }
+  }
+
+  private static long toIngressKey(int switchIndex, int label) {
+    return (long) switchIndex << 32 | label;
+  }
+
+  private long getIngressMicros(Outage outage) {
+    return ingressWriteMicros.get(
+        toIngressKey(outage.route.source(), outage.route.packet().getLabel()));
+  }
+
+  private void traceOutages(List<Outage> candidates) {
+    List<Trace> traces =
+        emulators.tracePackets(candidates.stream().map(outage -> outage.route.packet()).toList());
+    for (int index = 0; index < candidates.size(); index++) {
+      Outage outage = candidates.get(index);
+      Trace trace = traces.get(index);
+      long failureMicros = outage.failure.timeMicros();
+      outage.tracedMicros = getIngressMicros(outage);
+      if (trace.getOutcome() != Trace.Outcome.DELIVERED) {
+        continue;
+      }
+      outages.remove(outage.route.id());
+      reservations.updatePath(
+          outage.route.id(),
+          trace.getHopsList().stream()
+              .limit(trace.getHopsCount() - 1L)
+              .mapToInt(hop -> network.findDirection(hop.getSwitch(), hop.getOutPort()))
+              .toArray());
+      long repair = repairMicros.get(outage.failure.element());
+      if (outage.tracedMicros <= failureMicros
+          || (repair > failureMicros && repair < outage.tracedMicros)) {
+        incrementCount("repaired_first_count");
+      } else {
+        incrementCount("restored_count");
+        measurements.recordSample(
+            Statistics.Metric.RESTORE,
+            failureMicros,
+            outage.tracedMicros,
+            outage.tracedMicros - failureMicros);
+      }
+    }
+  }
+
+  private void incrementCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
+
+  /** Classifies the remaining outages, and returns the counts for the report. */
+  Map<String, Long> finish() {
+    poll();
+    traceOutages(List.copyOf(outages.values()));
+    counts.put("unrestored_count", (long) outages.size());
+    counts.put(
+        "max_ingress_write_count", (long) ingressWriteCounts.values().intStream().max().orElse(0));
+    return counts;
+  }
+}

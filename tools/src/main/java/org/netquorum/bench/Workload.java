@@ -1,0 +1,26 @@
+package org.netquorum.bench;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+
+/** A source of operations. All methods are called on the dispatcher's thread. */
+interface Workload {
+  /** Returns the next untimed operation, or null while no more are needed. */
+  @Nullable Operation pollPreload();
+
+  /** Returns the next timed operation, in order of {@code atMicros}, or null at the end. */
+  @Nullable Operation pollTimed();
+
+  /** Returns the measured phases, which follow one another from time 0. */
+  List<Phase> getPhases();
+
+  /** Returns how long before time 0 the first timed operation may be scheduled. */
+  long getWarmUpMicros();
+
+  /** Returns whether every operation must be sent, however late, with reads in order per id. */
+  boolean isReplay();
+
+  /** Reports the outcome of a write; {@code REASON_UNSPECIFIED} is success. */
+  default void onWriteResult(Operation operation, Reason reason) {}
+}

@@ -1,0 +1,160 @@
+package org.netquorum.checker;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.netquorum.history.History;
+import org.netquorum.history.NetworkIndex;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.LinkRead;
+import org.netquorum.history.wire.PacketTrace;
+import org.netquorum.history.wire.ReservationValue;
+import org.netquorum.history.wire.SwitchAudit;
+
+/**
+ * After the run, rules, meters and bookings equal the committed paths.
+ *
+ * <p>Every reservation's packet follows its path, which uses one rule per switch. If a switch holds
+ * no more rules than that, none is an orphan. A switch that is still down cannot retire its paths,
+ * so orphan rules and retiring bandwidth are checked only if every switch is up.
+ */
+final class FinalStateCheck {
+  private final History history;
+  private final NetworkIndex network;
+  private final Finding paths = new Finding("final rules equal paths", "reservations traced");
+  private final Finding orphans = new Finding("final no orphan rule", "switches");
+  private final Finding bookings = new Finding("final no leaked bandwidth", "link directions");
+  private final Map<String, ReservationValue> reservations = new HashMap<>();
+
+  private FinalStateCheck(History history) {
+    this.history = history;
+    network = history.getNetwork();
+  }
+
+  static List<Finding> check(History history) {
+    FinalStateCheck check = new FinalStateCheck(history);
+    for (Entry footer : history.getEntries(Entry.EventCase.FOOTER)) {
+      if (footer.getFooter().getSettled()) {
+        check.checkAudit(footer);
+      } else if (footer.getFooter().getAudited()) {
+        check.paths.addViolation(
+            "reservations were still pending or changing at the end of the run");
+      }
+    }
+    return List.of(check.paths, check.orphans, check.bookings);
+  }
+
+  private void checkAudit(Entry footer) {
+    reservations.clear();
+    for (Entry entry : history.getEntries(Entry.EventCase.CALL)) {
+      if (History.isListedBy(entry, footer)) {
+        reservations.put(entry.getCall().getId(), entry.getCall().getReply());
+      }
+    }
+    List<SwitchAudit> audits =
+        history.getEntries(Entry.EventCase.SWITCH_AUDIT).stream()
+            .map(Entry::getSwitchAudit)
+            .toList();
+    Set<Integer> downSwitches =
+        audits.stream()
+            .filter(SwitchAudit::getDown)
+            .map(SwitchAudit::getSwitch)
+            .collect(Collectors.toSet());
+    checkPaths(downSwitches);
+    checkBookings(downSwitches.isEmpty());
+    if (downSwitches.isEmpty()) {
+      checkTableSizes(audits);
+    }
+  }
+
+  private void checkPaths(Set<Integer> downSwitches) {
+    for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
+      PacketTrace trace = entry.getPacketTrace();
+      ReservationValue value = reservations.get(trace.getId());
+      if (!trace.getFinal() || value == null || downSwitches.contains(value.getSource())) {
+        continue;
+      }
+      paths.addEvidence(1);
+      if (!followsPath(trace, value)) {
+        paths.addViolation(
+            "%s is %s on %s, but its packet has outcome %s via %s",
+            trace.getId(),
+            value.getState(),
+            Arrays.stream(network.getDirections(value)).mapToObj(network::formatDirection).toList(),
+            trace.getOutcome(),
+            trace.getSwitchesList().stream().map(network::getSwitchId).toList());
+      }
+    }
+  }
+
+  private static boolean followsPath(PacketTrace trace, ReservationValue value) {
+    int hopCount = value.getHopsCount() / 3;
+    if (hopCount == 0) {
+      return trace.getOutcome() == PacketTrace.Outcome.NO_RULE && trace.getSwitchesCount() <= 1;
+    }
+    return trace.getOutcome() == PacketTrace.Outcome.DELIVERED
+        && trace.getSwitchesCount() == hopCount
+        && IntStream.range(0, hopCount)
+            .allMatch(hop -> trace.getSwitches(hop) == value.getHops(3 * hop))
+        && IntStream.range(0, hopCount - 1)
+            .allMatch(hop -> trace.getOutPorts(hop) == value.getHops(3 * hop + 2));
+  }
+
+  private void checkBookings(boolean allSwitchesUp) {
+    long[] expectedMbps = new long[network.getDirectionCount()];
+    for (ReservationValue value : reservations.values()) {
+      for (int direction : network.getDirections(value)) {
+        expectedMbps[direction] += value.getBandwidthMbps();
+      }
+    }
+    for (Entry entry : history.getEntries(Entry.EventCase.LINK_READ)) {
+      if (!entry.getLinkRead().getFinal()) {
+        continue;
+      }
+      for (LinkRead.Booking booking : entry.getLinkRead().getBookingsList()) {
+        bookings.addEvidence(1);
+        long expected = expectedMbps[booking.getDirection()];
+        if (booking.getReservedMbps() != expected
+            || (allSwitchesUp && booking.getRetiringMbps() != 0)) {
+          bookings.addViolation(
+              "%s: reserved_mbps %d and retiring_mbps %d, but its reservations sum to %d",
+              network.formatDirection(booking.getDirection()),
+              booking.getReservedMbps(),
+              booking.getRetiringMbps(),
+              expected);
+        }
+      }
+    }
+  }
+
+  private void checkTableSizes(List<SwitchAudit> audits) {
+    int[] ruleCounts = new int[network.getSwitchCount()];
+    int[] meterCounts = new int[network.getSwitchCount()];
+    for (ReservationValue value : reservations.values()) {
+      if (value.getHopsCount() > 0) {
+        ruleCounts[value.getSource()]++;
+        meterCounts[value.getSource()]++;
+        Arrays.stream(network.getDirections(value))
+            .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
+      }
+    }
+    for (SwitchAudit audit : audits) {
+      int index = audit.getSwitch();
+      orphans.addEvidence(1);
+      if (audit.getRuleCount() != ruleCounts[index]
+          || audit.getMeterCount() != meterCounts[index]) {
+        orphans.addViolation(
+            "%s has %d rules and %d meters, expected %d and %d",
+            network.getSwitchId(index),
+            audit.getRuleCount(),
+            audit.getMeterCount(),
+            ruleCounts[index],
+            meterCounts[index]);
+      }
+    }
+  }
+}

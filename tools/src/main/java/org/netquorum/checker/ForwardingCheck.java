@@ -1,0 +1,134 @@
+package org.netquorum.checker;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationState;
+import org.netquorum.history.History;
+import org.netquorum.history.wire.Call;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.PacketTrace;
+import org.netquorum.history.wire.ReservationValue;
+
+/** Traced packets never loop or vanish on healthy links, and valid rules are never rewritten. */
+final class ForwardingCheck {
+  /** The time that a restarted switch is allowed for reconnection and reconciliation. */
+  private static final long RECONCILIATION_MICROS = 10_000_000;
+
+  private final History history;
+  private final Outages outages;
+  private final Finding loops = new Finding("F1 no loop", "packet traces");
+  private final Finding blackHoles =
+      new Finding("F1 no black hole", "traces of installed reservations");
+  private final Finding stability =
+      new Finding("F3 no valid rule removed", "rules of unchanged reservations");
+
+  private ForwardingCheck(History history, Outages outages) {
+    this.history = history;
+    this.outages = outages;
+  }
+
+  static List<Finding> check(History history, Outages outages) {
+    ForwardingCheck check = new ForwardingCheck(history, outages);
+    history.getEntries(Entry.EventCase.PACKET_TRACE).forEach(check::checkTrace);
+    return List.of(check.loops, check.blackHoles, check.stability);
+  }
+
+  private void checkTrace(Entry entry) {
+    PacketTrace trace = entry.getPacketTrace();
+    loops.addEvidence(1);
+    if (trace.getOutcome() == PacketTrace.Outcome.LOOP) {
+      loops.addViolation("%s loops", formatTrace(entry));
+      return;
+    }
+    List<Entry> calls = history.getCalls(trace.getId());
+    Entry installed = findInstallation(calls, entry);
+    if (installed == null) {
+      return;
+    }
+    boolean unchanged =
+        Replies.filterReplies(calls).stream()
+            .anyMatch(reply ->
+                reply.getStartUs() > entry.getEndUs()
+                    && Replies.getRevision(reply) == Replies.getRevision(installed));
+    // Without a failure or a release, make-before-break leaves no gap even across revisions.
+    if (unchanged
+        || (entry.getEndUs() < outages.getFirstFailureMicros()
+            && !mayBeReleased(calls, installed, entry))) {
+      checkDelivery(entry, installed);
+    }
+    if (unchanged) {
+      checkRuleTimes(entry, installed);
+    }
+  }
+
+  /**
+   * Returns the first INSTALLED reply of the newest revision seen as installed before the trace.
+   */
+  private static @Nullable Entry findInstallation(List<Entry> calls, Entry trace) {
+    return calls.stream()
+        .filter(call -> call.getEndUs() < trace.getStartUs())
+        .filter(call -> call.getCall().getReply().getState() == ReservationState.INSTALLED)
+        .min(
+            Comparator.comparingLong(Replies::getRevision)
+                .reversed()
+                .thenComparingLong(Entry::getEndUs))
+        .orElse(null);
+  }
+
+  private static boolean mayBeReleased(List<Entry> calls, Entry installed, Entry trace) {
+    return calls.stream()
+        .filter(call -> call.getCall().getKind() == Call.Kind.RELEASE)
+        .filter(call -> call.getStartUs() <= trace.getEndUs())
+        .anyMatch(call ->
+            call.getEndUs() >= installed.getStartUs()
+                || call.getCall().getReason() == Reason.OUTCOME_UNKNOWN);
+  }
+
+  private void checkDelivery(Entry entry, Entry installed) {
+    PacketTrace trace = entry.getPacketTrace();
+    ReservationValue value = installed.getCall().getReply();
+    int lastSwitch =
+        trace.getSwitchesCount() == 0 ? value.getSource() : trace.getSwitchesList().getLast();
+    blackHoles.addEvidence(1);
+    if (trace.getOutcome() == PacketTrace.Outcome.DELIVERED
+        && lastSwitch != value.getDestination()) {
+      blackHoles.addViolation("%s leaves at the wrong switch", formatTrace(entry));
+    } else if (trace.getOutcome() == PacketTrace.Outcome.NO_RULE
+        && !outages.mayHaveRestarted(
+            lastSwitch, entry.getStartUs() - RECONCILIATION_MICROS, entry.getEndUs())) {
+      blackHoles.addViolation("%s matches no rule at its last switch", formatTrace(entry));
+    }
+  }
+
+  /** A rule written after its revision was installed had been removed or was overwritten. */
+  private void checkRuleTimes(Entry entry, Entry installed) {
+    PacketTrace trace = entry.getPacketTrace();
+    for (int hop = 0; hop < trace.getRuleWrittenUsCount(); hop++) {
+      int switchIndex = trace.getSwitches(hop);
+      if (outages.mayHaveRestarted(
+          switchIndex, installed.getStartUs() - RECONCILIATION_MICROS, entry.getEndUs())) {
+        continue;
+      }
+      stability.addEvidence(1);
+      if (trace.getRuleWrittenUs(hop) > installed.getEndUs()) {
+        stability.addViolation(
+            "%s: the rule at %s was written %d us after revision %d was reported as installed",
+            formatTrace(entry),
+            history.getNetwork().getSwitchId(switchIndex),
+            trace.getRuleWrittenUs(hop) - installed.getEndUs(),
+            Replies.getRevision(installed));
+      }
+    }
+  }
+
+  private String formatTrace(Entry entry) {
+    PacketTrace trace = entry.getPacketTrace();
+    return "%s at %d ms via %s"
+        .formatted(
+            trace.getId(),
+            (entry.getStartUs() - history.getStartMicros()) / 1000,
+            trace.getSwitchesList().stream().map(history.getNetwork()::getSwitchId).toList());
+  }
+}

@@ -1,0 +1,25 @@
+package org.netquorum.checker;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.netquorum.history.History;
+
+/** Runs every check on a history. */
+public final class HistoryChecker {
+  private HistoryChecker() {}
+
+  public static List<Finding> checkHistory(History history) {
+    Outages outages = new Outages(history);
+    List<Supplier<List<Finding>>> checks =
+        List.of(
+            () -> ReservationCheck.check(history),
+            () -> PathCheck.check(history),
+            () -> CapacityCheck.check(history),
+            () -> OwnershipCheck.check(history),
+            () -> ViewCheck.check(history, outages),
+            () -> MinorityCheck.check(history),
+            () -> ForwardingCheck.check(history, outages),
+            () -> FinalStateCheck.check(history));
+    return checks.parallelStream().map(Supplier::get).flatMap(List::stream).toList();
+  }
+}

@@ -1,0 +1,119 @@
+package org.netquorum.checker;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.history.History;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.ViewRead;
+
+/** P4: ages are at most 500 ms and truthful, and a session never goes backwards. */
+final class ViewCheck {
+  private static final double MAX_AGE_MILLIS = 500;
+
+  private record SessionLink(String session, int link) {}
+
+  /** Lower bounds on the times of the reports of a link's two ends that a session has seen. */
+  private record ReportTimes(long sourceMicros, long targetMicros) {
+    boolean isDominatedBy(ReportTimes other) {
+      return !equals(other)
+          && other.sourceMicros <= sourceMicros
+          && other.targetMicros <= targetMicros;
+    }
+  }
+
+  private final History history;
+  private final Outages outages;
+  private final Finding bounds = new Finding("P4 age at most 500 ms", "topology and load replies");
+  private final Finding labels = new Finding("P4 truthful ages", "states of links that changed");
+  private final Finding sessions =
+      new Finding("P4 monotonic sessions", "repeated reads of links that changed");
+  private final Map<SessionLink, List<ReportTimes>> explanations = new HashMap<>();
+
+  private ViewCheck(History history, Outages outages) {
+    this.history = history;
+    this.outages = outages;
+  }
+
+  static List<Finding> check(History history, Outages outages) {
+    ViewCheck check = new ViewCheck(history, outages);
+    history.getEntries(Entry.EventCase.VIEW_READ).forEach(check::checkRead);
+    return List.of(check.bounds, check.labels, check.sessions);
+  }
+
+  private void checkRead(Entry entry) {
+    ViewRead read = entry.getViewRead();
+    bounds.addEvidence(1);
+    if (!(read.getAgeMs() >= 0 && read.getAgeMs() <= MAX_AGE_MILLIS)) {
+      bounds.addViolation("session %s: age_ms %.1f", read.getSession(), read.getAgeMs());
+    }
+    for (int index = 0; index < read.getLinksCount(); index++) {
+      int link = read.getLinks(index);
+      if (read.getStates(index) == LinkStatus.State.UNREACHABLE || !outages.hasChanges(link)) {
+        continue;
+      }
+      boolean up = read.getStates(index) == LinkStatus.State.UP;
+      labels.addEvidence(1);
+      // The session's bounds and the age together must still leave an explanation.
+      List<ReportTimes> byAge = explainState(entry, link, up, List.of(new ReportTimes(0, 0)));
+      SessionLink key = new SessionLink(read.getSession(), link);
+      List<ReportTimes> previous = explanations.remove(key);
+      List<ReportTimes> bySession =
+          previous == null ? byAge : explainState(entry, link, up, previous);
+      sessions.addEvidence(previous == null ? 0 : 1);
+      if (byAge.isEmpty()) {
+        labels.addViolation(
+            "%s, but it was not in that state within that age", formatRead(entry, index));
+      } else if (bySession.isEmpty()) {
+        sessions.addViolation(
+            "%s, which is older than the session's previous reply", formatRead(entry, index));
+      } else {
+        explanations.put(key, bySession);
+      }
+    }
+  }
+
+  /**
+   * Returns the earliest report times, none before {@code previous}, that explain the reply. Each
+   * end's report advances by itself. UP needs both ends up; DOWN needs one end down.
+   */
+  private List<ReportTimes> explainState(
+      Entry entry, int link, boolean up, List<ReportTimes> previous) {
+    // The reply was sent after the request, so its sources confirmed their values after this time.
+    long oldestMicros =
+        entry.getStartUs() - (long) Math.ceil(entry.getViewRead().getAgeMs() * 1000);
+    Set<ReportTimes> candidates = new HashSet<>();
+    for (ReportTimes times : previous) {
+      long source = Math.max(times.sourceMicros(), oldestMicros);
+      long target = Math.max(times.targetMicros(), oldestMicros);
+      long advancedSource = outages.findPortState(2 * link, up, source);
+      long advancedTarget = outages.findPortState(2 * link + 1, up, target);
+      if (up) {
+        candidates.add(new ReportTimes(advancedSource, advancedTarget));
+      } else {
+        candidates.add(new ReportTimes(advancedSource, target));
+        candidates.add(new ReportTimes(source, advancedTarget));
+      }
+    }
+    return candidates.stream()
+        .filter(times -> Math.max(times.sourceMicros(), times.targetMicros()) <= entry.getEndUs())
+        .filter(times -> candidates.stream().noneMatch(times::isDominatedBy))
+        .toList();
+  }
+
+  private String formatRead(Entry entry, int index) {
+    ViewRead read = entry.getViewRead();
+    return String.format(
+        Locale.ROOT,
+        "session %s at %d ms read %s as %s with age_ms %.1f",
+        read.getSession(),
+        (entry.getStartUs() - history.getStartMicros()) / 1000,
+        history.getNetwork().formatDirection(2 * read.getLinks(index)),
+        read.getStates(index),
+        read.getAgeMs());
+  }
+}

@@ -1,0 +1,121 @@
+package org.netquorum.history;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import org.netquorum.api.Hop;
+import org.netquorum.api.Link;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.Topology;
+import org.netquorum.history.wire.ReservationValue;
+
+/** Maps the switches and ports of a topology to the indexes that a history uses. Immutable. */
+public final class NetworkIndex {
+  /** The index of a switch or port that the topology lacks. */
+  public static final int UNKNOWN = -1;
+
+  private final Topology topology;
+  private final Object2IntOpenHashMap<String> switchesById = new Object2IntOpenHashMap<>();
+  private final Long2IntOpenHashMap directionsByPort = new Long2IntOpenHashMap();
+  private final int[] sourcesByDirection;
+
+  public NetworkIndex(Topology topology) {
+    this.topology = topology;
+    switchesById.defaultReturnValue(UNKNOWN);
+    directionsByPort.defaultReturnValue(UNKNOWN);
+    for (int index = 0; index < topology.getNodesCount(); index++) {
+      switchesById.put(topology.getNodes(index).getId(), index);
+    }
+    sourcesByDirection = new int[2 * topology.getLinksCount()];
+    for (int direction = 0; direction < sourcesByDirection.length; direction++) {
+      Link link = getLink(direction);
+      int source = findSwitch(direction % 2 == 0 ? link.getSource() : link.getTarget());
+      sourcesByDirection[direction] = source;
+      directionsByPort.put(toPortKey(source, getSourcePort(direction)), direction);
+    }
+  }
+
+  private static long toPortKey(int switchIndex, int port) {
+    return (long) switchIndex << 32 | Integer.toUnsignedLong(port);
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public int getSwitchCount() {
+    return topology.getNodesCount();
+  }
+
+  public int getDirectionCount() {
+    return sourcesByDirection.length;
+  }
+
+  public int findSwitch(String id) {
+    return switchesById.getInt(id);
+  }
+
+  public String getSwitchId(int switchIndex) {
+    return switchIndex == UNKNOWN ? "(unknown switch)" : topology.getNodes(switchIndex).getId();
+  }
+
+  /** Returns the direction that leaves the switch on {@code port}, or {@link #UNKNOWN}. */
+  public int findDirection(int switchIndex, int port) {
+    return directionsByPort.get(toPortKey(switchIndex, port));
+  }
+
+  public int findDirection(String switchId, int port) {
+    return findDirection(findSwitch(switchId), port);
+  }
+
+  public Link getLink(int direction) {
+    return topology.getLinks(direction / 2);
+  }
+
+  public int getSource(int direction) {
+    return sourcesByDirection[direction];
+  }
+
+  public int getTarget(int direction) {
+    return sourcesByDirection[direction ^ 1];
+  }
+
+  public int getSourcePort(int direction) {
+    Link link = getLink(direction);
+    return direction % 2 == 0 ? link.getSourcePort() : link.getTargetPort();
+  }
+
+  public String formatDirection(int direction) {
+    return getSwitchId(getSource(direction)) + ":" + getSourcePort(direction);
+  }
+
+  /** Returns the directions of the path, without hops whose out_port the topology lacks. */
+  public int[] getDirections(ReservationValue value) {
+    int[] directions = new int[Math.max(0, value.getHopsCount() / 3 - 1)];
+    int count = 0;
+    for (int hop = 0; hop < directions.length; hop++) {
+      int direction = findDirection(value.getHops(3 * hop), value.getHops(3 * hop + 2));
+      if (direction != UNKNOWN) {
+        directions[count++] = direction;
+      }
+    }
+    return count == directions.length ? directions : Arrays.copyOf(directions, count);
+  }
+
+  /** Returns the compact form of {@code reservation}. */
+  public ReservationValue toValue(Reservation reservation) {
+    ReservationValue.Builder value =
+        ReservationValue.newBuilder()
+            .setState(reservation.getState())
+            .setSource(findSwitch(reservation.getSource()))
+            .setDestination(findSwitch(reservation.getDestination()))
+            .setBandwidthMbps(reservation.getBandwidthMbps())
+            .setMaxDelayUs(reservation.getMaxDelayUs())
+            .setDelayUs(reservation.getDelayUs())
+            .setRevision(reservation.getRevision());
+    for (Hop hop : reservation.getPathList()) {
+      value.addHops(findSwitch(hop.getSwitch())).addHops(hop.getInPort()).addHops(hop.getOutPort());
+    }
+    return value.build();
+  }
+}

@@ -1,0 +1,305 @@
+package org.netquorum.checker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.api.LinkStatus.State.DOWN;
+import static org.netquorum.api.LinkStatus.State.UP;
+import static org.netquorum.api.Reason.*;
+import static org.netquorum.checker.HistoryBuilder.createCall;
+import static org.netquorum.checker.HistoryBuilder.createValue;
+import static org.netquorum.history.wire.Call.Kind.*;
+import static org.netquorum.history.wire.PacketTrace.Outcome.*;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.history.History;
+import org.netquorum.history.HistoryFile;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.ReservationValue;
+
+/** Each check accepts what the promises allow, and fails on a history with one seeded defect. */
+class HistoryCheckerTest {
+  private static final String LINEARIZABILITY = "P2 linearizable reservations";
+
+  private static void assertViolated(HistoryBuilder history, String... expectedChecks) {
+    List<Finding> violated =
+        history.checkHistory().stream().filter(finding -> finding.getViolationCount() > 0).toList();
+    assertEquals(
+        List.of(expectedChecks),
+        violated.stream().map(Finding::getName).toList(),
+        violated::toString);
+  }
+
+  private static void assertValid(HistoryBuilder history) {
+    assertViolated(history);
+  }
+
+  private static HistoryBuilder createReserved() {
+    return new HistoryBuilder().addSuccess(1, 10, RESERVE, "r", 60, 1);
+  }
+
+  private static HistoryBuilder createAudited() {
+    return createReserved().addFinalRow("r", 60, 1);
+  }
+
+  private static HistoryBuilder createComplete() {
+    return createAudited()
+        .addOwnerRead(1, 2, "c1", 1)
+        .addCommand(3, "c1", true, 1)
+        .addFault(20, "partition", "c1")
+        .addFailure(21, 22, RESIZE, "r", 70, NO_QUORUM)
+        .addFault(30, "heal")
+        .addLinkChange(100, false)
+        .addLinkChange(200, true)
+        .addViewRead(150, 10, DOWN)
+        .addViewRead(250, 10, UP)
+        .addTrace(900, DELIVERED, 3, 5)
+        .addLinkRead(true, 60, 0)
+        .addTables(0, 1, 1)
+        .addTables(1, 1, 0);
+  }
+
+  @Test
+  void correctHistoryGivesEveryCheckEvidenceAndNoViolation() {
+    for (Finding finding : createComplete().checkHistory()) {
+      assertTrue(
+          finding.getEvidenceCount() > 0 && finding.getViolationCount() == 0, finding::toString);
+    }
+  }
+
+  @Test
+  void lostRolledBackOrResurrectedReservationViolatesDurability() {
+    assertViolated(createReserved().setSettled(true), "P1 durability");
+    assertViolated(
+        createReserved().addSuccess(11, 12, RESIZE, "r", 70, 2).addFinalRow("r", 60, 3),
+        "P1 durability");
+    assertViolated(createAudited().addCall(11, 12, createCall(RELEASE, "r", 0)), "P1 durability");
+    assertViolated(
+        new HistoryBuilder().addSuccess(0, 0, INITIAL, "r", 60, 1).setSettled(true),
+        "P1 durability");
+  }
+
+  @Test
+  void refusedReservationThatExistsViolatesDurability() {
+    assertViolated(
+        new HistoryBuilder().addFailure(1, 2, RESERVE, "r", 60, OVERLOADED).addFinalRow("r", 60, 1),
+        "P1 durability");
+  }
+
+  @Test
+  void staleReadViolatesLinearizabilityAndConcurrentReadDoesNot() {
+    assertViolated(createReserved().addFailure(11, 12, GET, "r", 0, NOT_FOUND), LINEARIZABILITY);
+    assertValid(createReserved().addFailure(9, 12, GET, "r", 0, NOT_FOUND));
+    assertViolated(
+        createReserved().addSuccess(2, 3, GET, "r", 60, 1).addFailure(4, 5, GET, "r", 0, NOT_FOUND),
+        LINEARIZABILITY);
+  }
+
+  @Test
+  void wrongRefusalViolatesLinearizability() {
+    assertViolated(
+        createReserved().addFailure(11, 12, RESERVE, "r", 60, ALREADY_EXISTS), LINEARIZABILITY);
+    assertViolated(
+        createReserved().addFailure(11, 12, RESERVE, "r", 60, NO_CAPACITY), LINEARIZABILITY);
+    assertValid(
+        createReserved()
+            .addFailure(11, 12, RESERVE, "r", 61, ALREADY_EXISTS)
+            .addSuccess(13, 14, RESERVE, "r", 60, 1));
+  }
+
+  @Test
+  void resizeThatReturnsTheOldBandwidthViolatesLinearizability() {
+    assertViolated(
+        createReserved().addCall(11, 12, createCall(RESIZE, "r", 70).setReply(createValue(60, 1))),
+        LINEARIZABILITY);
+  }
+
+  @Test
+  void unknownOutcomeAppliesNeverOrLateButOnlyOnceAndNotEarly() {
+    Supplier<HistoryBuilder> unknown =
+        () -> new HistoryBuilder().addFailure(5, 6, RESERVE, "r", 60, OUTCOME_UNKNOWN);
+    assertValid(unknown.get().setSettled(true));
+    assertValid(unknown.get().addFailure(7, 8, GET, "r", 0, NOT_FOUND).addFinalRow("r", 60, 1));
+    assertViolated(unknown.get().addSuccess(1, 2, GET, "r", 60, 1), LINEARIZABILITY);
+    assertViolated(
+        unknown.get().addCall(7, 8, createCall(RELEASE, "r", 0)).addSuccess(9, 10, GET, "r", 60, 3),
+        LINEARIZABILITY);
+  }
+
+  @Test
+  void longHistoryOfOneIdWithUnknownOutcomesIsDecided() {
+    HistoryBuilder history = createReserved();
+    for (int index = 1; index <= 5000; index++) {
+      history.addSuccess(20L * index, 20L * index + 1, RESIZE, "r", 1 + index % 50, 1 + index);
+      if (index % 100 == 0) {
+        history.addFailure(
+            20L * index + 2, 20L * index + 3, RESIZE, "r", 51 + index / 100, OUTCOME_UNKNOWN);
+      }
+    }
+    assertValid(history);
+  }
+
+  @Test
+  void decreasingRevisionViolatesRevisionOrder() {
+    assertViolated(
+        createReserved().addSuccess(11, 12, GET, "r", 60, 5).addSuccess(13, 14, GET, "r", 60, 1),
+        "P2 revision order");
+  }
+
+  @Test
+  void defectivePathViolatesPathCheck() {
+    for (ReservationValue.Builder value :
+        List.of(
+            createValue(60, 1).setDelayUs(19),
+            createValue(60, 1).setMaxDelayUs(19),
+            createValue(60, 1).setHops(4, 2),
+            createValue(60, 1).setDestination(1),
+            createValue(60, 1).clearHops())) {
+      assertViolated(
+          new HistoryBuilder().addCall(0, 0, createCall(INITIAL, "r", 0).setReply(value)),
+          "P2 paths and delay bounds");
+    }
+  }
+
+  @Test
+  void overbookedLinkReadViolatesCapacity() {
+    assertValid(new HistoryBuilder().addLinkRead(false, 60, 40));
+    assertViolated(new HistoryBuilder().addLinkRead(false, 60, 41), "P2 capacity in link reads");
+  }
+
+  @Test
+  void pathsHeldTogetherBeyondCapacityViolateCapacity() {
+    assertValid(createAudited().addSuccess(11, 12, RESERVE, "q", 40, 2).addFinalRow("q", 40, 2));
+    assertViolated(
+        createAudited().addSuccess(11, 12, RESERVE, "q", 41, 2).addFinalRow("q", 41, 2),
+        "P2 capacity of held paths");
+  }
+
+  @Test
+  void decreasingEpochViolatesOwnerLinearizability() {
+    assertValid(new HistoryBuilder().addOwnerRead(1, 4, "c2", 2).addOwnerRead(3, 5, "c1", 1));
+    assertViolated(
+        new HistoryBuilder().addOwnerRead(1, 2, "c2", 2).addOwnerRead(3, 4, "c1", 1),
+        "P2 linearizable owners");
+    assertViolated(
+        new HistoryBuilder().addCommand(1, "c2", true, 2).addOwnerRead(3, 4, "c1", 1),
+        "P2 linearizable owners");
+  }
+
+  @Test
+  void twoOwnersOfOneEpochViolateUniqueness() {
+    assertViolated(
+        new HistoryBuilder().addOwnerRead(1, 2, "c1", 1).addOwnerRead(3, 4, "c2", 1),
+        "P3 one owner per epoch");
+    assertViolated(
+        new HistoryBuilder().addCommand(1, "c1", true, 1).addCommand(2, "c2", true, 1),
+        "P3 one owner per epoch");
+  }
+
+  @Test
+  void commandWithOldGenerationOrWithoutMasterRoleViolatesFencing() {
+    assertViolated(
+        new HistoryBuilder().addCommand(1, "c2", true, 2).addCommand(2, "c1", true, 1),
+        "P3 no stale command");
+    assertViolated(new HistoryBuilder().addCommand(1, "c1", false, 1), "P3 no stale command");
+  }
+
+  @Test
+  void ageAboveTheBoundOrBelowTheTruthIsAViolation() {
+    assertViolated(new HistoryBuilder().addViewRead(600, 501, UP), "P4 age at most 500 ms");
+    assertValid(new HistoryBuilder().addLinkChange(100, false).addViewRead(300, 201, UP));
+    assertViolated(
+        new HistoryBuilder().addLinkChange(100, false).addViewRead(300, 199, UP),
+        "P4 truthful ages");
+  }
+
+  @Test
+  void sessionThatReturnsToAnEarlierStateViolatesMonotonicity() {
+    assertViolated(
+        new HistoryBuilder()
+            .addLinkChange(100, false)
+            .addViewRead(110, 5, DOWN)
+            .addViewRead(120, 100, UP),
+        "P4 monotonic sessions");
+  }
+
+  @Test
+  void eachEndOfALinkMayReportOneOutageOnce() {
+    Supplier<HistoryBuilder> twice =
+        () ->
+            new HistoryBuilder()
+                .addLinkChange(100, false)
+                .addLinkChange(105, true)
+                .addViewRead(110, 100, DOWN)
+                .addViewRead(120, 100, UP)
+                .addViewRead(130, 100, DOWN)
+                .addViewRead(140, 100, UP);
+    assertValid(twice.get());
+    assertViolated(twice.get().addViewRead(150, 100, DOWN), "P4 monotonic sessions");
+  }
+
+  @Test
+  void writeAcknowledgedByAMinoritySideIsAViolation() {
+    assertViolated(createReserved().addFault(0, "partition", "c1"), "P5 minority refuses writes");
+    assertViolated(
+        createReserved().addFault(0, "partition", "c2", "c3"), "P5 minority refuses writes");
+    assertValid(createReserved().addFault(0, "partition", "c2"));
+    assertValid(createReserved().addFault(0, "partition", "c1").addFault(9, "heal"));
+  }
+
+  @Test
+  void loopAndBlackHoleAreViolations() {
+    assertViolated(createReserved().addTrace(20, LOOP, 3, 0), "F1 no loop");
+    assertViolated(createReserved().addTrace(20, NO_RULE, 2, 0), "F1 no black hole");
+    assertViolated(
+        createAudited().addLinkChange(15, true).addTrace(20, NO_RULE, 2, 0), "F1 no black hole");
+  }
+
+  @Test
+  void packetLostToAReleaseOrAFailureIsNoBlackHole() {
+    assertValid(
+        createReserved().addCall(19, 25, createCall(RELEASE, "r", 0)).addTrace(20, NO_RULE, 1, 0));
+    assertValid(createAudited().addLinkChange(15, false).addTrace(20, FAILED_ELEMENT, 1, 0));
+  }
+
+  @Test
+  void ruleRewrittenAfterInstallationIsAViolation() {
+    assertViolated(createAudited().addTrace(900, DELIVERED, 3, 500), "F3 no valid rule removed");
+  }
+
+  @Test
+  void finalStateThatDiffersFromTheCommittedPathsIsAViolation() {
+    assertViolated(createAudited().addTrace(900, FAILED_ELEMENT, 2, 0), "final rules equal paths");
+    assertViolated(createAudited().setSettled(false), "final rules equal paths");
+    assertViolated(createAudited().addTables(1, 2, 0), "final no orphan rule");
+    assertViolated(createAudited().addTables(1, 1, 1), "final no orphan rule");
+    assertViolated(createAudited().addLinkRead(true, 61, 0), "final no leaked bandwidth");
+    assertViolated(createAudited().addLinkRead(true, 60, 1), "final no leaked bandwidth");
+  }
+
+  @Test
+  void fileRoundTripKeepsEntriesAndTruncationIsRefused(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("history");
+    List<Entry> expected = createComplete().buildEntries();
+    try (HistoryFile output = HistoryFile.create(file)) {
+      expected.forEach(
+          entry -> output.append(entry.getStartUs(), entry.getEndUs(), entry.toBuilder()));
+    }
+    List<Entry> actual = new ArrayList<>();
+    HistoryFile.read(file, actual::add);
+    assertEquals(expected, actual);
+    byte[] bytes = Files.readAllBytes(file);
+    for (int length = 0; length < bytes.length; length++) {
+      Files.write(file, Arrays.copyOf(bytes, length));
+      assertThrows(IOException.class, () -> History.read(List.of(file), 0));
+    }
+  }
+}
