@@ -66,7 +66,7 @@ final class WorkloadGenerator implements Workload {
     // The limit on attempts ends the preload of a network that is full.
     return liveIds.size() + pendingReserveCount >= preloadCount || reserveCount >= 3L * preloadCount
         ? null
-        : createReserve(-1000, drawRegion());
+        : createReserve(-warmUpMicros - 1000, drawRegion());
   }
 
   @Override

@@ -1,0 +1,108 @@
+package org.netquorum.admission;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Link;import org.netquorum.bench.Operation;
+import org.netquorum.history.NetworkIndex;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.routing.PathFinder;
+import org.netquorum.routing.PathFinders;
+import org.netquorum.routing.PathQuery;
+import org.netquorum.routing.PathResult;
+
+/** Admits writes one at a time on minimum-delay paths, in a network without failures. */
+public final class SequentialAdmission {
+  private static final LinkStateTable ALL_LINKS_UP =
+      new LinkStateTable() {
+        @Override
+        public LinkState getState(int directedLink) {
+          return LinkState.UP;
+        }
+
+        @Override
+        public long getChangeCount() {
+          return 0;
+        }
+
+        @Override
+        public boolean isCurrent() {
+          return true;
+        }
+      };
+
+  private record Booking(int source, int destination, long maxDelayMicros, long bandwidthMbps, int[] directions) {}
+
+  private final NetworkIndex network;
+  private final PathFinder pathFinder;
+  private final long[] freeMbps;
+  private final Map<String, Booking> bookings = new HashMap<>();
+
+  public SequentialAdmission(NetworkIndex network) {
+    this.network = network;
+    int directionCount = network.getDirectionCount();
+    List<Link> links = network.getTopology().getLinksList();
+    Inventory inventory =
+        new Inventory(
+            1,
+            network.getTopology().getNodesList().stream().map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion())).toList(),
+            IntStream.range(0, directionCount).map(network::getSource).toArray(),
+            IntStream.range(0, directionCount).map(network::getSourcePort).toArray(),
+            links.stream().mapToLong(Link::getCapacityMbps).toArray(),
+            links.stream().mapToInt(link -> Math.toIntExact(link.getDelayUs())).toArray());
+    pathFinder = PathFinders.create(inventory);
+    freeMbps = IntStream.range(0, directionCount).mapToLong(inventory::getCapacityMbps).toArray();
+  }
+
+  /** Books a reservation on a given path. */
+  void addBooking(String id, int source, int destination, long maxDelayMicros, long bandwidthMbps, int[] directions) {
+    bookings.put(id, new Booking(source, destination, maxDelayMicros, bandwidthMbps, directions));
+    addFreeCapacity(directions, -bandwidthMbps);
+  }
+
+  /** Applies a write, and returns the path that it booked or released, or null if it is refused. */
+  public int @Nullable [] applyWrite(Operation write) {
+    Booking old = bookings.get(write.id());
+    if (write.kind() == Operation.Kind.RESERVE) {
+      int source = network.findSwitch(write.switchId());
+      int destination = network.findSwitch(write.destination());
+      boolean valid = old == null && source >= 0 && destination >= 0 && source != destination;
+      return valid ? bookPath(write, source, destination, write.maxDelayMicros()) : null;
+    }
+    if (old == null) {
+      return null;
+    }
+    bookings.remove(write.id());
+    addFreeCapacity(old.directions(), old.bandwidthMbps());
+    if (write.kind() == Operation.Kind.RELEASE) {
+      return old.directions();
+    }
+    boolean fits = Arrays.stream(old.directions()).allMatch(direction -> freeMbps[direction] >= write.bandwidthMbps());
+    int[] moved = fits ? null : bookPath(write, old.source(), old.destination(), old.maxDelayMicros());
+    if (moved == null) {
+      long bandwidthMbps = fits ? write.bandwidthMbps() : old.bandwidthMbps();
+      addBooking(write.id(), old.source(), old.destination(), old.maxDelayMicros(), bandwidthMbps, old.directions());
+    }
+    return fits ? old.directions() : moved;
+  }
+
+  private int @Nullable [] bookPath(Operation write, int source, int destination, long maxDelayMicros) {
+    PathQuery query = new PathQuery(source, destination, maxDelayMicros, direction -> freeMbps[direction] >= write.bandwidthMbps());
+    if (write.bandwidthMbps() > 0 && pathFinder.findPath(query, ALL_LINKS_UP) instanceof PathResult.Found(int[] directions)) {
+      addBooking(write.id(), source, destination, maxDelayMicros, write.bandwidthMbps(), directions);
+      return directions;
+    }
+    return null;
+  }
+
+  private void addFreeCapacity(int[] directions, long deltaMbps) {
+    for (int direction : directions) {
+      freeMbps[direction] += deltaMbps;
+    }
+  }
+}
