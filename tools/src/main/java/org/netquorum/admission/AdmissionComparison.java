@@ -38,7 +38,12 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
       if (call.getKind() == Call.Kind.INITIAL) {
         ReservationValue value = call.getReply();
         reference.addBooking(
-            call.getId(), value.getSource(), value.getDestination(), value.getMaxDelayUs(), value.getBandwidthMbps(), network.getDirections(value));
+            call.getId(),
+            value.getSource(),
+            value.getDestination(),
+            value.getMaxDelayUs(),
+            value.getBandwidthMbps(),
+            network.getDirections(value));
         cluster.bandwidthsMbps.put(call.getId(), value.getBandwidthMbps());
         sequential.bandwidthsMbps.put(call.getId(), value.getBandwidthMbps());
       } else if (History.isWrite(call)) {
@@ -56,7 +61,14 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
 
   private static Operation toOperation(NetworkIndex network, Call call) {
     return new Operation(
-        0, Operation.Kind.valueOf(call.getKind().name()), "", call.getId(), network.getSwitchId(call.getSource()), 0,
-        network.getSwitchId(call.getDestination()), call.getBandwidthMbps(), call.getMaxDelayUs());
+        0,
+        Operation.Kind.valueOf(call.getKind().name()),
+        "",
+        call.getId(),
+        network.getSwitchId(call.getSource()),
+        0,
+        network.getSwitchId(call.getDestination()),
+        call.getBandwidthMbps(),
+        call.getMaxDelayUs());
   }
 }

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.api.Link;import org.netquorum.bench.Operation;
+import org.netquorum.api.Link;
+import org.netquorum.bench.Operation;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
@@ -36,7 +37,8 @@ public final class SequentialAdmission {
         }
       };
 
-  private record Booking(int source, int destination, long maxDelayMicros, long bandwidthMbps, int[] directions) {}
+  private record Booking(
+      int source, int destination, long maxDelayMicros, long bandwidthMbps, int[] directions) {}
 
   private final NetworkIndex network;
   private final PathFinder pathFinder;
@@ -50,7 +52,9 @@ public final class SequentialAdmission {
     Inventory inventory =
         new Inventory(
             1,
-            network.getTopology().getNodesList().stream().map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion())).toList(),
+            network.getTopology().getNodesList().stream()
+                .map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion()))
+                .toList(),
             IntStream.range(0, directionCount).map(network::getSource).toArray(),
             IntStream.range(0, directionCount).map(network::getSourcePort).toArray(),
             links.stream().mapToLong(Link::getCapacityMbps).toArray(),
@@ -60,7 +64,13 @@ public final class SequentialAdmission {
   }
 
   /** Books a reservation on a given path. */
-  void addBooking(String id, int source, int destination, long maxDelayMicros, long bandwidthMbps, int[] directions) {
+  void addBooking(
+      String id,
+      int source,
+      int destination,
+      long maxDelayMicros,
+      long bandwidthMbps,
+      int[] directions) {
     bookings.put(id, new Booking(source, destination, maxDelayMicros, bandwidthMbps, directions));
     addFreeCapacity(directions, -bandwidthMbps);
   }
@@ -82,19 +92,36 @@ public final class SequentialAdmission {
     if (write.kind() == Operation.Kind.RELEASE) {
       return old.directions();
     }
-    boolean fits = Arrays.stream(old.directions()).allMatch(direction -> freeMbps[direction] >= write.bandwidthMbps());
-    int[] moved = fits ? null : bookPath(write, old.source(), old.destination(), old.maxDelayMicros());
+    boolean fits =
+        Arrays.stream(old.directions())
+            .allMatch(direction -> freeMbps[direction] >= write.bandwidthMbps());
+    int[] moved =
+        fits ? null : bookPath(write, old.source(), old.destination(), old.maxDelayMicros());
     if (moved == null) {
       long bandwidthMbps = fits ? write.bandwidthMbps() : old.bandwidthMbps();
-      addBooking(write.id(), old.source(), old.destination(), old.maxDelayMicros(), bandwidthMbps, old.directions());
+      addBooking(
+          write.id(),
+          old.source(),
+          old.destination(),
+          old.maxDelayMicros(),
+          bandwidthMbps,
+          old.directions());
     }
     return fits ? old.directions() : moved;
   }
 
-  private int @Nullable [] bookPath(Operation write, int source, int destination, long maxDelayMicros) {
-    PathQuery query = new PathQuery(source, destination, maxDelayMicros, direction -> freeMbps[direction] >= write.bandwidthMbps());
-    if (write.bandwidthMbps() > 0 && pathFinder.findPath(query, ALL_LINKS_UP) instanceof PathResult.Found(int[] directions)) {
-      addBooking(write.id(), source, destination, maxDelayMicros, write.bandwidthMbps(), directions);
+  private int @Nullable [] bookPath(
+      Operation write, int source, int destination, long maxDelayMicros) {
+    PathQuery query =
+        new PathQuery(
+            source,
+            destination,
+            maxDelayMicros,
+            direction -> freeMbps[direction] >= write.bandwidthMbps());
+    if (write.bandwidthMbps() > 0
+        && pathFinder.findPath(query, ALL_LINKS_UP) instanceof PathResult.Found(int[] directions)) {
+      addBooking(
+          write.id(), source, destination, maxDelayMicros, write.bandwidthMbps(), directions);
       return directions;
     }
     return null;

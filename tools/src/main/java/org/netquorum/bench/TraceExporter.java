@@ -1,6 +1,8 @@
 package org.netquorum.bench;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -8,10 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.api.Reason;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.Writer;
 import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
+import org.netquorum.history.NetworkIndex;
 
 /** Writes a generated workload as a trace, without a cluster. */
 public final class TraceExporter {
@@ -25,14 +26,20 @@ public final class TraceExporter {
    *
    * @param admission applies a write, and returns its path, or null if it is refused
    */
-  public TraceExporter(NetworkIndex network, WorkloadOptions options, Function<Operation, int @Nullable []> admission) {
+  public TraceExporter(
+      NetworkIndex network,
+      WorkloadOptions options,
+      Function<Operation, int @Nullable []> admission) {
     this.network = network;
     this.admission = admission;
-    List<String> regions = network.getTopology().getNodesList().stream().map(Node::getRegion).distinct().toList();
+    List<String> regions =
+        network.getTopology().getNodesList().stream().map(Node::getRegion).distinct().toList();
     generator = new WorkloadGenerator(network, options, regions, List.of(), "");
   }
 
-  /** Writes the trace; with {@code includePaths}, admitted writes also list their link directions. */
+  /**
+   * Writes the trace; with {@code includePaths}, admitted writes also list their link directions.
+   */
   public void writeTrace(Path file, boolean includePaths) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
       for (Operation operation; (operation = generator.pollPreload()) != null; ) {
@@ -44,14 +51,20 @@ public final class TraceExporter {
     }
   }
 
-  private void writeLine(Writer writer, Operation operation, boolean includePaths) throws IOException {
+  private void writeLine(Writer writer, Operation operation, boolean includePaths)
+      throws IOException {
     Map<String, Object> line = TraceFile.toLine(operation);
     if (operation.kind().isWrite()) {
       int[] directions = admission.apply(operation);
-      generator.onWriteResult(operation, directions == null ? Reason.NO_CAPACITY : Reason.REASON_UNSPECIFIED);
+      generator.onWriteResult(
+          operation, directions == null ? Reason.NO_CAPACITY : Reason.REASON_UNSPECIFIED);
       if (includePaths && directions != null) {
         line.put("links", directions);
-        line.put("capacities_mbps", Arrays.stream(directions).mapToLong(direction -> network.getLink(direction).getCapacityMbps()).toArray());
+        line.put(
+            "capacities_mbps",
+            Arrays.stream(directions)
+                .mapToLong(direction -> network.getLink(direction).getCapacityMbps())
+                .toArray());
       }
     }
     writer.append(mapper.writeValueAsString(line)).append('\n');

@@ -3,7 +3,6 @@ package org.netquorum.checker;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.history.History;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Entry;
@@ -11,12 +10,12 @@ import org.netquorum.history.wire.NetworkChange;
 
 /** When each port and switch may have been up or down, according to the recorded changes. */
 final class Outages {
-  static final long NEVER = Long.MAX_VALUE;
+  static final int NO_VERSION = Integer.MAX_VALUE;
 
   private final NetworkIndex network;
   private final Int2ObjectOpenHashMap<List<Entry>> changesByPort = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<List<Entry>> changesBySwitch = new Int2ObjectOpenHashMap<>();
-  private long firstFailureMicros = NEVER;
+  private long firstFailureMicros = Long.MAX_VALUE;
 
   Outages(History history) {
     network = history.getNetwork();
@@ -43,27 +42,41 @@ final class Outages {
   }
 
   /**
-   * Returns a lower bound on the first time from {@code fromMicros} at which the port of {@code
-   * direction} was up or down.
+   * Returns the lowest version of the port of {@code direction}, from {@code minVersion} on, that
+   * may have been up or down in the interval, or {@link #NO_VERSION}. Version n is the state after
+   * n changes.
    */
-  long findPortState(int direction, boolean up, long fromMicros) {
-    long port = findState(changesByPort.get(direction), up, fromMicros);
-    long source = findState(changesBySwitch.get(network.getSource(direction)), up, fromMicros);
-    long target = findState(changesBySwitch.get(network.getTarget(direction)), up, fromMicros);
-    return up ? Math.max(port, source) : Math.min(port, Math.min(source, target));
+  int findPortVersion(
+      int direction, boolean up, int minVersion, long fromMicros, long untilMicros) {
+    int source = network.getSource(direction);
+    if (up
+        && findVersion(getChanges(changesBySwitch, source), true, 0, fromMicros, untilMicros)
+            == NO_VERSION) {
+      return NO_VERSION;
+    }
+    if (!up
+        && (mayHaveRestarted(source, fromMicros, untilMicros)
+            || mayHaveRestarted(network.getTarget(direction), fromMicros, untilMicros))) {
+      return minVersion;
+    }
+    return findVersion(
+        getChanges(changesByPort, direction), up, minVersion, fromMicros, untilMicros);
   }
 
   /** Returns whether the switch may have been down, and so lost its state, in the interval. */
   boolean mayHaveRestarted(int switchIndex, long fromMicros, long untilMicros) {
-    return findState(changesBySwitch.get(switchIndex), false, fromMicros) <= untilMicros;
+    return findVersion(getChanges(changesBySwitch, switchIndex), false, 0, fromMicros, untilMicros)
+        != NO_VERSION;
+  }
+
+  private static List<Entry> getChanges(Int2ObjectOpenHashMap<List<Entry>> changes, int key) {
+    return changes.getOrDefault(key, List.of());
   }
 
   /** A change takes effect within its interval. Before the first change, the element is up. */
-  private static long findState(@Nullable List<Entry> changes, boolean up, long fromMicros) {
-    if (changes == null) {
-      return up ? fromMicros : NEVER;
-    }
-    int low = 0;
+  private static int findVersion(
+      List<Entry> changes, boolean up, int minVersion, long fromMicros, long untilMicros) {
+    int low = minVersion;
     int high = changes.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
@@ -73,14 +86,16 @@ final class Outages {
         high = middle;
       }
     }
-    if (up == (low == 0 || changes.get(low - 1).getNetworkChange().getUp())) {
-      return fromMicros;
+    if (low == 0 && up) {
+      return 0;
     }
-    for (Entry change : changes.subList(low, changes.size())) {
-      if (change.getNetworkChange().getUp() == up) {
-        return Math.max(fromMicros, change.getStartUs());
+    for (int version = Math.max(1, low);
+        version <= changes.size() && changes.get(version - 1).getStartUs() <= untilMicros;
+        version++) {
+      if (changes.get(version - 1).getNetworkChange().getUp() == up) {
+        return version;
       }
     }
-    return NEVER;
+    return NO_VERSION;
   }
 }

@@ -17,12 +17,10 @@ final class ViewCheck {
 
   private record SessionLink(String session, int link) {}
 
-  /** Lower bounds on the times of the reports of a link's two ends that a session has seen. */
-  private record ReportTimes(long sourceMicros, long targetMicros) {
-    boolean isDominatedBy(ReportTimes other) {
-      return !equals(other)
-          && other.sourceMicros <= sourceMicros
-          && other.targetMicros <= targetMicros;
+  /** Lower bounds on the versions of a link's two ends that a session has seen. */
+  private record PortVersions(int source, int target) {
+    boolean isDominatedBy(PortVersions other) {
+      return !equals(other) && other.source <= source && other.target <= target;
     }
   }
 
@@ -32,7 +30,7 @@ final class ViewCheck {
   private final Finding labels = new Finding("P4 truthful ages", "states of links that changed");
   private final Finding sessions =
       new Finding("P4 monotonic sessions", "repeated reads of links that changed");
-  private final Map<SessionLink, List<ReportTimes>> explanations = new HashMap<>();
+  private final Map<SessionLink, List<PortVersions>> explanations = new HashMap<>();
 
   private ViewCheck(History history, Outages outages) {
     this.history = history;
@@ -59,10 +57,10 @@ final class ViewCheck {
       boolean up = read.getStates(index) == LinkStatus.State.UP;
       labels.addEvidence(1);
       // The session's bounds and the age together must still leave an explanation.
-      List<ReportTimes> byAge = explainState(entry, link, up, List.of(new ReportTimes(0, 0)));
+      List<PortVersions> byAge = explainState(entry, link, up, List.of(new PortVersions(0, 0)));
       SessionLink key = new SessionLink(read.getSession(), link);
-      List<ReportTimes> previous = explanations.remove(key);
-      List<ReportTimes> bySession =
+      List<PortVersions> previous = explanations.remove(key);
+      List<PortVersions> bySession =
           previous == null ? byAge : explainState(entry, link, up, previous);
       sessions.addEvidence(previous == null ? 0 : 1);
       if (byAge.isEmpty()) {
@@ -78,30 +76,32 @@ final class ViewCheck {
   }
 
   /**
-   * Returns the earliest report times, none before {@code previous}, that explain the reply. Each
+   * Returns the lowest port versions, none before {@code previous}, that explain the reply. Each
    * end's report advances by itself. UP needs both ends up; DOWN needs one end down.
    */
-  private List<ReportTimes> explainState(
-      Entry entry, int link, boolean up, List<ReportTimes> previous) {
+  private List<PortVersions> explainState(
+      Entry entry, int link, boolean up, List<PortVersions> previous) {
     // The reply was sent after the request, so its sources confirmed their values after this time.
     long oldestMicros =
         entry.getStartUs() - (long) Math.ceil(entry.getViewRead().getAgeMs() * 1000);
-    Set<ReportTimes> candidates = new HashSet<>();
-    for (ReportTimes times : previous) {
-      long source = Math.max(times.sourceMicros(), oldestMicros);
-      long target = Math.max(times.targetMicros(), oldestMicros);
-      long advancedSource = outages.findPortState(2 * link, up, source);
-      long advancedTarget = outages.findPortState(2 * link + 1, up, target);
+    Set<PortVersions> candidates = new HashSet<>();
+    for (PortVersions versions : previous) {
+      int source = versions.source();
+      int target = versions.target();
+      int advancedSource =
+          outages.findPortVersion(2 * link, up, source, oldestMicros, entry.getEndUs());
+      int advancedTarget =
+          outages.findPortVersion(2 * link + 1, up, target, oldestMicros, entry.getEndUs());
       if (up) {
-        candidates.add(new ReportTimes(advancedSource, advancedTarget));
+        candidates.add(new PortVersions(advancedSource, advancedTarget));
       } else {
-        candidates.add(new ReportTimes(advancedSource, target));
-        candidates.add(new ReportTimes(source, advancedTarget));
+        candidates.add(new PortVersions(advancedSource, target));
+        candidates.add(new PortVersions(source, advancedTarget));
       }
     }
     return candidates.stream()
-        .filter(times -> Math.max(times.sourceMicros(), times.targetMicros()) <= entry.getEndUs())
-        .filter(times -> candidates.stream().noneMatch(times::isDominatedBy))
+        .filter(versions -> Math.max(versions.source(), versions.target()) != Outages.NO_VERSION)
+        .filter(versions -> candidates.stream().noneMatch(versions::isDominatedBy))
         .toList();
   }
 

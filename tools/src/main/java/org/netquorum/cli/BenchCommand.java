@@ -23,7 +23,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Replays a trace, or generates a seeded workload, and measures the cluster.",
-    subcommands = {BenchOfflineCommands.Trace.class, BenchOfflineCommands.Admission.class}, sortOptions = false)
+    subcommands = {BenchOfflineCommands.Trace.class, BenchOfflineCommands.Admission.class},
+    sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

@@ -23,7 +23,10 @@ import picocli.CommandLine.Spec;
 final class BenchOfflineCommands {
   private BenchOfflineCommands() {}
 
-  @Command(name = "trace", description = "Writes a generated workload as a trace.", sortOptions = false)
+  @Command(
+      name = "trace",
+      description = "Writes a generated workload as a trace.",
+      sortOptions = false)
   static final class Trace implements Callable<Integer> {
     @Option(names = "--topology", paramLabel = "FILE", required = true)
     private Path topologyFile;
@@ -31,7 +34,9 @@ final class BenchOfflineCommands {
     @Option(names = "--output", paramLabel = "FILE", required = true)
     private Path outputFile;
 
-    @Option(names = "--paths", description = "Adds the path that sequential admission gives each write.")
+    @Option(
+        names = "--paths",
+        description = "Adds the path that sequential admission gives each write.")
     private boolean includePaths;
 
     @Mixin private final WorkloadOptions workload = new WorkloadOptions();
@@ -39,12 +44,16 @@ final class BenchOfflineCommands {
     @Override
     public Integer call() throws IOException {
       NetworkIndex network = new NetworkIndex(TopologyFiles.read(topologyFile).topology());
-      new TraceExporter(network, workload, new SequentialAdmission(network)::applyWrite).writeTrace(outputFile, includePaths);
+      new TraceExporter(network, workload, new SequentialAdmission(network)::applyWrite)
+          .writeTrace(outputFile, includePaths);
       return 0;
     }
   }
 
-  @Command(name = "admission", description = "Compares a history's accepted bandwidth with sequential constrained shortest path.")
+  @Command(
+      name = "admission",
+      description =
+          "Compares a history's accepted bandwidth with sequential constrained shortest path.")
   static final class Admission implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
@@ -54,10 +63,16 @@ final class BenchOfflineCommands {
     @Override
     public Integer call() throws IOException {
       AdmissionComparison result = AdmissionComparison.compareHistory(History.read(files, 0));
-      spec.commandLine().getOut().printf(
-          "%,d writes: the cluster accepted %,d Mbit/s, sequential admission %,d Mbit/s: %.2f%%%n",
-          result.writeCount(), result.clusterMbps(), result.sequentialMbps(),
-          result.sequentialMbps() == 0 ? 100 : 100.0 * result.clusterMbps() / result.sequentialMbps());
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "%,d writes: the cluster accepted %,d Mbit/s, sequential admission %,d Mbit/s: %.2f%%%n",
+              result.writeCount(),
+              result.clusterMbps(),
+              result.sequentialMbps(),
+              result.sequentialMbps() == 0
+                  ? 100
+                  : 100.0 * result.clusterMbps() / result.sequentialMbps());
       return 0;
     }
   }

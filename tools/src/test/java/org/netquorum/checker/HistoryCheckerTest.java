@@ -226,7 +226,7 @@ class HistoryCheckerTest {
     assertViolated(
         new HistoryBuilder()
             .addLinkChange(100, false)
-            .addViewRead(110, 5, DOWN)
+            .addViewRead(110, 100, DOWN)
             .addViewRead(120, 100, UP),
         "P4 monotonic sessions");
   }
