@@ -1,0 +1,113 @@
+package org.netquorum.ownership;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.ownership.ControllerStatus.State;
+
+/** Decides which switches change owner. Each round is derived from the current state alone. */
+final class AssignmentPlanner {
+  /**
+   * A switch's connections open and close at slightly different times. Waiting for the remaining
+   * reports avoids an owner that would be replaced at once.
+   */
+  private static final long SETTLE_NANOS = 200_000_000;
+
+  private static final long CARETAKER_GRACE_NANOS = 3_000_000_000L;
+  private static final long REBALANCE_INTERVAL_NANOS = 1_000_000_000;
+  private static final int MIN_REBALANCE_COUNT = 8;
+  private static final int REBALANCE_FRACTION_DIVISOR = 200;
+  private static final int IMBALANCE_TOLERANCE_DIVISOR = 10;
+
+  private final OwnerTable owners;
+
+  /** By switch index: when it was first seen waiting for a connected owner, or for a caretaker. */
+  private Int2LongOpenHashMap settlingSinceNanos = new Int2LongOpenHashMap();
+
+  private Int2LongOpenHashMap orphanedSinceNanos = new Int2LongOpenHashMap();
+  private long nextRebalanceNanos;
+
+  AssignmentPlanner(OwnerTable owners) {
+    this.owners = owners;
+  }
+
+  /** Returns whether a round may have a new result although its inputs are unchanged. */
+  boolean isDue(long nowNanos) {
+    return nowNanos >= nextRebalanceNanos
+        || !settlingSinceNanos.isEmpty()
+        || !orphanedSinceNanos.isEmpty();
+  }
+
+  AssignmentRound planRound(Inventory inventory, List<ControllerStatus> statuses, long nowNanos) {
+    var round = new AssignmentRound(inventory, owners, statuses);
+    replaceOwners(round, inventory.getSwitchCount(), nowNanos);
+    if (nowNanos >= nextRebalanceNanos) {
+      nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
+      if (round.getChangeCount() == 0) {
+        rebalanceOwners(round, inventory.getSwitchCount());
+      }
+    }
+    return round;
+  }
+
+  private void replaceOwners(AssignmentRound round, int switchCount, long nowNanos) {
+    var settling = new Int2LongOpenHashMap();
+    var orphaned = new Int2LongOpenHashMap();
+    for (int switchIndex = 0; switchIndex < switchCount; switchIndex++) {
+      ControllerStatus owner = round.findRunningOwner(switchIndex);
+      boolean retained = owner != null && owner.state() != State.DRAINING;
+      if (owner != null
+          && retained
+          && (owner.state() == State.SILENT || owner.connectedSwitches().get(switchIndex))) {
+        continue;
+      }
+      ControllerStatus successor = round.findBestController(switchIndex, true);
+      if (successor != null && (retained || owners.getOwner(switchIndex).epoch() == 0)) {
+        long sinceNanos = settlingSinceNanos.getOrDefault(switchIndex, nowNanos);
+        settling.put(switchIndex, sinceNanos);
+        successor = nowNanos - sinceNanos >= SETTLE_NANOS ? successor : null;
+      } else if (successor == null && !retained) {
+        // A caretaker has no connection, but it lets the view report the switch as unreachable.
+        long sinceNanos = orphanedSinceNanos.getOrDefault(switchIndex, nowNanos);
+        orphaned.put(switchIndex, sinceNanos);
+        if (nowNanos - sinceNanos >= CARETAKER_GRACE_NANOS) {
+          successor = round.findBestController(switchIndex, false);
+        }
+      }
+      if (successor != null && !round.isFull()) {
+        round.assignSwitch(switchIndex, successor);
+      }
+    }
+    settlingSinceNanos = settling;
+    orphanedSinceNanos = orphaned;
+  }
+
+  private static void rebalanceOwners(AssignmentRound round, int switchCount) {
+    int maxChangeCount = Math.max(MIN_REBALANCE_COUNT, switchCount / REBALANCE_FRACTION_DIVISOR);
+    for (int switchIndex = 0;
+        switchIndex < switchCount && round.getChangeCount() < maxChangeCount;
+        switchIndex++) {
+      ControllerStatus owner = round.findRunningOwner(switchIndex);
+      ControllerStatus best = round.findBestController(switchIndex, true);
+      if (owner != null
+          && owner.isEligible()
+          && best != null
+          && best.state() == State.STABLE
+          && isImprovement(round, switchIndex, owner, best)) {
+        round.assignSwitch(switchIndex, best);
+      }
+    }
+  }
+
+  private static boolean isImprovement(
+      AssignmentRound round, int switchIndex, ControllerStatus owner, ControllerStatus candidate) {
+    boolean candidateInRegion = round.isInRegion(candidate, switchIndex);
+    if (candidateInRegion != round.isInRegion(owner, switchIndex)) {
+      return candidateInRegion;
+    }
+    int ownerCount = round.getSwitchCount(owner);
+    return ownerCount - round.getSwitchCount(candidate)
+        > Math.max(1, ownerCount / IMBALANCE_TOLERANCE_DIVISOR);
+  }
+}

@@ -1,0 +1,79 @@
+package org.netquorum.ownership;
+
+import java.util.List;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.StateClass;
+import org.netquorum.ownership.wire.ControllerReport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs on the log's leader: plans owner changes from the controllers' reports and proposes them,
+ * one command at a time. It affects liveness only; the state machine orders competing commands.
+ */
+final class OwnerAssigner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OwnerAssigner.class);
+  private static final long PROPOSAL_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** After a longer gap between ticks, the queued reports are old and leadership may be lost. */
+  private static final long PAUSE_THRESHOLD_NANOS = 1_000_000_000;
+
+  private final ReplicatedLog log;
+  private final ReservationTable reservations;
+  private final ReportTable reports;
+  private final AssignmentPlanner planner;
+  private List<ControllerStatus> plannedStatuses = List.of();
+  private long lastTickNanos;
+  private long proposalDeadlineNanos;
+  private long resumeNanos;
+
+  OwnerAssigner(
+      ReplicatedLog log, OwnerTable owners, ReservationTable reservations, PeerHealth health) {
+    this.log = log;
+    this.reservations = reservations;
+    reports = new ReportTable(health);
+    planner = new AssignmentPlanner(owners);
+  }
+
+  void addReport(int senderId, ControllerReport report, long nowNanos) {
+    reports.addReport(senderId, report, nowNanos);
+  }
+
+  /** The outstanding command, if any, was applied or can no longer be expected. */
+  void clearProposal() {
+    proposalDeadlineNanos = 0;
+    plannedStatuses = List.of();
+  }
+
+  void onTick(long nowNanos) {
+    if (nowNanos - lastTickNanos > PAUSE_THRESHOLD_NANOS) {
+      resumeNanos = nowNanos + OwnershipManager.REPORT_INTERVAL_NANOS;
+    }
+    lastTickNanos = nowNanos;
+    if (log.getLeaderId() != log.getLocalId() || !log.isReady() || nowNanos < resumeNanos) {
+      reports.resetTimers();
+    } else {
+      proposeChanges(nowNanos);
+    }
+  }
+
+  private void proposeChanges(long nowNanos) {
+    List<ControllerStatus> statuses = reports.assessMembers(log.getMembers(), nowNanos);
+    if (nowNanos < proposalDeadlineNanos
+        || (statuses.equals(plannedStatuses) && !planner.isDue(nowNanos))) {
+      return;
+    }
+    AssignmentRound round = planner.planRound(reservations.getInventory(), statuses, nowNanos);
+    plannedStatuses = round.getChangeCount() == 0 ? statuses : List.of();
+    if (round.getChangeCount() > 0
+        && log.propose(
+                StateClass.OWNERSHIP, round.getKeys(), round.encodeCommand(log.getAppliedIndex()))
+            == ReplicatedLog.Admission.ACCEPTED) {
+      proposalDeadlineNanos = nowNanos + PROPOSAL_TIMEOUT_NANOS;
+      LOGGER.debug("proposed new owners for {} switches", round.getChangeCount());
+    }
+  }
+}

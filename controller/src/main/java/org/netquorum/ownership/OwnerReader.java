@@ -1,0 +1,91 @@
+package org.netquorum.ownership;
+
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+
+/** Linearizable reads of a switch's owner, on the log thread. */
+public final class OwnerReader {
+  private static final long VISIBILITY_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final ReplicatedLog log;
+  private final OwnerTable owners;
+  private final ReservationTable reservations;
+
+  public OwnerReader(
+      Scheduler scheduler, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.owners = owners;
+    this.reservations = reservations;
+  }
+
+  /**
+   * Completes {@code reply} once its owner is visible, or with {@code NOT_FOUND} or {@code
+   * NO_QUORUM}.
+   */
+  public void readOwner(String switchId, CompletableFuture<Owner> reply) {
+    if (reservations.getInventory().findSwitch(switchId) >= 0) {
+      readKnownSwitch(switchId, reply);
+    } else {
+      // The local inventory may be behind.
+      readKey(
+          StateClass.RESERVATION,
+          ReplicatedLog.ALL_KEYS,
+          reply,
+          () -> readKnownSwitch(switchId, reply));
+    }
+  }
+
+  private void readKnownSwitch(String switchId, CompletableFuture<Owner> reply) {
+    int switchIndex = reservations.getInventory().findSwitch(switchId);
+    if (switchIndex < 0) {
+      reply.completeExceptionally(
+          new NetquorumException(Reason.NOT_FOUND, "no switch has id \"" + switchId + "\""));
+      return;
+    }
+    readKey(
+        StateClass.OWNERSHIP,
+        OwnershipStateMachine.getKey(switchIndex),
+        reply,
+        () -> replyWhenVisible(owners.getOwner(switchIndex), reply));
+  }
+
+  private void replyWhenVisible(Owner owner, CompletableFuture<Owner> reply) {
+    // The reply also reveals that the switch exists, which is reservation state.
+    long inventoryIndex = reservations.getInventory().getRevision();
+    log.runWhenVisible(
+        StateClass.RESERVATION,
+        inventoryIndex,
+        () -> log.runWhenVisible(StateClass.OWNERSHIP, owner.index(), () -> reply.complete(owner)));
+    if (!reply.isDone()) {
+      scheduler.schedule(VISIBILITY_TIMEOUT_NANOS, () -> refuse(reply, "write"));
+    }
+  }
+
+  private void readKey(
+      StateClass stateClass, long key, CompletableFuture<Owner> reply, Runnable action) {
+    log.read(
+        stateClass,
+        key,
+        confirmed -> {
+          if (confirmed) {
+            action.run();
+          } else {
+            refuse(reply, "read");
+          }
+        });
+  }
+
+  private static void refuse(CompletableFuture<Owner> reply, String quorumKind) {
+    reply.completeExceptionally(
+        new NetquorumException(Reason.NO_QUORUM, "no " + quorumKind + " quorum answered in time"));
+  }
+}

@@ -1,0 +1,136 @@
+package org.netquorum.ownership;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.Member;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.ownership.wire.ControllerReport;
+
+/**
+ * This controller's part in assigning owners, on the log thread. It reports its switch connections
+ * and suspected peers to the log's leader, whose {@link OwnerAssigner} decides.
+ */
+public final class OwnershipManager implements ConnectionListener {
+  static final long REPORT_INTERVAL_NANOS = 500_000_000;
+  private static final long TICK_NANOS = 50_000_000;
+
+  private final Scheduler scheduler;
+  private final ReplicatedLog log;
+  private final OwnerTable owners;
+  private final ReservationTable reservations;
+  private final PeerChannel channel;
+  private final PeerHealth health;
+  private final OwnerAssigner assigner;
+  private final BitSet connectedSwitches = new BitSet();
+  private @Nullable ByteString encodedConnections;
+  private ControllerReport sentReport = ControllerReport.getDefaultInstance();
+  private long nextReportNanos;
+  private volatile boolean draining;
+
+  public OwnershipManager(
+      Scheduler scheduler,
+      ReplicatedLog log,
+      OwnerTable owners,
+      ReservationTable reservations,
+      PeerChannel channel,
+      PeerHealth health) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.owners = owners;
+    this.reservations = reservations;
+    this.channel = channel;
+    this.health = health;
+    assigner = new OwnerAssigner(log, owners, reservations, health);
+  }
+
+  /** Callable from any thread. */
+  public void start() {
+    scheduler.execute(() -> {
+      channel.setReceiver((senderId, message) ->
+          assigner.addReport(senderId, ControllerReport.parseFrom(message), scheduler.getNanos()));
+      owners.addListener(_ -> assigner.clearProposal());
+      log.addListener(
+          new ReplicatedLog.Listener() {
+            @Override
+            public void onLeaderChanged() {
+              assigner.clearProposal();
+              nextReportNanos = 0;
+              scheduler.execute(OwnershipManager.this::sendReport);
+            }
+          });
+      scheduler.repeat(TICK_NANOS, this::onTick);
+    });
+  }
+
+  /** A draining controller hands over all its switches and takes none. Callable from any thread. */
+  public void setDraining(boolean draining) {
+    this.draining = draining;
+  }
+
+  /** Counts the switches of every incarnation of this controller. */
+  public int getOwnedSwitchCount() {
+    return (int)
+        IntStream.range(0, reservations.getInventory().getSwitchCount())
+            .filter(switchIndex -> owners.getOwner(switchIndex).controllerId() == log.getLocalId())
+            .count();
+  }
+
+  @Override
+  public void onSwitchConnected(int switchIndex) {
+    connectedSwitches.set(switchIndex);
+    encodedConnections = null;
+  }
+
+  @Override
+  public void onSwitchDisconnected(int switchIndex) {
+    connectedSwitches.clear(switchIndex);
+    encodedConnections = null;
+  }
+
+  private void onTick() {
+    sendReport();
+    assigner.onTick(scheduler.getNanos());
+  }
+
+  private void sendReport() {
+    int leaderId = log.getLeaderId();
+    long nowNanos = scheduler.getNanos();
+    ControllerReport report = createReport();
+    if (leaderId == 0 || (nowNanos < nextReportNanos && report.equals(sentReport))) {
+      return;
+    }
+    sentReport = report;
+    nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+    if (leaderId == log.getLocalId()) {
+      assigner.addReport(leaderId, report, nowNanos);
+    } else {
+      channel.send(leaderId, report.toByteArray());
+    }
+  }
+
+  private ControllerReport createReport() {
+    if (encodedConnections == null) {
+      encodedConnections = ByteString.copyFrom(connectedSwitches.toByteArray());
+    }
+    ControllerReport.Builder report =
+        ControllerReport.newBuilder()
+            .setIncarnation(log.getIncarnation())
+            .setReady(log.isReady())
+            .setDraining(draining)
+            .setConnectedSwitches(encodedConnections);
+    for (Member member : log.getMembers()) {
+      if (!health.isAlive(member.id())) {
+        report.addSuspectedIds(member.id());
+      }
+    }
+    return report.build();
+  }
+}

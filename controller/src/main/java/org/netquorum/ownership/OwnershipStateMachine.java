@@ -1,0 +1,164 @@
+package org.netquorum.ownership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.Member;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.ownership.wire.Assignment;
+import org.netquorum.ownership.wire.OwnerRecord;
+import org.netquorum.ownership.wire.OwnershipCommand;
+import org.netquorum.ownership.wire.OwnershipSnapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The ownership class. Every change of a switch's owner raises its epoch. */
+public final class OwnershipStateMachine implements StateMachine, OwnerTable {
+  /** JSON numbers are exact up to this value. */
+  public static final long MAX_EPOCH = (1L << 53) - 1;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(OwnershipStateMachine.class);
+  private static final int MAX_SWITCH_COUNT = 1 << 24;
+
+  private final List<Consumer<int[]>> listeners = new ArrayList<>();
+  private volatile AtomicReferenceArray<Owner> owners = new AtomicReferenceArray<>(0);
+  private long epochFloor;
+
+  /** Returns a state without owners, in which all future epochs exceed {@code epochFloor}. */
+  public static Snapshot createEmptySnapshot(long epochFloor) {
+    if (epochFloor < 0 || epochFloor >= MAX_EPOCH) {
+      throw new IllegalArgumentException(
+          "epoch floor " + epochFloor + " must be in the range 0 to " + (MAX_EPOCH - 1));
+    }
+    return createSnapshot(epochFloor, new Owner[0]);
+  }
+
+  /** Returns the log key of a switch. */
+  static long getKey(int switchIndex) {
+    return switchIndex + 1L;
+  }
+
+  /** Returns a bound on every epoch that this cluster, or the one it was restored from, used. */
+  public long getMaxEpoch() {
+    return Arrays.stream(copyOwners(0)).mapToLong(Owner::epoch).reduce(epochFloor, Math::max);
+  }
+
+  @Override
+  public Owner getOwner(int switchIndex) {
+    AtomicReferenceArray<Owner> current = owners;
+    return switchIndex < current.length() ? current.get(switchIndex) : Owner.NONE;
+  }
+
+  @Override
+  public void addListener(Consumer<int[]> listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void apply(long index, ByteString bytes) {
+    OwnershipCommand command;
+    try {
+      command = OwnershipCommand.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      LOGGER.error("ignoring the malformed ownership command at index {}", index, e);
+      return;
+    }
+    long basisIndex = Math.min(command.getBasisIndex(), index - 1);
+    var changed = new IntArrayList();
+    for (Assignment assignment : command.getAssignmentsList()) {
+      for (int switchIndex : assignment.getSwitchIndexesList()) {
+        if (assignSwitch(switchIndex, assignment, basisIndex, index)) {
+          changed.add(switchIndex);
+        }
+      }
+    }
+    notifyListeners(changed.toIntArray());
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return createSnapshot(epochFloor, copyOwners(0));
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    OwnershipSnapshot snapshot = OwnershipSnapshot.parseFrom(input);
+    Owner[] loaded =
+        snapshot.getOwnersList().stream()
+            .map(owner ->
+                new Owner(
+                    owner.getControllerId(),
+                    owner.getIncarnation(),
+                    owner.getEpoch(),
+                    owner.getIndex()))
+            .toArray(Owner[]::new);
+    return () -> {
+      Owner[] previous = copyOwners(loaded.length);
+      epochFloor = snapshot.getEpochFloor();
+      owners = new AtomicReferenceArray<>(loaded);
+      notifyListeners(
+          IntStream.range(0, previous.length)
+              .filter(switchIndex -> !previous[switchIndex].equals(getOwner(switchIndex)))
+              .toArray());
+    };
+  }
+
+  private static Snapshot createSnapshot(long epochFloor, Owner[] owners) {
+    return output -> {
+      OwnershipSnapshot.Builder snapshot = OwnershipSnapshot.newBuilder().setEpochFloor(epochFloor);
+      for (Owner owner : owners) {
+        snapshot.addOwners(
+            OwnerRecord.newBuilder()
+                .setControllerId(owner.controllerId())
+                .setIncarnation(owner.incarnation())
+                .setEpoch(owner.epoch())
+                .setIndex(owner.index()));
+      }
+      snapshot.build().writeTo(output);
+    };
+  }
+
+  /** A compare-and-set: fails if the owner changed after {@code basisIndex}. */
+  private boolean assignSwitch(
+      int switchIndex, Assignment assignment, long basisIndex, long index) {
+    int controllerId = assignment.getControllerId();
+    if (switchIndex < 0
+        || switchIndex >= MAX_SWITCH_COUNT
+        || controllerId < 1
+        || controllerId > Member.MAX_ID) {
+      return false;
+    }
+    Owner previous = getOwner(switchIndex);
+    long epoch = Math.max(previous.epoch(), epochFloor) + 1;
+    if (previous.index() > basisIndex || epoch > MAX_EPOCH) {
+      return false;
+    }
+    if (switchIndex >= owners.length()) {
+      owners = new AtomicReferenceArray<>(copyOwners(2 * Integer.highestOneBit(switchIndex | 1)));
+    }
+    owners.set(switchIndex, new Owner(controllerId, assignment.getIncarnation(), epoch, index));
+    return true;
+  }
+
+  private Owner[] copyOwners(int minLength) {
+    Owner[] copy = new Owner[Math.max(minLength, owners.length())];
+    Arrays.setAll(copy, this::getOwner);
+    return copy;
+  }
+
+  private void notifyListeners(int[] changedSwitches) {
+    if (changedSwitches.length > 0) {
+      listeners.forEach(listener -> listener.accept(changedSwitches));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.netquorum.ownership;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.ownership.ControllerStatus.State;
+import org.netquorum.ownership.wire.ControllerReport;
+
+/** The leader's copy of the newest report of each controller, and its assessment of them. */
+final class ReportTable {
+  /** Three report intervals. */
+  private static final long MAX_REPORT_AGE_NANOS = 1_500_000_000L;
+
+  /** Covers a controller that its peers hear but that cannot use the log. */
+  private static final long UNREADY_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private static final long STABLE_AFTER_NANOS = 3_000_000_000L;
+
+  private record Entry(ControllerReport report, BitSet connectedSwitches, long receivedNanos) {}
+
+  private final PeerHealth health;
+  private final Map<Integer, Entry> entries = new HashMap<>();
+  private final Map<Integer, Long> lastReadyNanos = new HashMap<>();
+  private final Map<Integer, Long> eligibleSinceNanos = new HashMap<>();
+
+  ReportTable(PeerHealth health) {
+    this.health = health;
+  }
+
+  /** Restarts all timeouts, because this controller was not receiving reports until now. */
+  void resetTimers() {
+    lastReadyNanos.clear();
+    eligibleSinceNanos.clear();
+  }
+
+  void addReport(int senderId, ControllerReport report, long nowNanos) {
+    Entry previous = entries.get(senderId);
+    // An unchanged bitmap keeps its instance, which makes the comparison of statuses cheap.
+    BitSet connectedSwitches =
+        previous != null
+                && previous.report().getConnectedSwitches().equals(report.getConnectedSwitches())
+            ? previous.connectedSwitches()
+            : BitSet.valueOf(report.getConnectedSwitches().asReadOnlyByteBuffer());
+    entries.put(senderId, new Entry(report, connectedSwitches, nowNanos));
+    if (report.getReady()) {
+      lastReadyNanos.put(senderId, nowNanos);
+    }
+  }
+
+  List<ControllerStatus> assessMembers(List<Member> members, long nowNanos) {
+    entries.values().removeIf(entry -> nowNanos - entry.receivedNanos() > MAX_REPORT_AGE_NANOS);
+    List<ControllerStatus> statuses = new ArrayList<>();
+    for (Member member : members) {
+      Entry entry = entries.get(member.id());
+      State state = assessMember(member.id(), entry, members, nowNanos);
+      var status =
+          entry == null
+              ? new ControllerStatus(member, state, 0, new BitSet(0))
+              : new ControllerStatus(
+                  member, state, entry.report().getIncarnation(), entry.connectedSwitches());
+      if (!status.isEligible()) {
+        eligibleSinceNanos.remove(member.id());
+      }
+      statuses.add(status);
+    }
+    return statuses;
+  }
+
+  private State assessMember(int id, @Nullable Entry entry, List<Member> members, long nowNanos) {
+    if (nowNanos - lastReadyNanos.computeIfAbsent(id, _ -> nowNanos) > UNREADY_TIMEOUT_NANOS) {
+      return State.FAILED;
+    }
+    if (!health.isAlive(id)) {
+      return isSuspectedByMajority(id, members) ? State.FAILED : State.SILENT;
+    }
+    if (entry == null) {
+      return State.SILENT;
+    }
+    if (entry.report().getDraining()) {
+      return State.DRAINING;
+    }
+    if (!entry.report().getReady()) {
+      return State.UNREADY;
+    }
+    long eligibleNanos = nowNanos - eligibleSinceNanos.computeIfAbsent(id, _ -> nowNanos);
+    return eligibleNanos >= STABLE_AFTER_NANOS ? State.STABLE : State.READY;
+  }
+
+  /** One controller's broken connections, even the leader's, must not depose working owners. */
+  private boolean isSuspectedByMajority(int id, List<Member> members) {
+    long suspicionCount =
+        members.stream()
+            .map(member -> entries.get(member.id()))
+            .filter(entry -> entry != null && entry.report().getSuspectedIdsList().contains(id))
+            .count();
+    return suspicionCount > members.size() / 2;
+  }
+}
