@@ -25,6 +25,7 @@ public final class Main {
           // Cluster commands.
           BenchCommand.class,
           CheckCommand.class,
+          InitCommand.class,
           // Client commands.
           ReservationCommands.Reserve.class,
           ReservationCommands.Resize.class,

@@ -1,0 +1,35 @@
+package org.netquorum.cli;
+
+import org.netquorum.topologyfile.TopologyFiles;
+import org.netquorum.topologyfile.TopologyFile;
+import org.netquorum.topologyfile.ImportDefaults;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of commands that read a topology file. */
+final class ImportOptions {
+  @Option(
+      names = "--default-capacity-mbps",
+      paramLabel = "MBPS",
+      description = "The capacity of links that have none (default: ${DEFAULT-VALUE}).")
+  long capacityMbps = ImportDefaults.STANDARD.capacityMbps();
+
+  @Option(
+      names = "--default-delay-us",
+      paramLabel = "US",
+      description = "The delay of links that have none and no coordinates (default: ${DEFAULT-VALUE}).")
+  long delayMicros = ImportDefaults.STANDARD.delayMicros();
+
+  @Option(
+      names = "--default-regions",
+      paramLabel = "REGION",
+      split = ",",
+      description = "Switches without a region are split over these, from west to east.")
+  List<String> regions = ImportDefaults.STANDARD.regions();
+
+  TopologyFile readTopology(Path file) throws IOException {
+    return TopologyFiles.read(file, new ImportDefaults(capacityMbps, delayMicros, regions));
+  }
+}

@@ -1,0 +1,72 @@
+package org.netquorum.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.netquorum.config.ConfigFile;
+import org.netquorum.config.JsonFiles;
+import org.netquorum.init.ClusterDescription;
+import org.netquorum.init.ClusterInitializer;
+import org.netquorum.model.Member;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code init} command. */
+@Command(
+    name = "init",
+    description = "Creates the configuration, credentials and data directories of a cluster.")
+@SuppressWarnings("NullAway.Init")
+final class InitCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "DESCRIPTION",
+      description = {
+        "JSON file: {\"controllers\": [{\"host\": \"10.0.0.1\", \"region\": \"denver\"}, ...]}.",
+        "Each controller may also set peer_port, api_port and openflow_port."
+      })
+  Path descriptionFile;
+
+  @Option(names = "--directory", required = true, description = "The output directory.")
+  Path directory;
+
+  @Option(
+      names = "--insecure",
+      description = "Uses no TLS and no tokens: anyone who reaches a port controls the network.")
+  boolean insecure;
+
+  @Option(
+      names = "--add",
+      description = "Writes controllers that will join the cluster already in the directory.")
+  boolean add;
+
+  @Override
+  public Integer call() throws IOException {
+    if (add && insecure) {
+      throw new IllegalArgumentException(
+          "--insecure does not apply to --add, which uses the setting of the existing cluster");
+    }
+    ClusterDescription description = JsonFiles.read(descriptionFile, ClusterDescription.class);
+    List<Path> configFiles =
+        add
+            ? ClusterInitializer.addControllers(directory, description)
+            : ClusterInitializer.initialize(
+                directory, description.appendMembers(List.of()), !insecure);
+    PrintWriter output = spec.commandLine().getOut();
+    for (Path file : configFiles) {
+      Member member = ConfigFile.read(file).getLocalMember();
+      output.printf("Copy %s to %s (%s).%n", file.getParent(), member.host(), member.region());
+    }
+    if (!add && !insecure) {
+      output.printf("Switch credentials: %s%n", directory.resolve("switch"));
+      output.printf("Client tokens: %s%n", directory.resolve("client"));
+      output.printf("Signing keys, to keep offline: %s%n", directory.resolve("authority"));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,154 @@
+package org.netquorum.init;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.config.Addresses;
+import org.netquorum.config.ConfigFile;
+import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.InvalidFileException;
+import org.netquorum.model.Member;
+import org.netquorum.security.PrivateFiles;
+import java.nio.file.LinkOption;
+import java.security.GeneralSecurityException;
+import java.util.UUID;
+import org.netquorum.storage.FileLogStorage;
+
+/** Writes one self-contained directory per controller, and never replaces an existing one. */
+public final class ClusterInitializer {
+  /** Creates the data directory of a controller. */
+  public interface DataInitializer {
+    void initializeData(ControllerConfig config) throws IOException;
+  }
+
+  private static final String CONFIG_FILE = "config.json";
+
+  private ClusterInitializer() {}
+
+  /** Creates a cluster with an empty state, and returns the config files in member order. */
+  public static List<Path> initialize(Path directory, List<Member> members, boolean secure)
+      throws IOException {
+    return initialize(
+        directory,
+        members,
+        secure,
+        config ->
+            FileLogStorage.initialize(
+                config.dataDirectory(), config.clusterId(), config.id(), config.members()));
+  }
+
+  /** Creates a cluster whose data directories {@code dataInitializer} writes. */
+  public static List<Path> initialize(
+      Path directory, List<Member> members, boolean secure, DataInitializer dataInitializer)
+      throws IOException {
+    validateMembers(members);
+    requireAbsent(directory, ClusterCredentials.AUTHORITY_DIRECTORY);
+    requireAbsent(directory, ClusterCredentials.SWITCH_DIRECTORY);
+    requireAbsent(directory, ClusterCredentials.CLIENT_DIRECTORY);
+    for (Member member : members) {
+      requireAbsent(directory, Member.formatId(member.id()));
+    }
+    Files.createDirectories(directory);
+    String clusterId = UUID.randomUUID().toString();
+    try {
+      if (secure) {
+        ClusterCredentials.createShared(directory, clusterId);
+      }
+      List<Path> configFiles = new ArrayList<>();
+      for (Member member : members) {
+        configFiles.add(
+            createController(directory, clusterId, members, member, secure, dataInitializer));
+      }
+      return configFiles;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot create credentials in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Writes the directories of controllers that will join the cluster initialized in {@code
+   * directory}. They get unused ids and no state, so they cannot form a cluster of their own.
+   */
+  public static List<Path> addControllers(Path directory, ClusterDescription description)
+      throws IOException {
+    ControllerConfig newest = readNewestConfig(directory);
+    List<Member> members = description.appendMembers(newest.members());
+    validateMembers(members);
+    List<Member> added = members.subList(newest.members().size(), members.size());
+    for (Member member : added) {
+      requireAbsent(directory, Member.formatId(member.id()));
+    }
+    List<Path> configFiles = new ArrayList<>();
+    try {
+      for (Member member : added) {
+        configFiles.add(
+            createController(
+                directory,
+                newest.clusterId(),
+                members,
+                member,
+                newest.credentials() != null,
+                config -> PrivateFiles.createDirectory(config.dataDirectory())));
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot create credentials in " + directory + ": " + e.getMessage(), e);
+    }
+    return configFiles;
+  }
+
+  private static ControllerConfig readNewestConfig(Path directory) throws IOException {
+    for (int id = Member.MAX_ID; id > 0; id--) {
+      Path file = directory.resolve(Member.formatId(id)).resolve(CONFIG_FILE);
+      if (Files.exists(file)) {
+        return ConfigFile.read(file);
+      }
+    }
+    throw new InvalidFileException(directory, "contains no controller directory written by init");
+  }
+
+  private static Path createController(
+      Path directory,
+      String clusterId,
+      List<Member> members,
+      Member member,
+      boolean secure,
+      DataInitializer dataInitializer)
+      throws IOException, GeneralSecurityException {
+    Path output = PrivateFiles.createDirectory(directory.resolve(Member.formatId(member.id())));
+    ControllerConfig config =
+        new ControllerConfig(
+            clusterId,
+            member.id(),
+            output.resolve("data"),
+            members,
+            selectBindAddress(member.host()),
+            secure ? ClusterCredentials.createForController(directory, member, output) : null,
+            null,
+            ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS);
+    dataInitializer.initializeData(config);
+    ConfigFile.write(config, output.resolve(CONFIG_FILE));
+    return output.resolve(CONFIG_FILE);
+  }
+
+  /** A host name may resolve to a loopback address on the host itself, so it is not bound. */
+  private static String selectBindAddress(String host) {
+    return Addresses.isLoopback(host) || Addresses.parseLiteral(host) != null ? host : "0.0.0.0";
+  }
+
+  private static void validateMembers(List<Member> members) {
+    if (members.isEmpty() || members.stream().anyMatch(member -> member.id() > Member.MAX_ID)) {
+      throw new IllegalArgumentException(
+          "controller count " + members.size() + " must be in the range 1 to " + Member.MAX_ID);
+    }
+    Addresses.validateDistinct(members);
+  }
+
+  private static void requireAbsent(Path directory, String name) throws InvalidFileException {
+    if (Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
+      throw new InvalidFileException(
+          directory.resolve(name), "already exists, and init never overwrites; use a new directory");
+    }
+  }
+}
