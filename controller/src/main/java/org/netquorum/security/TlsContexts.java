@@ -59,12 +59,4 @@ public final class TlsContexts {
         .endpointIdentificationAlgorithm(null)
         .build();
   }
-
-  /** Returns a context without client certificates, since API clients present tokens. */
-  public static SslContext createApiServer(Credentials credentials) throws IOException {
-    X509Certificate[] chain = PemFiles.readCertificates(credentials.certificate());
-    return SslContextBuilder.forServer(
-            PemFiles.readPrivateKey(credentials.privateKey(), chain[0]), chain)
-        .build();
-  }
 }
