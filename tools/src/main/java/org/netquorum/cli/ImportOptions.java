@@ -1,11 +1,11 @@
 package org.netquorum.cli;
 
-import org.netquorum.topologyfile.TopologyFiles;
-import org.netquorum.topologyfile.TopologyFile;
-import org.netquorum.topologyfile.ImportDefaults;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.netquorum.topologyfile.ImportDefaults;
+import org.netquorum.topologyfile.TopologyFile;
+import org.netquorum.topologyfile.TopologyFiles;
 import picocli.CommandLine.Option;
 
 /** The options of commands that read a topology file. */
@@ -19,7 +19,8 @@ final class ImportOptions {
   @Option(
       names = "--default-delay-us",
       paramLabel = "US",
-      description = "The delay of links that have none and no coordinates (default: ${DEFAULT-VALUE}).")
+      description =
+          "The delay of links that have none and no coordinates (default: ${DEFAULT-VALUE}).")
   long delayMicros = ImportDefaults.STANDARD.delayMicros();
 
   @Option(

@@ -1,15 +1,15 @@
 package org.netquorum.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.init.ClusterDescription;
 import org.netquorum.init.ClusterInitializer;
 import org.netquorum.model.Member;
-import java.io.PrintWriter;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

@@ -1,12 +1,12 @@
 package org.netquorum.cli;
 
-import org.netquorum.topologyfile.TopologyFiles;
-import org.netquorum.topologyfile.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.netquorum.config.InvalidFileException;
 import java.util.concurrent.Callable;
+import org.netquorum.config.InvalidFileException;
+import org.netquorum.topologyfile.TopologyFile;
+import org.netquorum.topologyfile.TopologyFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,12 +1,12 @@
 package org.netquorum.cli;
 
-import org.netquorum.topologyfile.Shape;
-import org.netquorum.topologyfile.TopologyGenerator;
-import org.netquorum.topologyfile.TopologyFiles;
-import org.netquorum.topologyfile.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.netquorum.topologyfile.Shape;
+import org.netquorum.topologyfile.TopologyFile;
+import org.netquorum.topologyfile.TopologyFiles;
+import org.netquorum.topologyfile.TopologyGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -39,8 +39,7 @@ final class TopologyGenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    TopologyFile content =
-        TopologyGenerator.generate(switchCount, regionCount, shape, seed);
+    TopologyFile content = TopologyGenerator.generate(switchCount, regionCount, shape, seed);
     TopologyFiles.write(content, output);
     content.summary().forEach(spec.commandLine().getOut()::println);
     return 0;

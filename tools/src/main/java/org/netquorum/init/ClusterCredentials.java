@@ -3,18 +3,18 @@ package org.netquorum.init;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.model.Member;
 import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.PemFiles;
 import org.netquorum.security.PrivateFiles;
-import org.netquorum.security.TokenFile;
 import org.netquorum.security.Role;
-import java.security.GeneralSecurityException;
-import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.security.TokenFile;
 
 /** Writes the credentials of a cluster below its init directory. */
 final class ClusterCredentials {

@@ -1,12 +1,13 @@
 package org.netquorum.init;
 
+import static org.netquorum.config.JsonFiles.requireField;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.Addresses;
 import org.netquorum.model.Member;
-import static org.netquorum.config.JsonFiles.requireField;
 
 /** The file that an operator gives to {@code init}. Controllers are numbered in list order. */
 public record ClusterDescription(List<Host> controllers) {

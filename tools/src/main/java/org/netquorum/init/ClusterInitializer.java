@@ -2,18 +2,18 @@ package org.netquorum.init;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.netquorum.config.Addresses;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.model.Member;
 import org.netquorum.security.PrivateFiles;
-import java.nio.file.LinkOption;
-import java.security.GeneralSecurityException;
-import java.util.UUID;
 import org.netquorum.storage.FileLogStorage;
 
 /** Writes one self-contained directory per controller, and never replaces an existing one. */
@@ -148,7 +148,8 @@ public final class ClusterInitializer {
   private static void requireAbsent(Path directory, String name) throws InvalidFileException {
     if (Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
       throw new InvalidFileException(
-          directory.resolve(name), "already exists, and init never overwrites; use a new directory");
+          directory.resolve(name),
+          "already exists, and init never overwrites; use a new directory");
     }
   }
 }

@@ -2,23 +2,23 @@ package org.netquorum.routing;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.netquorum.api.Link;
+import org.netquorum.api.Topology;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import org.netquorum.api.Link;
-import org.netquorum.api.Topology;
 import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
@@ -49,7 +49,8 @@ public final class PathSearchBenchmark implements LinkStateTable {
     random = new Random(seed);
     endpoints =
         IntStream.range(0, inventory.getSwitchCount())
-            .filter(node -> file.roles().getOrDefault(inventory.getSwitch(node).id(), "edge").equals("edge"))
+            .filter(node ->
+                file.roles().getOrDefault(inventory.getSwitch(node).id(), "edge").equals("edge"))
             .toArray();
     IntArrays.shuffle(endpoints, random);
     cumulativeWeights = new double[endpoints.length];
@@ -65,7 +66,8 @@ public final class PathSearchBenchmark implements LinkStateTable {
     TopologyFile file =
         arguments[0].contains(".")
             ? TopologyFiles.read(Path.of(arguments[0]))
-            : TopologyGenerator.generate(30_000, 8, Shape.valueOf(arguments[0].toUpperCase(Locale.ROOT)), seed);
+            : TopologyGenerator.generate(
+                30_000, 8, Shape.valueOf(arguments[0].toUpperCase(Locale.ROOT)), seed);
     new PathSearchBenchmark(file, seed).runAll(List.of(arguments).subList(2, arguments.length));
   }
 
@@ -75,15 +77,23 @@ public final class PathSearchBenchmark implements LinkStateTable {
     List<Link> links = topology.getLinksList();
     return new Inventory(
         1,
-        topology.getNodesList().stream().map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion())).toList(),
-        links.stream().flatMap(link -> Stream.of(link.getSource(), link.getTarget())).mapToInt(indexById::get).toArray(),
-        links.stream().flatMapToInt(link -> IntStream.of(link.getSourcePort(), link.getTargetPort())).toArray(),
+        topology.getNodesList().stream()
+            .map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion()))
+            .toList(),
+        links.stream()
+            .flatMap(link -> Stream.of(link.getSource(), link.getTarget()))
+            .mapToInt(indexById::get)
+            .toArray(),
+        links.stream()
+            .flatMapToInt(link -> IntStream.of(link.getSourcePort(), link.getTargetPort()))
+            .toArray(),
         links.stream().mapToLong(Link::getCapacityMbps).toArray(),
         links.stream().mapToInt(link -> (int) link.getDelayUs()).toArray());
   }
 
   private void runAll(List<String> candidates) {
-    PathFinder reference = createFinder(PathFinders.MAX_CONTRACTED_DEGREE + "/" + PathFinders.LANDMARK_COUNT);
+    PathFinder reference =
+        createFinder(PathFinders.MAX_CONTRACTED_DEGREE + "/" + PathFinders.LANDMARK_COUNT);
     int busiestSwitch = fillNetwork(reference);
     List<Request> requests = Stream.generate(this::createRequest).limit(QUERY_COUNT).toList();
     for (String candidate : candidates) {
@@ -106,10 +116,13 @@ public final class PathSearchBenchmark implements LinkStateTable {
     String[] parts = candidate.split("/", 2);
     long startBytes = measureHeapBytes();
     long startNanos = THREADS.getCurrentThreadCpuTime();
-    PathFinder finder = PathFinders.create(inventory, Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
+    PathFinder finder =
+        PathFinders.create(inventory, Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
     long buildMillis = (THREADS.getCurrentThreadCpuTime() - startNanos) / 1_000_000;
     finder.findPath(createRequest().query(), this);
-    System.out.printf("%s: built in %d ms of CPU, %d MB%n", candidate, buildMillis, (measureHeapBytes() - startBytes) / 1_000_000);
+    System.out.printf(
+        "%s: built in %d ms of CPU, %d MB%n",
+        candidate, buildMillis, (measureHeapBytes() - startBytes) / 1_000_000);
     return finder;
   }
 
@@ -141,7 +154,9 @@ public final class PathSearchBenchmark implements LinkStateTable {
         (double) switchCount / acceptedCount,
         Arrays.stream(freeMbps).filter(free -> free < 1000).count(),
         maxCutSize,
-        pathCounts[busiest[0]], pathCounts[busiest[15]], pathCounts[busiest[31]]);
+        pathCounts[busiest[0]],
+        pathCounts[busiest[15]],
+        pathCounts[busiest[31]]);
     return busiest[0];
   }
 
@@ -150,19 +165,23 @@ public final class PathSearchBenchmark implements LinkStateTable {
     List<PathResult> results = new ArrayList<>(requests.size());
     long startNanos = System.nanoTime();
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    for (long now = startNanos; results.size() < nanos.length && now - startNanos < MAX_NANOS_PER_RUN; now = System.nanoTime()) {
+    for (long now = startNanos;
+        results.size() < nanos.length && now - startNanos < MAX_NANOS_PER_RUN;
+        now = System.nanoTime()) {
       results.add(finder.findPath(requests.get(results.size()).query(), this));
       nanos[results.size() - 1] = System.nanoTime() - now;
     }
     double meanMicros = (THREADS.getCurrentThreadCpuTime() - startCpuNanos) / 1e3 / results.size();
     for (int index = 0; index < results.size(); index += 10) {
       PathQuery query = requests.get(index).query();
-      if (!describeResult(results.get(index)).equals(describeResult(reference.findPath(query, this)))) {
+      if (!describeResult(results.get(index))
+          .equals(describeResult(reference.findPath(query, this)))) {
         throw new AssertionError("finders disagree on " + query);
       }
     }
     Arrays.sort(nanos, 0, results.size());
-    return " mean %.1f us, p99 %d us;".formatted(meanMicros, nanos[results.size() * 99 / 100] / 1000);
+    return " mean %.1f us, p99 %d us;"
+        .formatted(meanMicros, nanos[results.size() * 99 / 100] / 1000);
   }
 
   private String describeResult(PathResult result) {
@@ -174,12 +193,15 @@ public final class PathSearchBenchmark implements LinkStateTable {
   private Request createRequest() {
     int bandwidthMbps = random.nextInt(10, 1001);
     return new Request(
-        new PathQuery(pickEndpoint(), pickEndpoint(), 60_000, link -> freeMbps[link] >= bandwidthMbps),
+        new PathQuery(
+            pickEndpoint(), pickEndpoint(), 60_000, link -> freeMbps[link] >= bandwidthMbps),
         bandwidthMbps);
   }
 
   private int pickEndpoint() {
-    int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[endpoints.length - 1]));
+    int index =
+        Arrays.binarySearch(
+            cumulativeWeights, random.nextDouble(cumulativeWeights[endpoints.length - 1]));
     return endpoints[index < 0 ? ~index : index];
   }
 
