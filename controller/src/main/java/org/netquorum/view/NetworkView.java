@@ -53,9 +53,8 @@ public final class NetworkView implements WeakQuorums {
   private int topologyReadQuorum = 1;
   private boolean flushPending;
   private long flushedNanos = ViewClock.NEVER;
-  private long topologyReadCount;
-  private long loadReadCount;
-  private volatile Counters counters = new Counters(0, 0, 0, 0);
+  private volatile long reportCount;
+  private volatile long unacknowledgedCount;
 
   /** {@code statisticsRequester} asks an owned switch, by index, for its port statistics. */
   public NetworkView(
@@ -109,8 +108,13 @@ public final class NetworkView implements WeakQuorums {
   }
 
   @Override
-  public Counters getCounters() {
-    return counters;
+  public long getReportCount() {
+    return reportCount;
+  }
+
+  /** Returns the number of this controller's topology changes that fewer than W replicas hold. */
+  public long getUnacknowledgedCount() {
+    return unacknowledgedCount;
   }
 
   @Override
@@ -129,27 +133,17 @@ public final class NetworkView implements WeakQuorums {
 
   /** Reads R replicas. The future completes on the switch thread, so build the reply elsewhere. */
   public CompletableFuture<TopologySnapshot> readTopology(ViewRequest request) {
-    return startRead(
-        request,
-        read -> {
-          topologyReadCount++;
-          topologyReader.readTopology(read, topologyReadQuorum);
-        });
+    return startRead(request, read -> topologyReader.readTopology(read, topologyReadQuorum));
   }
 
-  /** As {@link #readTopology}, with R = 1 and uncounted; for watches. */
+  /** As {@link #readTopology}, with R = 1; for watches. */
   public CompletableFuture<TopologySnapshot> readLocalTopology(ViewRequest request) {
     return startRead(request, read -> topologyReader.readTopology(read, 1));
   }
 
   /** The future completes on the switch thread, so build the reply elsewhere. */
   public CompletableFuture<LoadSnapshot> readLoad(ViewRequest request) {
-    return startRead(
-        request,
-        read -> {
-          loadReadCount++;
-          loadReader.readLoad(read);
-        });
+    return startRead(request, loadReader::readLoad);
   }
 
   private <T> CompletableFuture<T> startRead(ViewRequest request, Consumer<ViewRead<T>> reader) {
@@ -215,12 +209,8 @@ public final class NetworkView implements WeakQuorums {
     gate.releaseWaiters();
     loadReplica.onTick();
     loadReader.onTick();
-    counters =
-        new Counters(
-            store.getReportCount(),
-            topologyReadCount,
-            loadReadCount,
-            quorumWriter.getUnacknowledgedCount());
+    reportCount = store.getReportCount();
+    unacknowledgedCount = quorumWriter.getUnacknowledgedCount();
   }
 
   private void requestFlush() {

@@ -5,16 +5,8 @@ import org.netquorum.model.StateClass;
 
 /** The weak classes as the quorum policy uses them. Callable from any thread. */
 public interface WeakQuorums {
-  /**
-   * Counters since boot, and gauges.
-   *
-   * @param reportCount switch reports applied, from all owners
-   * @param unacknowledgedCount this controller's reports that its write quorum does not hold yet
-   */
-  record Counters(
-      long reportCount, long topologyReadCount, long loadReadCount, long unacknowledgedCount) {}
-
-  Counters getCounters();
+  /** Returns the number of switch reports applied since boot, from all owners. */
+  long getReportCount();
 
   /** Returns the age of the oldest link state that is not stale. */
   double getAgeMillis();

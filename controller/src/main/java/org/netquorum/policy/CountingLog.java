@@ -1,0 +1,85 @@
+package org.netquorum.policy;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
+import org.netquorum.model.StateClass;
+
+/** Counts the operations that pass through to the log. Log thread only. */
+public final class CountingLog implements ReplicatedLog {
+  private final ReplicatedLog log;
+  private final long[] readCounts = new long[StateClass.values().length];
+  private final long[] writeCounts = new long[StateClass.values().length];
+
+  public CountingLog(ReplicatedLog log) {
+    this.log = log;
+  }
+
+  /** Returns the operations since the previous call. */
+  OperationCounts takeDemand(StateClass stateClass) {
+    int index = stateClass.ordinal();
+    OperationCounts demand = new OperationCounts(readCounts[index], writeCounts[index]);
+    readCounts[index] = 0;
+    writeCounts[index] = 0;
+    return demand;
+  }
+
+  @Override
+  public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
+    // A command holds one operation per key; one without keys is housekeeping that nobody awaits.
+    writeCounts[stateClass.ordinal()] += keys.length;
+    return log.propose(stateClass, keys, command);
+  }
+
+  @Override
+  public void read(StateClass stateClass, long key, ReadCallback callback) {
+    readCounts[stateClass.ordinal()]++;
+    log.read(stateClass, key, callback);
+  }
+
+  @Override
+  public int getLocalId() {
+    return log.getLocalId();
+  }
+
+  @Override
+  public long getIncarnation() {
+    return log.getIncarnation();
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    return log.getMembers();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return log.getLeaderId();
+  }
+
+  @Override
+  public boolean isReady() {
+    return log.isReady();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return log.getAppliedIndex();
+  }
+
+  @Override
+  public long getVisibleIndex(StateClass stateClass) {
+    return log.getVisibleIndex(stateClass);
+  }
+
+  @Override
+  public void runWhenVisible(StateClass stateClass, long index, Runnable action) {
+    log.runWhenVisible(stateClass, index, action);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    log.addListener(listener);
+  }
+}

@@ -1,0 +1,42 @@
+package org.netquorum.policy;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.netquorum.model.QuorumSize;
+import org.netquorum.model.StateClass;
+
+/**
+ * The output of the policy, which is also its only memory. Immutable.
+ *
+ * @param failureNanos when the number of live replicas last fell
+ */
+record PolicyState(
+    Map<StateClass, Choice<QuorumSize>> sizes,
+    Choice<String> leaderRegion,
+    int liveCount,
+    long failureNanos) {
+
+  static PolicyState createInitial(String localRegion, long nowNanos) {
+    Map<StateClass, Choice<QuorumSize>> sizes = new EnumMap<>(StateClass.class);
+    for (StateClass stateClass : StateClass.values()) {
+      sizes.put(stateClass, Choice.create(new QuorumSize(1, 1), "starting", nowNanos));
+    }
+    return new PolicyState(
+        sizes,
+        Choice.create(localRegion, "elected", nowNanos),
+        0,
+        nowNanos - PolicyFunction.FAILURE_MEMORY_NANOS);
+  }
+
+  /** Forgets the hysteresis of a class whose size the policy does not control at present. */
+  PolicyState resetChoice(StateClass stateClass, QuorumSize size, long nowNanos) {
+    Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
+    changed.put(stateClass, Choice.create(size, "pinned", nowNanos));
+    return new PolicyState(changed, leaderRegion, liveCount, failureNanos);
+  }
+
+  Choice<QuorumSize> getChoice(StateClass stateClass) {
+    return Objects.requireNonNull(sizes.get(stateClass));
+  }
+}

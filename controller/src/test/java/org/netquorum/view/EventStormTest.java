@@ -1,0 +1,74 @@
+package org.netquorum.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
+
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.TopologyView;
+import org.netquorum.model.LinkState;
+
+/** 48 controllers in 8 regions, in simulated time with no processing cost. */
+class EventStormTest {
+  private static final int MARKER_LINK_COUNT = 48;
+
+  @Test
+  void stormOf40000EventsPerSecondMeetsTheVisibilityAgeAndMessageBudgets() {
+    SimulatedViews cluster = new SimulatedViews(1, 8, 6, 100);
+    SimulatedNetwork network = cluster.network;
+    network.runMillis(1000);
+    long idleStartCount = network.messageCount;
+    network.runMillis(1000);
+    long idleMessageCount = network.messageCount - idleStartCount;
+
+    // Each toggle is an event at both ends. Links 0, 100, 200, ... are markers and do not flap.
+    network.repeatEvent(
+        50_000,
+        () ->
+            cluster.toggleLink(100 * network.random.nextInt(48) + 1 + network.random.nextInt(99)));
+    network.runMillis(200);
+    long stormStartCount = network.messageCount;
+    Histogram visibleMillis = new Histogram(3);
+    Histogram ageMillis = new Histogram(3);
+    long[] toggledNanos = new long[MARKER_LINK_COUNT];
+    for (int millis = 0; millis < 2000; millis++) {
+      for (int marker = 0; marker < MARKER_LINK_COUNT; marker++) {
+        int link = 100 * marker;
+        if (toggledNanos[marker] == 0 && network.random.nextInt(20) == 0) {
+          cluster.toggleLink(link);
+          toggledNanos[marker] = network.nowNanos;
+        } else if (toggledNanos[marker] != 0 && isVisibleEverywhere(cluster, link)) {
+          visibleMillis.recordValue((network.nowNanos - toggledNanos[marker]) / MILLISECOND);
+          toggledNanos[marker] = 0;
+        }
+      }
+      ageMillis.recordValue((long) cluster.getView(network.chooseControllerId()).getAgeMillis());
+      network.runMillis(1);
+    }
+    long stormMessageRate = (network.messageCount - stormStartCount) / 2;
+    TopologyView reply = cluster.readTopology(1, TopologyViewTest.createRequest());
+
+    String figures =
+        "visible p99 %d ms, age p99 %d ms, %d messages/s idle, %d in the storm, token of %d characters"
+            .formatted(
+                visibleMillis.getValueAtPercentile(99),
+                ageMillis.getValueAtPercentile(99),
+                idleMessageCount,
+                stormMessageRate,
+                reply.getSessionToken().length());
+    System.out.println(figures);
+    assertEquals(4800, reply.getLinksCount());
+    assertTrue(visibleMillis.getTotalCount() > 1000, figures);
+    assertTrue(visibleMillis.getValueAtPercentile(99) <= 75, figures);
+    assertTrue(ageMillis.getValueAtPercentile(99) < 300, figures);
+    assertTrue(stormMessageRate <= 20_000, figures);
+    assertTrue(reply.getSessionToken().length() < 1200, figures);
+  }
+
+  private static boolean isVisibleEverywhere(SimulatedViews cluster, int link) {
+    return cluster.network.members.stream()
+        .allMatch(member ->
+            (cluster.getState(member.id(), link) == LinkState.DOWN) != cluster.isUp(link));
+  }
+}

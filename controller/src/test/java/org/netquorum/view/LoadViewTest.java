@@ -1,0 +1,117 @@
+package org.netquorum.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.view.TopologyViewTest.assertRefused;
+import static org.netquorum.view.TopologyViewTest.createRequest;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.LinkLoad;
+import org.netquorum.api.LoadView;
+import org.netquorum.api.Reason;
+import org.netquorum.model.StateClass;
+import org.netquorum.view.wire.ViewMessage;
+
+class LoadViewTest {
+  private final SimulatedViews cluster = new SimulatedViews(1, 3, 3, 4);
+  private final SimulatedNetwork network = cluster.network;
+
+  @BeforeEach
+  void waitForFreshViews() {
+    cluster.setQuorumEverywhere(StateClass.LOAD, 2, 1);
+    network.runMillis(1000);
+  }
+
+  @Test
+  void firstReadWaitsForThePollAndPollingStopsWithoutReaders() {
+    assertEquals(0, cluster.statisticsRequestCount);
+    LoadView reply = cluster.readLoad(2, createRequest());
+    assertEquals(72, reply.getLinksCount());
+    for (LinkLoad link : reply.getLinksList()) {
+      int expectedMbps =
+          Integer.parseInt(link.getSource().substring(1)) * SimulatedViews.MBPS_PER_INDEX;
+      assertEquals(expectedMbps, link.getLoadMbps(), 0.1);
+      assertEquals(expectedMbps / 1000.0, link.getUtilization(), 0.001);
+    }
+    network.runMillis(4000);
+    int requestCount = cluster.statisticsRequestCount;
+    network.runMillis(1000);
+    assertEquals(requestCount, cluster.statisticsRequestCount);
+    assertEquals(72, cluster.readLoad(2, createRequest()).getLinksCount());
+  }
+
+  @Test
+  void countersNeverDecreaseAndAgesCoverTheStatisticsRequest() {
+    cluster.setQuorumEverywhere(StateClass.LOAD, 9, 1);
+    network.lossProbability = 0.01;
+    String token = "";
+    long previousBytes = 0;
+    for (int index = 0; index < 2000; index++) {
+      if (index % 200 == 199) {
+        cluster.assignOwner(8, network.chooseControllerId());
+        network.runMillis(100);
+      }
+      LoadView reply =
+          cluster.readLoad(
+              network.chooseControllerId(),
+              createRequest().setSwitch("s8").setPort(1).setSessionToken(token));
+      token = reply.getSessionToken();
+      long bytes = reply.getLinks(0).getTransmittedBytes();
+      assertTrue(bytes >= previousBytes, "read " + index);
+      previousBytes = bytes;
+      // s8 transmits 10 bytes per microsecond, so its counter is the time of the request. The
+      // simulation has advanced by up to 1 ms since the reply.
+      assertTrue(reply.getAgeMs() + 1.001 >= network.nowNanos / 1e6 - bytes / 1e4, "read " + index);
+    }
+  }
+
+  @Test
+  void quorumSizesSelectTheReplicasThatAreWrittenAndConsulted() {
+    Set<Integer> writtenIds = new TreeSet<>();
+    Set<Integer> consultedIds = new TreeSet<>();
+    cluster.setQuorumEverywhere(StateClass.LOAD, 5, 2);
+    network.runMillis(200);
+    network.interceptor =
+        (_, receiver, bytes) -> {
+          ViewMessage message = ViewMessage.parseFrom(bytes);
+          if (message.hasLoadUpdate()) {
+            writtenIds.add(receiver.member.id());
+          } else if (message.hasLoadRequest()) {
+            consultedIds.add(receiver.member.id());
+          }
+          return bytes;
+        };
+    assertEquals(2, cluster.readLoad(6, createRequest().setSwitch("s1")).getLinksCount());
+    assertEquals(Set.of(2, 3, 4, 5), writtenIds);
+    assertEquals(Set.of(4, 5), consultedIds);
+  }
+
+  @Test
+  void partitionedSideServesTheLoadOfItsOwnSwitches() {
+    network.setPartition(id -> id <= 3);
+    network.runMillis(1500);
+    assertEquals(24, cluster.readLoad(1, createRequest().setRegion("r0")).getLinksCount());
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(1, createRequest()));
+    assertEquals(24, cluster.readLoad(1, createRequest().setPartial(true)).getStaleSwitchesCount());
+  }
+
+  @Test
+  void unreachableSwitchIsListedByWideReadsAndRefusedAlone() {
+    cluster.disconnectSwitch(1);
+    network.runMillis(200);
+    assertEquals(List.of("s1"), cluster.readLoad(5, createRequest()).getStaleSwitchesList());
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(5, createRequest().setSwitch("s1")));
+  }
+
+  @Test
+  void scopeOfMoreThan5000SwitchesIsRefusedWithoutPolling() {
+    SimulatedViews large = new SimulatedViews(1, 1, 1, 5001);
+    large.network.runMillis(100);
+    assertRefused(Reason.INVALID_ARGUMENT, () -> large.readLoad(1, createRequest()));
+    assertEquals(0, large.statisticsRequestCount);
+  }
+}

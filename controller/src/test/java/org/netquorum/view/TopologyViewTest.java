@@ -1,0 +1,281 @@
+package org.netquorum.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.api.Reason;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.StateClass;
+import org.netquorum.view.wire.ViewMessage;
+
+/** Three regions of three controllers; c1 owns s0 to s3, and c3, c6 and c9 are the relays. */
+class TopologyViewTest {
+  private final SimulatedViews cluster = new SimulatedViews(1, 3, 3, 4);
+  private final SimulatedNetwork network = cluster.network;
+
+  @BeforeEach
+  void waitForFreshViews() {
+    network.runMillis(1000);
+  }
+
+  @Test
+  void bothSidesOfAPartitionServeTheirRegionsAndRefuseTheRest() {
+    network.setPartition(id -> id <= 3);
+    network.runMillis(1500);
+
+    TopologyView minority = cluster.readTopology(1, createRequest().setRegion("r0"));
+    assertEquals(11, minority.getLinksCount());
+    assertEquals(List.of("s12", "s35"), minority.getStaleSwitchesList());
+    assertEquals(12, cluster.readTopology(4, createRequest().setRegion("r2")).getLinksCount());
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readTopology(1, createRequest()));
+    assertRefused(
+        Reason.STALE_VIEW, () -> cluster.readTopology(4, createRequest().setRegion("r0")));
+    assertEquals(
+        12, cluster.readTopology(4, createRequest().setPartial(true)).getStaleSwitchesCount());
+
+    cluster.toggleLink(1);
+    network.setPartition(_ -> false);
+    network.runMillis(1000);
+    assertEquals(36, cluster.readTopology(4, createRequest()).getLinksCount());
+    assertEquals(LinkState.DOWN, cluster.getState(4, 1));
+  }
+
+  @Test
+  void deathOfARelayMakesOnlyItsOwnSwitchesStale() {
+    network.repeatEvent(5 * MILLISECOND, () -> cluster.toggleLink(network.random.nextInt(36)));
+    network.getNode(3).kill();
+    for (int millis = 0; millis < 1500; millis++) {
+      network.runMillis(1);
+      assertTrue(cluster.getState(4, 1) != LinkState.STALE, "at " + millis);
+      assertTrue(cluster.getState(1, 13) != LinkState.STALE, "at " + millis);
+    }
+    assertEquals(LinkState.STALE, cluster.getState(4, 9));
+  }
+
+  @Test
+  void sessionNeverGoesBackwardsAcrossControllersAndOwners() {
+    assertEquals(0, countRegressions(true));
+  }
+
+  @Test
+  void readsWithoutATokenDoGoBackwards() {
+    assertTrue(countRegressions(false) > 0);
+  }
+
+  @Test
+  void tokenFromTheOtherSideOfAPartitionDelaysOneReadAndStaysMonotonic() {
+    network.setPartition(id -> id <= 3);
+    cluster.toggleLink(1);
+    network.runMillis(5);
+    String token = cluster.readTopology(1, createRequest().setSwitch("s1")).getSessionToken();
+
+    assertEquals(
+        2,
+        cluster
+            .readTopology(4, createRequest().setSwitch("s20").setSessionToken(token))
+            .getLinksCount());
+    assertRefused(
+        Reason.STALE_VIEW,
+        () -> cluster.readTopology(4, createRequest().setSwitch("s1").setSessionToken(token)));
+  }
+
+  @Test
+  void twoFailuresDoNotDampButFlappingDoesUntilItStops() {
+    toggleLink(1, 4);
+    assertEquals(LinkState.UP, cluster.getState(5, 1));
+    toggleLink(1, 1);
+    assertEquals(LinkState.DOWN, cluster.getState(5, 1));
+    toggleLink(1, 21);
+    assertEquals(LinkState.DAMPED, cluster.getState(5, 1));
+    assertTrue(
+        cluster
+            .readTopology(5, createRequest().setSwitch("s1").setPort(1))
+            .getLinks(0)
+            .getDamped());
+    network.runMillis(8500);
+    assertEquals(LinkState.UP, cluster.getState(5, 1));
+  }
+
+  @Test
+  void silentSwitchBecomesStaleAloneAndUnreachableSwitchIsReadable() {
+    cluster.silenceSwitch(1);
+    network.runMillis(1000);
+    assertEquals(
+        List.of("s1"),
+        cluster.readTopology(5, createRequest().setPartial(true)).getStaleSwitchesList());
+
+    cluster.disconnectSwitch(1);
+    network.runMillis(200);
+    assertEquals(
+        LinkStatus.State.UNREACHABLE,
+        cluster.readTopology(5, createRequest()).getLinks(1).getState());
+    assertEquals(34, cluster.getView(5).getFreshLinkCount());
+  }
+
+  @Test
+  void reportsOfLinksThatTheLocalInventoryLacksApplyWhenItGrows() {
+    SimulatedViews growing = new SimulatedViews(2, 3, 3, 4);
+    Inventory complete = growing.inventories[1];
+    Arrays.fill(growing.inventories, growing.createInventory(2));
+    growing.network.runMillis(1000);
+    growing.toggleLink(2);
+    growing.inventories[1] = complete;
+    growing.network.runMillis(200);
+    assertEquals(LinkState.STALE, growing.getState(5, 2));
+    String token = growing.readTopology(1, createRequest().setPartial(true)).getSessionToken();
+    assertRefused(
+        Reason.STALE_VIEW, () -> growing.readTopology(5, createRequest().setSessionToken(token)));
+
+    growing.inventories[5] = complete;
+    growing.network.runMillis(20);
+    assertEquals(LinkState.DOWN, growing.getState(5, 2));
+  }
+
+  @Test
+  void quorumSizesSelectTheReplicasThatAreWrittenAndConsulted() {
+    Set<Integer> writtenIds = new TreeSet<>();
+    Set<Integer> consultedIds = new TreeSet<>();
+    network.interceptor =
+        (sender, receiver, bytes) -> {
+          ViewMessage message = ViewMessage.parseFrom(bytes);
+          if (message.hasWrite() && sender.member.id() == 1) {
+            writtenIds.add(receiver.member.id());
+          } else if (message.hasReadRound()) {
+            consultedIds.add(receiver.member.id());
+          }
+          return bytes;
+        };
+    cluster.setQuorumEverywhere(StateClass.TOPOLOGY, 6, 3);
+    network.runMillis(500);
+    assertFalse(cluster.readTopology(4, createRequest()).getQuorumsIntersect());
+    assertEquals(Set.of(2, 3, 7, 8, 9), writtenIds);
+    assertEquals(Set.of(5, 6), consultedIds);
+
+    cluster.setQuorumEverywhere(StateClass.TOPOLOGY, 6, 4);
+    assertTrue(cluster.readTopology(4, createRequest()).getQuorumsIntersect());
+    assertEquals(Set.of(5, 6, 7), consultedIds);
+  }
+
+  @Test
+  void unreachableWriteQuorumWithholdsTheAcknowledgementButNotTheEvent() {
+    cluster.setQuorumEverywhere(StateClass.TOPOLOGY, 9, 1);
+    network.runMillis(500);
+    assertEquals(0, cluster.getView(1).getUnacknowledgedCount());
+    network.getNode(8).kill();
+    cluster.toggleLink(1);
+    network.runMillis(40);
+    assertEquals(LinkState.DOWN, cluster.getState(4, 1));
+    network.runMillis(1000);
+    assertEquals(2, cluster.getView(1).getUnacknowledgedCount());
+  }
+
+  @Test
+  void readAsksTheOwnersWhenTheRelaysDeliverNothing() {
+    network.interceptor =
+        (_, receiver, bytes) -> {
+          ViewMessage message = ViewMessage.parseFrom(bytes);
+          return receiver.member.id() == 4 && !message.hasReadRoundReply()
+              ? message.toBuilder().clearDeltas().build().toByteArray()
+              : bytes;
+        };
+    network.runMillis(1000);
+    assertEquals(LinkState.STALE, cluster.getState(4, 1));
+    assertEquals(36, cluster.readTopology(4, createRequest()).getLinksCount());
+  }
+
+  @Test
+  void replyThatAgesPastTheBoundBeforeItIsBuiltIsRefused() {
+    TopologySnapshot snapshot =
+        cluster.awaitResult(cluster.getView(1).readTopology(createRequest().build()));
+    network.getNode(1).pause(400 * MILLISECOND);
+    network.runMillis(399);
+    assertRefused(Reason.STALE_VIEW, snapshot::buildReply);
+    assertFalse(cluster.getView(1).getLinkStates().isCurrent());
+  }
+
+  @Test
+  void slowWatcherGetsOnlyTheNetChanges() {
+    TopologyDifference difference = new TopologyDifference();
+    Supplier<TopologyView> next =
+        () ->
+            difference.buildMessage(
+                cluster.awaitResult(cluster.getView(5).readLocalTopology(createRequest().build())));
+    assertEquals(36, next.get().getLinksCount());
+    toggleLink(1, 2);
+    toggleLink(2, 3);
+    assertEquals(
+        List.of(2), next.get().getLinksList().stream().map(SimulatedViews::getLink).toList());
+    assertEquals(0, next.get().getLinksCount());
+  }
+
+  @Test
+  void badScopesAndTokensAreRefused() {
+    assertRefused(Reason.NOT_FOUND, () -> cluster.readTopology(1, createRequest().setSwitch("x")));
+    assertRefused(Reason.NOT_FOUND, () -> cluster.readTopology(1, createRequest().setRegion("x")));
+    assertRefused(
+        Reason.NOT_FOUND,
+        () -> cluster.readTopology(1, createRequest().setSwitch("s1").setPort(3)));
+    assertRefused(
+        Reason.INVALID_ARGUMENT, () -> cluster.readTopology(1, createRequest().setPort(1)));
+    assertRefused(
+        Reason.INVALID_ARGUMENT,
+        () -> cluster.readTopology(1, createRequest().setSessionToken("a b")));
+  }
+
+  static ViewRequest.Builder createRequest() {
+    return ViewRequest.newBuilder();
+  }
+
+  static void assertRefused(Reason expected, Executable read) {
+    assertEquals(expected, assertThrows(NetquorumException.class, read).getReason());
+  }
+
+  private void toggleLink(int link, int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.toggleLink(link);
+      network.runMillis(100);
+    }
+  }
+
+  /** Fails each link once, reads it at its owner, then another switch, then it far away. */
+  private int countRegressions(boolean withToken) {
+    int regressionCount = 0;
+    String token = "";
+    for (int link = 0; link < cluster.switchCount; link++) {
+      int ownerId = link % 2 == 0 ? cluster.getHomeId(link) : network.chooseControllerId();
+      cluster.assignOwner(link, ownerId);
+      cluster.toggleLink(link);
+      network.runMillis(2);
+      ViewRequest.Builder request = createRequest().setSwitch("s" + link).setPort(1);
+      TopologyView first = cluster.readTopology(ownerId, request.setSessionToken(token));
+      assertEquals(LinkStatus.State.DOWN, first.getLinks(0).getState());
+      if (withToken) {
+        ViewRequest.Builder other = createRequest().setSwitch("s" + (link + 18) % 36);
+        token =
+            cluster
+                .readTopology(ownerId, other.setSessionToken(first.getSessionToken()))
+                .getSessionToken();
+      }
+      TopologyView second =
+          cluster.readTopology(1 + (ownerId + 2) % 9, request.setSessionToken(token));
+      regressionCount += second.getLinks(0).getState() == LinkStatus.State.DOWN ? 0 : 1;
+    }
+    return regressionCount;
+  }
+}
