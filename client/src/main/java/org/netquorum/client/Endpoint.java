@@ -57,6 +57,10 @@ final class Endpoint {
     return suspended;
   }
 
+  boolean isSilent() {
+    return !activeCalls.isEmpty() && System.nanoTime() - lastActivityNanos > SILENCE_NANOS;
+  }
+
   void suspend() {
     suspended = true;
   }
@@ -79,8 +83,8 @@ final class Endpoint {
   /** Starts a probe if the controller is suspended or silent. Called periodically. */
   void checkHealth() {
     long startNanos = System.nanoTime();
-    boolean silent = !activeCalls.isEmpty() && startNanos - lastActivityNanos > SILENCE_NANOS;
-    if (probing || !(suspended || silent)) {
+
+    if (probing || !(suspended || isSilent())) {
       return;
     }
     probing = true;

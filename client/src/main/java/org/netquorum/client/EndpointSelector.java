@@ -35,8 +35,13 @@ final class EndpointSelector {
         : all.get(Math.floorMod(offset, all.size()));
   }
 
+  /**
+   * Returns whether moving a call away from {@code current} can help. If all controllers are
+   * silent, the cause is overload or this process, and repeating calls would add to it.
+   */
   boolean hasAlternative(Endpoint current) {
-    return findHealthy(all, 0, current) != null;
+    return all.stream()
+        .anyMatch(other -> !other.equals(current) && !other.isSuspended() && !other.isSilent());
   }
 
   private static @Nullable Endpoint findHealthy(

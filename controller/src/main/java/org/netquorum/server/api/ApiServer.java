@@ -85,6 +85,8 @@ public final class ApiServer implements AutoCloseable {
             .disableServerHeader()
             .disableDateHeader()
             .errorHandler(new HttpErrors())
+            // The library would log refusals and cancellations with stack traces.
+            .unloggedExceptionsReportIntervalMillis(0)
             .maxRequestLength(MAX_REQUEST_BYTES)
             .requestTimeout(HTTP_TIMEOUT)
             // Pings find watchers that vanished without closing their connection.

@@ -19,13 +19,17 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Wraps the handler of one method: it records the outcome and duration of each call, and runs the
  * call in a {@link Context} that is cancelled when the caller has gone.
  */
 final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
+  private static final Logger LOG = LoggerFactory.getLogger(CallTracker.class);
   private static final Duration[] BUCKETS =
       IntStream.of(1, 2, 5, 10, 25, 50, 75, 100, 250, 500, 1_000, 5_000)
           .mapToObj(Duration::ofMillis)
@@ -78,6 +82,12 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
           super.onHalfClose();
         } catch (NetquorumException refusal) {
           closeCall(measuredCall, refusal);
+        } catch (RuntimeException defect) {
+          LOG.error("{} failed", methodName, defect);
+          closeCall(
+              measuredCall,
+              new NetquorumException(
+                  Reason.OUTCOME_UNKNOWN, "internal error; see the controller's log"));
         }
       }
 

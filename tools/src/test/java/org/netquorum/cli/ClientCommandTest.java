@@ -1,0 +1,153 @@
+package org.netquorum.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Match;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.SetQuorumRequest;
+import org.netquorum.server.api.ApiServer;
+
+@Timeout(60)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClientCommandTest {
+  private final StubServices services = new StubServices();
+  private ApiServer server;
+
+  private record Result(int exitCode, String output, String error) {
+    JsonNode parseJson() throws IOException {
+      return new ObjectMapper().readTree(output);
+    }
+  }
+
+  @BeforeAll
+  void startServer() throws IOException {
+    server = services.startServer(null);
+  }
+
+  @BeforeEach
+void resetServices() {
+services.requests.clear();
+services.hasQuorum = true;
+}
+
+@AfterAll
+  void stopServer() {
+    server.close();
+  }
+
+  private Result runCommand(String line) {
+    String[] arguments =
+        line.replace("URL", "--url http://127.0.0.1:" + server.getPort()).split(" ");
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(arguments);
+    return new Result(exitCode, output.toString(), error.toString());
+  }
+
+  @Test
+  void reserveSendsItsOptions() throws IOException {
+    Result result =
+        runCommand(
+            "reserve @r1 --source a --destination b --bandwidth-mbps 10 --max-delay-us 20 --vlan 7 --wait-for committed --json URL");
+    assertEquals("@r1", result.parseJson().get("id").textValue());
+    assertEquals(
+        ReserveRequest.newBuilder()
+            .setId("@r1")
+            .setSource("a")
+            .setDestination("b")
+            .setBandwidthMbps(10)
+            .setMaxDelayUs(20)
+            .setMatch(Match.newBuilder().setVlan(7))
+            .setWaitFor(ReservationState.COMMITTED)
+            .build(),
+        ((ReserveRequest) services.requests.getFirst()).toBuilder().clearRequestId().build());
+  }
+
+  @Test
+  void listReadsEveryPage() throws IOException {
+    assertEquals(
+        StubServices.RESERVATION_COUNT,
+        runCommand("list --json URL").parseJson().get("reservations").size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get r1 URL", "links URL", "status URL"})
+  void tablesEscapeControlCharacters(String line) {
+    Result result = runCommand(line);
+    assertEquals(0, result.exitCode(), result.error());
+    assertTrue(result.output().contains("<img src=x>\\u001b[31m"), result.output());
+    assertFalse(result.output().contains("\u001b"));
+  }
+
+  @Test
+  void refusalIsOneLineOnStderrAndJsonOnStdout() throws IOException {
+    Result result = runCommand("get missing\nid --json URL");
+    assertEquals(1, result.exitCode());
+    assertEquals(
+        "netquorum: NOT_FOUND: no reservation has the id missing\\u000aid\n", result.error());
+    assertEquals("NOT_FOUND", result.parseJson().get("reason").textValue());
+  }
+
+  @Test
+  void statusFailsWithoutAQuorum() {
+    services.hasQuorum = false;
+    Result result = runCommand("status URL");
+    assertEquals(1, result.exitCode());
+    assertTrue(result.output().contains("c1 (not ready)"), result.output());
+  }
+
+  @Test
+  void quorumPinsOneClass() {
+    assertEquals(
+        0, runCommand("quorum ownership --write-quorum 43 --read-quorum 6 URL").exitCode());
+    assertEquals(
+        List.of(
+            SetQuorumRequest.newBuilder()
+                .setClass_("ownership")
+                .setWriteQuorum(43)
+                .setReadQuorum(6)
+                .build()),
+        services.requests);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "get r1 --url localhost:1,1,localhost:1",
+    "get r1 --timeout 0 URL,2,--timeout",
+    "get r1 --directory /nonexistent,1,cluster.json",
+    "get r1 --token-file /nonexistent URL,1,/nonexistent: no such file",
+    "resize r1 --bandwidth-mbps fast URL,2,fast",
+    "quorum reservation --write-quorum 3 URL,2,--read-quorum",
+    "quorum --adaptive URL,2,CLASS",
+    "reserv,2,reserv"
+  })
+  void badArgumentsGiveOneLineAndSendNothing(String line, int exitCode, String text) {
+    Result result = runCommand(line);
+    assertEquals(exitCode, result.exitCode(), result.error());
+    assertEquals(1, result.error().lines().count(), result.error());
+    assertTrue(result.error().contains(text), result.error());
+    assertEquals(List.of(), services.requests);
+  }
+}

@@ -1,0 +1,169 @@
+package org.netquorum.cli;
+
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.ServerCalls;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ControllerStatus;
+import org.netquorum.api.Hop;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListLinksResponse;
+import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.Quorum;
+import org.netquorum.api.QuorumServiceGrpc;
+import org.netquorum.api.Quorums;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.server.api.ApiServer;
+
+/** API services that give fixed answers of a 48-controller cluster, and record their requests. */
+final class StubServices {
+  static final String MARKUP = "<img src=x>\u001b[31m";
+  static final int RESERVATION_COUNT = 25_000;
+
+  final List<Object> requests = new CopyOnWriteArrayList<>();
+  volatile boolean hasQuorum = true;
+
+  ApiServer startServer(org.netquorum.config.ControllerConfig.Credentials credentials)
+      throws IOException {
+    List<BindableService> services =
+        List.of(
+            bindMethod(ClusterServiceGrpc.getGetStatusMethod(), request -> createStatus()),
+            bindMethod(QuorumServiceGrpc.getGetQuorumsMethod(), request -> createQuorums()),
+            bindMethod(
+                QuorumServiceGrpc.getSetQuorumMethod(),
+                request -> Quorum.newBuilder().setClass_(request.getClass_()).build()),
+            bindMethod(InventoryServiceGrpc.getListLinksMethod(), this::listLinks),
+            bindMethod(
+                ReservationServiceGrpc.getReserveMethod(),
+                request -> createReservation(request.getId())),
+            bindMethod(
+                ReservationServiceGrpc.getGetReservationMethod(),
+                request -> createReservation(request.getId())),
+            bindMethod(ReservationServiceGrpc.getListReservationsMethod(), this::listReservations));
+    ApiServer server =
+        new ApiServer(
+            "127.0.0.1",
+            0,
+            credentials,
+            services,
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            () -> hasQuorum);
+    server.start();
+    return server;
+  }
+
+  private <Q, R> BindableService bindMethod(MethodDescriptor<Q, R> method, Function<Q, R> handler) {
+    return () ->
+        ServerServiceDefinition.builder(method.getServiceName())
+            .addMethod(
+                method,
+                ServerCalls.asyncUnaryCall((request, observer) -> {
+                  requests.add(request);
+                  observer.onNext(handler.apply(request));
+                  observer.onCompleted();
+                }))
+            .build();
+  }
+
+  private ClusterStatus createStatus() {
+    ClusterStatus.Builder status =
+        ClusterStatus.newBuilder()
+            .setClusterId("stub")
+            .setController("c1")
+            .setLeader("c20")
+            .setReady(hasQuorum)
+            .setSwitchCount(30_000)
+            .setLinkCount(120_000)
+            .setReservationCount(RESERVATION_COUNT)
+            .setViewAgeMs(120)
+            .addProblems("unknown switch " + MARKUP);
+    for (int index = 0; index < 48; index++) {
+      status.addControllers(
+          ControllerStatus.newBuilder()
+              .setId("c" + (index + 1))
+              .setRegion("region-" + index / 6)
+              .setAlive(index != 7)
+              .setConfirmed(true)
+              .setOwnedSwitchCount(625));
+    }
+    return status.build();
+  }
+
+  private static Quorums createQuorums() {
+    Quorums.Builder quorums = Quorums.newBuilder();
+    for (String name : List.of("reservation", "ownership", "topology", "load")) {
+      Quorum.Builder quorum =
+          Quorum.newBuilder()
+              .setClass_(name)
+              .setAdaptive(true)
+              .setWriteQuorum(25)
+              .setReadQuorum(24)
+              .setReason("initial")
+              .setSinceMs(System.currentTimeMillis() - 60_000);
+      quorums.addHistory(quorum);
+      quorum
+          .setWriteQuorum(43)
+          .setReadQuorum(6)
+          .setReason("reads dominate")
+          .setSinceMs(quorum.getSinceMs() + 30_000);
+      quorums.addHistory(quorum).addQuorums(quorum);
+    }
+    return quorums.build();
+  }
+
+  private ListLinksResponse listLinks(ListLinksRequest request) {
+    if (!hasQuorum) {
+      throw new NetquorumException(Reason.NO_QUORUM, "20 of 48 controllers are reachable");
+    }
+    return ListLinksResponse.newBuilder()
+        .addLinks(
+            LinkBooking.newBuilder()
+                .setSource(MARKUP)
+                .setTarget("b")
+                .setCapacityMbps(1_000)
+                .setReservedMbps(950))
+        .build();
+  }
+
+  private ListReservationsResponse listReservations(ListReservationsRequest request) {
+    int start = request.getPageToken().isEmpty() ? 0 : Integer.parseInt(request.getPageToken());
+    int end = Math.min(RESERVATION_COUNT, start + request.getPageSize());
+    return ListReservationsResponse.newBuilder()
+        .addAllReservations(
+            IntStream.range(start, end).mapToObj(index -> createReservation("r" + index)).toList())
+        .setNextPageToken(end < RESERVATION_COUNT ? Integer.toString(end) : "")
+        .build();
+  }
+
+  private static Reservation createReservation(String id) {
+    if (id.startsWith("missing")) {
+      throw new NetquorumException(Reason.NOT_FOUND, "no reservation has the id " + id);
+    }
+    return Reservation.newBuilder()
+        .setId(id)
+        .setState(ReservationState.INSTALLED)
+        .setSource("a")
+        .setDestination(MARKUP)
+        .setBandwidthMbps(100)
+        .addPath(Hop.newBuilder().setSwitch("a").setOutPort(1))
+        .addPath(Hop.newBuilder().setSwitch("via-" + id).setInPort(2).setOutPort(3))
+        .addPath(Hop.newBuilder().setSwitch(MARKUP).setInPort(4))
+        .build();
+  }
+}

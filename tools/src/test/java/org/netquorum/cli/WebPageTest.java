@@ -1,0 +1,142 @@
+package org.netquorum.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.security.CertificateAuthority;
+import org.netquorum.security.PemFiles;
+import org.netquorum.security.Role;
+import org.netquorum.security.TokenFile;
+import org.netquorum.server.api.ApiServer;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Drives the web page in headless Chromium. */
+@Timeout(120)
+class WebPageTest {
+  private final StubServices services = new StubServices();
+  private ChromeDriver browser;
+
+  private static Path findProgram(String name) {
+    Optional<Path> program =
+        Stream.of(System.getenv("PATH").split(":"))
+            .map(directory -> Path.of(directory, name))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(program.isPresent(), name + " is not on PATH");
+    return program.orElseThrow();
+  }
+
+  @BeforeEach
+  void startBrowser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium").toFile())
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--window-size=1280,1100");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setAcceptInsecureCerts(true);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver").toFile())
+                .build(),
+            options);
+  }
+
+  @AfterEach
+  void stopBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  private void waitForText(String elementId, String text) throws InterruptedException {
+    while (!browser.findElement(By.id(elementId)).getText().contains(text)) {
+      Thread.sleep(50);
+    }
+  }
+
+  private int countElements(String selector) {
+    return browser.findElements(By.cssSelector(selector)).size();
+  }
+
+  @Test
+  void pageShowsTheClusterAndKeepsUserTextAsText() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("problems", "unknown switch <img src=x>");
+      waitForText("quorums", "reservation: W 43, R 6, adaptive");
+      waitForText("links", "95.0%");
+      waitForText("path", "via-r0");
+      assertEquals(48, countElements(".controller"));
+      assertEquals(1, countElements(".controller.bad"));
+      assertEquals(8, countElements("#quorum-charts .series"));
+      assertEquals(8, countElements("#reservations button"));
+
+      browser.findElement(By.cssSelector("button[value=r3]")).click();
+      waitForText("path", "via-r3");
+      WebElement input = browser.findElement(By.id("reservation-id"));
+      input.clear();
+      input.sendKeys("missing/../<img src=x>", Keys.ENTER);
+      waitForText("path", "NOT_FOUND: no reservation has the id missing/../<img src=x>");
+      assertEquals(0, countElements("img"));
+
+      services.hasQuorum = false;
+      waitForText("links", "NO_QUORUM: 20 of 48");
+      waitForText("readiness", "not ready");
+    }
+  }
+
+  @Test
+  void securedPageAsksForAToken(@TempDir Path directory) throws Exception {
+    CertificateAuthority.create("authority", Files.createDirectory(directory.resolve("authority")))
+        .issueCertificate("c1", List.of("127.0.0.1"), directory);
+    Path certificate = directory.resolve(PemFiles.CERTIFICATE);
+    Path tokens =
+        Files.writeString(
+            directory.resolve("tokens.json"), TokenFile.format(Map.of(Role.READER, "secret")));
+    try (ApiServer server =
+        services.startServer(
+            new Credentials(
+                certificate,
+                certificate,
+                directory.resolve(PemFiles.PRIVATE_KEY),
+                tokens,
+                certificate))) {
+      browser.get("https://127.0.0.1:" + server.getPort());
+      waitForText("token-form", "needs a token");
+      assertEquals(List.of(), services.requests);
+      browser.findElement(By.id("token")).sendKeys("secret", Keys.ENTER);
+      waitForText("regions", "c20 leader");
+      assertFalse(browser.findElement(By.id("token-form")).isDisplayed());
+    }
+  }
+}
