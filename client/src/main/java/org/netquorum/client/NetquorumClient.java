@@ -75,7 +75,7 @@ public final class NetquorumClient implements AutoCloseable {
     this.loadSession = loadSession;
   }
 
-  /** Returns a builder for the controllers at {@code urls}, such as {@code https://host:8440}. */
+  /** Returns a builder for the controllers at {@code urls}, such as {@code https://host:7500}. */
   public static ClientBuilder newBuilder(List<URI> urls) {
     return new ClientBuilder(urls);
   }

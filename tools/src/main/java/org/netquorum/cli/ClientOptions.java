@@ -34,7 +34,7 @@ final class ClientOptions {
       paramLabel = "URL",
       split = ",",
       description =
-          "Controllers, such as https://host:8440. Default: those of --directory, else NETQUORUM_URL.")
+          "Controllers, such as https://host:7500. Default: those of --directory, else NETQUORUM_URL.")
   private List<URI> urls = new ArrayList<>();
 
   @Option(

@@ -12,9 +12,9 @@ import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,12 +43,12 @@ class ClientCommandTest {
   }
 
   @BeforeEach
-void resetServices() {
-services.requests.clear();
-services.hasQuorum = true;
-}
+  void resetServices() {
+    services.requests.clear();
+    services.hasQuorum = true;
+  }
 
-@AfterAll
+  @AfterAll
   void stopServer() {
     server.close();
   }

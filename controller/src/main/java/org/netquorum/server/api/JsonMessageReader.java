@@ -138,7 +138,7 @@ final class JsonMessageReader {
           // Protobuf would encode an unpaired surrogate as "?", which merges distinct ids.
           case STRING -> StandardCharsets.UTF_8.newEncoder().canEncode(text) ? text : null;
           case BOOLEAN ->
-              text.equals("true") || text.equals("false") ? Boolean.valueOf(text) : null;
+              (text.equals("true") || text.equals("false")) ? Boolean.valueOf(text) : null;
           case ENUM -> field.getEnumType().findValueByName(text);
           case INT, LONG -> parseInteger(field, text);
           case FLOAT, DOUBLE, BYTE_STRING, MESSAGE -> null;
