@@ -9,7 +9,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "topology",
     description = "Show which links are up; or convert, generate or load a topology file.",
-    subcommands = {TopologyConvertCommand.class, TopologyGenerateCommand.class, TopologyLoadCommand.class})
+    subcommands = {
+      TopologyConvertCommand.class,
+      TopologyGenerateCommand.class,
+      TopologyLoadCommand.class
+    })
 final class TopologyCommand extends ViewCommand<TopologyView> {
   @Override
   TopologyView sendRequest(NetquorumClient client) {

@@ -1,0 +1,99 @@
+package org.netquorum.peers;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.netquorum.peers.RateSearch.Trial;
+
+/** A local netquorum cluster. Every write waits for its rules, and every history is checked. */
+final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
+  private final Path directory;
+  private final Path clusterDirectory;
+  private final List<String> workloadArguments;
+  private final int durationSeconds;
+  private int trialCount;
+
+  NetquorumTarget(Path directory, List<String> workloadArguments, int durationSeconds) {
+    this.directory = directory;
+    clusterDirectory = directory.resolve("cluster");
+    this.workloadArguments = workloadArguments;
+    this.durationSeconds = durationSeconds;
+  }
+
+  /** Runs {@code bin/netquorum}, and appends its output to {@code directory/commands.log}. */
+  static void runCommand(Path directory, List<String> commonArguments, Object... arguments)
+      throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of(System.getProperty("netquorum.home") + "/bin/netquorum"));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    command.addAll(commonArguments);
+    Path logFile = directory.resolve("commands.log");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(String.join(" ", command) + " failed; see " + logFile);
+    }
+  }
+
+  void startCluster(Path topologyFile, int memberCount) throws IOException {
+    runCommand(
+        directory,
+        List.of(),
+        "local",
+        "up",
+        "--directory",
+        clusterDirectory,
+        "--topology",
+        topologyFile,
+        "--controllers",
+        memberCount);
+  }
+
+  @Override
+  public Trial runTrial(int ratePerSecond) throws IOException {
+    Path reportFile = directory.resolve("report-" + ++trialCount + ".json");
+    Path historyFile = directory.resolve("history");
+    runCommand(
+        directory,
+        workloadArguments,
+        "bench",
+        "--directory",
+        clusterDirectory,
+        "--report",
+        reportFile,
+        "--history",
+        historyFile,
+        "--rate",
+        ratePerSecond,
+        "--duration",
+        durationSeconds,
+        "--warm-up",
+        RateSearch.WARM_UP_SECONDS,
+        "--committed-share",
+        0,
+        "--timeout",
+        5,
+        "--seed",
+        trialCount);
+    runCommand(directory, List.of(), "check", historyFile);
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    return new Trial(
+        ratePerSecond,
+        report.get("writes_per_second").asDouble(),
+        report.at("/write_ms/p50").asDouble(),
+        report.at("/write_ms/p99").asDouble(),
+        report.at("/failure_ms/count").asLong() + report.get("not_installed_count").asLong());
+  }
+
+  @Override
+  public void close() throws IOException {
+    runCommand(directory, List.of(), "local", "down", "--directory", clusterDirectory);
+  }
+}

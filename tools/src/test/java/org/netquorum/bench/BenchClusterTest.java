@@ -1,0 +1,203 @@
+package org.netquorum.bench;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.checker.Finding;
+import org.netquorum.checker.HistoryChecker;
+import org.netquorum.cli.Main;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.history.History;
+import org.netquorum.topologyfile.Shape;
+import org.netquorum.topologyfile.TopologyFiles;
+import org.netquorum.topologyfile.TopologyGenerator;
+
+/** Runs {@code bench} and the checker against controller and emulator processes. */
+@Tag("cluster")
+class BenchClusterTest {
+  /** A direct link from a to b, and a slower detour through c. */
+  private static final String TRIANGLE =
+      """
+      {"nodes": [{"id": "a", "region": "west"}, {"id": "b", "region": "west"}, {"id": "c", "region": "west"}],
+       "links": [
+        {"source": "a", "target": "b", "source_port": 1, "target_port": 1, "capacity_mbps": 1000, "delay_us": 10},
+        {"source": "a", "target": "c", "source_port": 2, "target_port": 1, "capacity_mbps": 500, "delay_us": 10},
+        {"source": "c", "target": "b", "source_port": 2, "target_port": 2, "capacity_mbps": 500, "delay_us": 10}]}
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private final Map<String, Long> evidenceCounts = new HashMap<>();
+
+  private static void runCommand(Object... arguments) {
+    String[] strings = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
+    assertEquals(
+        0, Main.createCommandLine(strings).execute(strings), () -> String.join(" ", strings));
+  }
+
+  private Path getClusterDirectory() {
+    return directory.resolve("cluster");
+  }
+
+  private void startCluster(Path topologyFile, int controllerCount) {
+    runCommand(
+        "local",
+        "up",
+        "--directory",
+        getClusterDirectory(),
+        "--topology",
+        topologyFile,
+        "--controllers",
+        controllerCount);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (Files.exists(getClusterDirectory().resolve(ClusterFile.FILE_NAME))) {
+      runCommand("local", "down", "--directory", getClusterDirectory());
+    }
+  }
+
+  /** Returns the report of a run whose history passes every check. */
+  private JsonNode runCheckedBench(String... options) throws IOException {
+    Path reportFile = directory.resolve("report.json");
+    Path historyFile = directory.resolve("history");
+    runCommand(
+        Stream.concat(
+                Stream.of(
+                    "bench",
+                    "--directory",
+                    getClusterDirectory(),
+                    "--report",
+                    reportFile,
+                    "--history",
+                    historyFile,
+                    "--warm-up=0"),
+                Stream.of(options))
+            .toArray());
+    for (Finding finding : HistoryChecker.checkHistory(History.read(List.of(historyFile), 0))) {
+      assertEquals(0, finding.getViolationCount(), finding::toString);
+      evidenceCounts.put(finding.getName(), finding.getEvidenceCount());
+    }
+    return new ObjectMapper().readTree(reportFile.toFile());
+  }
+
+  @Test
+  void leaderKilledAndThenPartitionedUnderLoadLosesNothing() throws IOException {
+    Path topologyFile = directory.resolve("topology.json");
+    TopologyFiles.write(TopologyGenerator.generate(60, 1, Shape.CLOS, 1), topologyFile);
+    startCluster(topologyFile, 5);
+    Path faultsFile =
+        Files.writeString(
+            directory.resolve("faults.json"),
+            """
+            [{"at_ms": 2000, "fault": "kill", "targets": {"group": "first", "count": 1, "pick": "includes_leader"}},
+             {"at_ms": 7000, "fault": "partition", "targets": {"group": "second", "count": 1, "pick": "includes_leader", "excludes_group": "first"}},
+             {"at_ms": 14000, "fault": "heal", "targets": {"group": "second"}}]
+            """);
+    JsonNode report = runCheckedBench("--faults=" + faultsFile, "--rate=200", "--duration=16");
+    assertTrue(
+        report.at("/install_ms/count").asLong() > 1000, report.get("outcome_counts")::toString);
+    assertTrue(evidenceCounts.get("P1 durability") > 1000, evidenceCounts::toString);
+    assertTrue(evidenceCounts.get("P5 minority refuses writes") > 0, evidenceCounts::toString);
+  }
+
+  @Test
+  void concurrentRequestsThroughAllControllersAdmitExactlyAsManyAsFit() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
+    try (ClusterClients clients =
+        new ClusterClients(ClusterFile.read(getClusterDirectory()), Duration.ofSeconds(60), 2)) {
+      // The delay bound excludes the detour, and the client sends to the controllers in turn.
+      ReserveRequest.Builder request =
+          ReserveRequest.newBuilder()
+              .setSource("a")
+              .setDestination("b")
+              .setBandwidthMbps(70)
+              .setMaxDelayUs(10);
+      List<CompletableFuture<String>> outcomes =
+          IntStream.range(0, 90)
+              .mapToObj(
+                  index -> clients.getBulkClient().reserveAsync(request.setId("r" + index).build()))
+              .map(future ->
+                  future.handle((reply, failure) ->
+                      (reply == null
+                              ? NetquorumException.fromThrowable(failure).getReason()
+                              : reply.getState())
+                          .name()))
+              .toList();
+      assertEquals(
+          Map.of("INSTALLED", 14L, "NO_CAPACITY", 76L),
+          outcomes.stream()
+              .collect(Collectors.groupingBy(CompletableFuture::join, Collectors.counting())));
+      ListLinksRequest fullest =
+          ListLinksRequest.newBuilder().setFullest(true).setPageSize(1).build();
+      assertEquals(980, clients.getBulkClient().listLinks(fullest).getLinks(0).getReservedMbps());
+    }
+  }
+
+  @Test
+  void traceReplayOrdersEachIdAndMeasuresRestoration() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
+    Path traceFile =
+        Files.writeString(
+            directory.resolve("trace.jsonl"),
+            """
+            {"at_ms": -1, "op": "reserve", "id": "small", "source": "a", "destination": "b", "bandwidth_mbps": 100, "max_delay_us": 20, "region": "west"}
+            {"at_ms": -1, "op": "reserve", "id": "large", "source": "a", "destination": "b", "bandwidth_mbps": 600, "max_delay_us": 20, "region": "west"}
+            {"at_ms": 0, "op": "reserve", "id": "brief", "source": "b", "destination": "c", "bandwidth_mbps": 1, "max_delay_us": 20, "region": "west"}
+            {"at_ms": 0, "op": "resize", "id": "brief", "bandwidth_mbps": 2, "region": "west"}
+            {"at_ms": 0, "op": "release", "id": "brief", "region": "west"}
+            {"at_ms": 0, "op": "get", "id": "brief", "region": "west"}
+            {"at_ms": 1000, "op": "link_down", "switch": "a", "port": 1}
+            """);
+    JsonNode report = runCheckedBench("--trace=" + traceFile);
+    assertEquals("{\"NOT_FOUND\":1,\"OK\":3}", report.get("outcome_counts").toString());
+    assertEquals("[\"large\",\"small\"]", report.get("committed_ids").toString());
+    assertEquals(1, report.at("/restore_ms/count").asInt());
+    assertEquals(1, report.at("/restoration/unrestored_count").asInt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zoo-Geant2012.graphml", "zoo-Kdl.graphml"})
+  void reservationsWorkOnPublicTopology(String name) throws IOException {
+    Path topologyFile = Path.of(System.getProperty("netquorum.home"), "../shared/topologies", name);
+    assumeTrue(Files.exists(topologyFile), topologyFile + " is absent");
+    startCluster(topologyFile, 3);
+    JsonNode report =
+        runCheckedBench(
+            "--preload=100",
+            "--bandwidth-mbps=5",
+            "--rate=100",
+            "--duration=3",
+            "--fail=1000=busiest-link");
+    assertTrue(
+        report.at("/install_ms/count").asLong() > 100, report.get("outcome_counts")::toString);
+    assertTrue(evidenceCounts.get("final rules equal paths") > 50, evidenceCounts::toString);
+  }
+}
