@@ -77,7 +77,7 @@ final class DemandGenerator {
     Arrays.sort(capacitiesMbps);
     double totalWeight = cumulativeWeights[cumulativeWeights.length - 1];
     // The lower bound keeps the core of a network with mild skew from filling first.
-    double busiestShare = Math.max(1 / totalWeight, 0.05);
+    double busiestShare = Math.max(1 / totalWeight, 0.025);
     return HOT_ENDPOINT_LOAD
         * capacitiesMbps[capacitiesMbps.length / 2]
         / (busiestShare * reservationCount);
