@@ -46,6 +46,16 @@ shared 32-core machine. Consecutive 10 s intervals of one run, before the rule a
 | Second | 0.38 ms | 2.9 ms | 77 us | 47 us |
 | Third | 0.39 ms | 1.8 ms | 77 us | 52 us |
 
-One server at 420 calls/s, a controller's share of 20,000/s, used 752, 280 and 182 us per call on its event loop in the
-same intervals, and 2,196, 1,153 and 878 us in the whole process, presumably for JIT compilation. At that rate a
-controller is still warming up after 30 s, and 48 of them on one machine pay that cost 48 times.
+A controller's share of 20,000 calls/s is 420/s, too few to batch or to warm up quickly. Four servers ran side by side
+at that rate, once, on the same busy machine. Process CPU per call:
+
+| Server | 0-10 s | 10-20 s | 20-30 s | Mean of 30-70 s |
+|---|---|---|---|---|
+| Armeria's gRPC service (chosen) | 2,174 us | 1,071 us | 1,421 us | 330 us |
+| The same with only the C1 compiler | 1,062 us | 512 us | 676 us | 592 us |
+| Armeria with hand-written unary framing, no metrics | 2,154 us | 1,055 us | 833 us | 296 us |
+| grpc-netty, no metrics and no HTTP/JSON | 1,595 us | 866 us | 397 us | 265 us |
+
+The guess was that Armeria's gRPC layer is the main cost. It is not: a bare grpc-netty server saves only a fifth when
+warm, and cannot share its port with HTTP/1.1. Warm-up matters more, since 48 JVMs on one machine each pay it; a
+measurement needs at least 30 s of load first.
