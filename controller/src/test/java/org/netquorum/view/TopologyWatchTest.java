@@ -1,0 +1,152 @@
+package org.netquorum.view;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.server.service.ViewEndpoint;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.view.TopologyViewTest.createRequest;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+
+/** Drives the gRPC service over simulated views; its steps run on the test thread. */
+@Timeout(120)
+class TopologyWatchTest {
+  private static final class RecordingStream extends ServerCallStreamObserver<TopologyView> {
+    final List<TopologyView> messages = new ArrayList<>();
+    boolean ready = true;
+    Reason failure;
+    Runnable cancelHandler;
+
+    @Override
+    public void onNext(TopologyView message) {
+      messages.add(message);
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      failure = NetquorumException.fromThrowable(error).getReason();
+    }
+
+    @Override
+    public boolean isReady() {
+      return ready;
+    }
+
+    @Override
+    public void setOnCancelHandler(Runnable handler) {
+      cancelHandler = handler;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return false;
+    }
+
+    @Override
+    public void onCompleted() {}
+
+    @Override
+    public void setCompression(String compression) {}
+
+    @Override
+    public void setOnReadyHandler(Runnable handler) {}
+
+    @Override
+    public void disableAutoInboundFlowControl() {}
+
+    @Override
+    public void request(int count) {}
+
+    @Override
+    public void setMessageCompression(boolean enabled) {}
+  }
+
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private SimulatedViews cluster;
+  private ViewEndpoint endpoint;
+
+  @Test
+  void blockedStreamGetsNothingAndThenOnlyTheNetChange() throws InterruptedException {
+    startCluster(4);
+    RecordingStream stream = openWatch(createRequest());
+    runUntil(() -> !stream.messages.isEmpty());
+    assertEquals(12, stream.messages.removeFirst().getLinksCount());
+
+    stream.ready = false;
+    for (int link : new int[] {1, 2, 1}) {
+      cluster.toggleLink(link);
+      cluster.network.runMillis(100);
+      tasks.take().run();
+    }
+    assertEquals(List.of(), stream.messages);
+    stream.ready = true;
+    runUntil(() -> !stream.messages.isEmpty());
+    assertEquals(
+        List.of(2),
+        stream.messages.getFirst().getLinksList().stream().map(SimulatedViews::getLink).toList());
+  }
+
+  @Test
+  void largeScopeArrivesInBoundedMessages() throws InterruptedException {
+    startCluster(7000);
+    RecordingStream stream = openWatch(createRequest());
+    runUntil(() -> stream.messages.size() == 2);
+    assertEquals(List.of(20_000, 1000), stream.messages.stream().map(TopologyView::getLinksCount).toList());
+    assertEquals(List.of(true, false), stream.messages.stream().map(TopologyView::getIncomplete).toList());
+  }
+
+  @Test
+  void staleSwitchEndsACompleteWatchAndIsReportedToAPartialOne() throws InterruptedException {
+    startCluster(4);
+    RecordingStream complete = openWatch(createRequest());
+    RecordingStream partial = openWatch(createRequest().setPartial(true));
+    runUntil(() -> !complete.messages.isEmpty() && !partial.messages.isEmpty());
+    cluster.silenceSwitch(1);
+    cluster.network.runMillis(1000);
+    runUntil(() -> complete.failure != null && partial.messages.getLast().getStaleSwitchesCount() > 0);
+    assertEquals(Reason.STALE_VIEW, complete.failure);
+    assertEquals(LinkStatus.State.STALE, partial.messages.getLast().getLinks(0).getState());
+  }
+
+  @Test
+  void watchesPastTheLimitAreRefusedUntilOneIsCancelled() {
+    startCluster(4);
+    List<RecordingStream> streams = Stream.generate(() -> openWatch(createRequest())).limit(64).toList();
+    assertTrue(streams.stream().allMatch(stream -> stream.failure == null));
+    assertEquals(Reason.OVERLOADED, openWatch(createRequest()).failure);
+    streams.getFirst().cancelHandler.run();
+    assertNull(openWatch(createRequest()).failure);
+  }
+
+  private void startCluster(int switchesPerController) {
+    cluster = new SimulatedViews(1, 1, 3, switchesPerController);
+    cluster.network.runMillis(500);
+    endpoint = new ViewEndpoint(cluster.getView(2), () -> true, tasks::add);
+  }
+
+  private RecordingStream openWatch(ViewRequest.Builder request) {
+    RecordingStream stream = new RecordingStream();
+    endpoint.watchTopology(request.build(), stream);
+    return stream;
+  }
+
+  private void runUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      tasks.take().run();
+      cluster.network.runMillis(1);
+    }
+  }
+}
