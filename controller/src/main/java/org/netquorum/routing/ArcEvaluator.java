@@ -1,6 +1,6 @@
 package org.netquorum.routing;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -8,31 +8,34 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * #reset}, so a search tests each link at most once and sees one consistent set of links.
  */
 final class ArcEvaluator {
+  private static final int EXPECTED_ARC_COUNT = 1024;
+
   private final SearchGraph graph;
   private final LinkFilter filter;
 
-  // A sparse set, which clears in constant time: slotByArc[arc] is valid if arcs[slot] == arc.
-  private final int[] slotByArc;
-  private final IntArrayList arcs = new IntArrayList();
+  /** Small enough for the L1 cache, unlike an array indexed by arc. */
+  private final Int2IntOpenHashMap slotByArc = new Int2IntOpenHashMap(EXPECTED_ARC_COUNT, 0.5f);
+
   private final LongArrayList weights = new LongArrayList();
   private final LongArrayList bestAlternatives = new LongArrayList();
 
   ArcEvaluator(SearchGraph graph, LinkFilter filter) {
     this.graph = graph;
     this.filter = filter;
-    slotByArc = new int[graph.arcTargets().length];
+    slotByArc.defaultReturnValue(-1);
   }
 
   void reset() {
-    arcs.clear();
+    slotByArc.clear();
+    slotByArc.trim(EXPECTED_ARC_COUNT);
     weights.clear();
     bestAlternatives.clear();
   }
 
   /** Returns the weight of {@code arc} if it has been computed, otherwise {@code lowerBound}. */
   long getKnownWeight(int arc, long lowerBound) {
-    int slot = slotByArc[arc];
-    return slot < arcs.size() && arcs.getInt(slot) == arc ? weights.getLong(slot) : lowerBound;
+    int slot = slotByArc.get(arc);
+    return slot >= 0 ? weights.getLong(slot) : lowerBound;
   }
 
   /** Returns {@link Weights#INFINITY} if no alternative of {@code arc} is usable. */
@@ -60,8 +63,7 @@ final class ArcEvaluator {
         break;
       }
     }
-    slotByArc[arc] = arcs.size();
-    arcs.add(arc);
+    slotByArc.put(arc, weights.size());
     weights.add(bestWeight);
     bestAlternatives.add(bestAlternative);
     return bestWeight;
@@ -69,7 +71,7 @@ final class ArcEvaluator {
 
   /** Writes the links of a computed arc to {@code links} and returns the offset after them. */
   int copyLinks(int arc, int[] links, int offset) {
-    long alternative = bestAlternatives.getLong(slotByArc[arc]);
+    long alternative = bestAlternatives.getLong(slotByArc.get(arc));
     int first = SearchGraph.getFirst(alternative);
     int second = SearchGraph.getSecond(alternative);
     if (second == SearchGraph.NO_ARC) {

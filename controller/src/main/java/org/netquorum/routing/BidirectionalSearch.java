@@ -1,17 +1,21 @@
 package org.netquorum.routing;
 
+import org.netquorum.model.Inventory;
+
 /**
  * The shortest path search of one thread. From both ends it first climbs the contracted switches,
  * then runs bidirectional A* in the core.
+ *
+ * <p>Evaluating an arc costs far more than relaxing it, so the first rounds are optimistic: they
+ * use the lower bound of every arc not yet evaluated, then evaluate only the path found. If its
+ * weight is unchanged it is optimal; if no path is found, none exists. The last round evaluates
+ * every arc that it relaxes, which bounds the work when many links are unusable.
  */
 final class BidirectionalSearch {
-  static int LAZY = Integer.getInteger("lazy", 0);
-
-  /** Added to the queue key of a contracted switch, so that it precedes every core switch. */
-  private static final long CONTRACTED_KEY_OFFSET = -4 * Weights.INFINITY;
 
   private final SearchGraph graph;
   private final Landmarks landmarks;
+  private final int optimisticRounds;
   private final LinkFilter filter = new LinkFilter();
   private final ArcEvaluator evaluator;
   private final Frontier forward;
@@ -23,12 +27,13 @@ final class BidirectionalSearch {
   private int meetingSwitch;
   private boolean optimistic;
 
-  BidirectionalSearch(SearchGraph graph, Landmarks landmarks) {
+  BidirectionalSearch(SearchGraph graph, Landmarks landmarks, int optimisticRounds) {
+    this.optimisticRounds = optimisticRounds;
     this.graph = graph;
     this.landmarks = landmarks;
     evaluator = new ArcEvaluator(graph, filter);
-    forward = new Frontier(graph.inCore().length, 0);
-    backward = new Frontier(graph.inCore().length, 1);
+    forward = new Frontier(graph.parents().length, 0);
+    backward = new Frontier(graph.parents().length, 1);
   }
 
   LinkFilter getFilter() {
@@ -39,9 +44,15 @@ final class BidirectionalSearch {
   boolean findPath(PathQuery query) {
     source = query.source();
     destination = query.destination();
+    Inventory inventory = graph.inventory();
+    if (source != destination
+        && !(filter.isAnyUsable(inventory.getOutgoingLinks(source), forward.reversal)
+            && filter.isAnyUsable(inventory.getOutgoingLinks(destination), backward.reversal))) {
+      return false;
+    }
     evaluator.reset();
     for (int round = 0; ; round++) {
-      optimistic = round < LAZY;
+      optimistic = round < optimisticRounds;
       runSearch(Weights.computeLimit(query.maxDelayMicros()));
       if (meetingSwitch < 0 || !optimistic) {
         return meetingSwitch >= 0;
@@ -83,12 +94,10 @@ final class BidirectionalSearch {
   private void runSearch(long weightLimit) {
     bestWeight = weightLimit;
     meetingSwitch = -1;
-    forward.reset();
-    backward.reset();
-    updateLabel(forward, backward, source, 0, SearchGraph.NO_ARC, 0);
-    updateLabel(backward, forward, destination, 0, SearchGraph.NO_ARC, 0);
-    climbToCore(backward, forward);
-    climbToCore(forward, backward);
+    climbToCore(backward, destination);
+    climbToCore(forward, source);
+    enterCore(forward, backward);
+    enterCore(backward, forward);
     // The potentials in the two keys cancel, so their sum bounds every path not yet seen.
     while (forward.queue.getSize() > 0
         && backward.queue.getSize() > 0
@@ -102,9 +111,34 @@ final class BidirectionalSearch {
     }
   }
 
-  private void climbToCore(Frontier frontier, Frontier opposite) {
-    while (frontier.queue.getMinKey() < -Weights.INFINITY) {
-      settleNext(frontier, opposite);
+  /**
+   * Labels the switches above {@code start}. They form a chain in the elimination tree, which is a
+   * topological order, so this needs no queue.
+   */
+  private void climbToCore(Frontier frontier, int start) {
+    frontier.reset();
+    frontier.setLabel(start, 0, SearchGraph.NO_ARC);
+    int[] targets = graph.adjacentSwitches();
+    long[] lowerBounds = graph.adjacentWeights();
+    for (int node = start; node >= 0 && !graph.isInCore(node); node = graph.parents()[node]) {
+      long distance = frontier.getDistance(node);
+      int end = distance < bestWeight ? graph.adjacencyOffsets()[node + 1] : 0;
+      for (int index = graph.adjacencyOffsets()[node]; index < end; index++) {
+        long limit = frontier.getDistance(targets[index]);
+        if (distance + lowerBounds[index] < limit) {
+          relaxArc(frontier, index, distance, limit);
+        }
+      }
+    }
+  }
+
+  private void enterCore(Frontier frontier, Frontier opposite) {
+    for (int index = 0; index < frontier.getLabelCount(); index++) {
+      int node = frontier.getLabeledSwitch(index);
+      recordMeeting(node);
+      if (graph.isInCore(node)) {
+        enqueueSwitch(frontier, node, computeRemainingBound(frontier, node), opposite);
+      }
     }
   }
 
@@ -117,47 +151,45 @@ final class BidirectionalSearch {
     int end = graph.adjacencyOffsets()[node + 1];
     for (int index = graph.adjacencyOffsets()[node]; index < end; index++) {
       int target = graph.adjacentSwitches()[index];
-      long lowerBound = graph.adjacentWeights()[index];
-      if (distance + lowerBound < Math.min(bestWeight, frontier.getDistance(target))) {
-        updateLabel(frontier, opposite, target, distance, graph.adjacentArcs()[index], lowerBound);
+      long optimisticDistance = distance + graph.adjacentWeights()[index];
+      if (optimisticDistance < frontier.getDistance(target)) {
+        long remaining = computeRemainingBound(frontier, target);
+        long limit = Math.min(bestWeight - remaining, frontier.getDistance(target));
+        if (optimisticDistance < limit && relaxArc(frontier, index, distance, limit)) {
+          recordMeeting(target);
+          enqueueSwitch(frontier, target, remaining, opposite);
+        }
       }
     }
   }
 
-  /**
-   * Relaxes {@code arc}; it reads link state only if the arc's lower bound could improve a path.
-   */
-  private void updateLabel(
-      Frontier frontier,
-      Frontier opposite,
-      int node,
-      long parentDistance,
-      int arc,
-      long lowerBound) {
-    boolean inCore = graph.inCore()[node];
-    long remaining =
-        inCore ? landmarks.computeLowerBound(node, frontier == forward ? destination : source) : 0;
-    long limit = Math.min(bestWeight - remaining, frontier.getDistance(node));
-    long distance = parentDistance;
-    if (arc != SearchGraph.NO_ARC && parentDistance + lowerBound < limit) {
-      lowerBound =
-          optimistic && parentDistance > 0
-              ? evaluator.getKnownWeight(arc ^ frontier.reversal, lowerBound)
-              : evaluator.computeWeight(arc ^ frontier.reversal);
+  /** Labels the target of the adjacent arc at {@code index} if its distance is below limit. */
+  private boolean relaxArc(Frontier frontier, int index, long sourceDistance, long limit) {
+    int arc = graph.adjacentArcs()[index];
+    long weight =
+        optimistic
+            ? evaluator.getKnownWeight(arc ^ frontier.reversal, graph.adjacentWeights()[index])
+            : evaluator.computeWeight(arc ^ frontier.reversal);
+    if (sourceDistance + weight >= limit) {
+      return false;
     }
-    distance += lowerBound;
-    if (distance >= limit) {
-      return;
-    }
-    long potential =
-        inCore
-            ? (remaining
-                    - landmarks.computeLowerBound(node, frontier == forward ? source : destination))
-                / 2
-            : CONTRACTED_KEY_OFFSET;
-    frontier.setLabel(node, distance, arc, distance + potential);
-    if (distance + opposite.getDistance(node) < bestWeight) {
-      bestWeight = distance + opposite.getDistance(node);
+    frontier.setLabel(graph.adjacentSwitches()[index], sourceDistance + weight, arc);
+    return true;
+  }
+
+  private void enqueueSwitch(Frontier frontier, int node, long remaining, Frontier opposite) {
+    long potential = (remaining - computeRemainingBound(opposite, node)) / 2;
+    frontier.queue.add(frontier.getDistance(node) + potential, node);
+  }
+
+  private long computeRemainingBound(Frontier frontier, int node) {
+    return landmarks.computeLowerBound(node, frontier.reversal == 0 ? destination : source);
+  }
+
+  private void recordMeeting(int node) {
+    long weight = forward.getDistance(node) + backward.getDistance(node);
+    if (weight < bestWeight) {
+      bestWeight = weight;
       meetingSwitch = node;
     }
   }

@@ -33,6 +33,14 @@ final class Frontier {
     queue.clear();
   }
 
+  int getLabelCount() {
+    return labeledSwitches.size();
+  }
+
+  int getLabeledSwitch(int index) {
+    return labeledSwitches.getInt(index);
+  }
+
   long getDistance(int node) {
     return distances[node];
   }
@@ -42,14 +50,13 @@ final class Frontier {
     return parentArcs[node];
   }
 
-  void setLabel(int node, long distance, int parentArc, long queueKey) {
+  void setLabel(int node, long distance, int parentArc) {
     if (distances[node] == Weights.INFINITY) {
       labeledSwitches.add(node);
     }
     distances[node] = distance;
     parentArcs[node] = parentArc;
     settled[node] = false;
-    queue.add(queueKey, node);
   }
 
   /** Returns false if {@code node} was already settled. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.netquorum.model.Inventory;
@@ -16,7 +17,7 @@ import org.netquorum.model.Inventory;
  */
 final class GraphContraction {
   /** A contraction may add at most this many edges per edge that it removes from the core. */
-  static int MAX_FILL_RATIO = Integer.getInteger("fill", 2);
+  private static final int MAX_FILL_RATIO = 4;
 
   /** Bounds the recursion depth of {@link ArcEvaluator}. */
   private static final int MAX_LEVEL = 128;
@@ -25,8 +26,13 @@ final class GraphContraction {
   private static final int MAX_ALTERNATIVES_PER_LINK = 16;
 
   private final Inventory inventory;
-  private final boolean[] inCore;
+  private final int[] parents;
   private final int[] levels;
+
+  /** By switch: its position in the contraction order, from 1; 0 in the core. */
+  private final int[] ranks;
+
+  private int contractedCount;
 
   /**
    * By switch: its arc to each neighbor that was in the core when it was contracted, or still is.
@@ -40,10 +46,11 @@ final class GraphContraction {
 
   private GraphContraction(Inventory inventory) {
     this.inventory = inventory;
-    inCore = new boolean[inventory.getSwitchCount()];
-    Arrays.fill(inCore, true);
-    levels = new int[inCore.length];
-    arcByNeighbor = new Int2IntOpenHashMap[inCore.length];
+    parents = new int[inventory.getSwitchCount()];
+    Arrays.fill(parents, SearchGraph.CORE);
+    ranks = new int[parents.length];
+    levels = new int[parents.length];
+    arcByNeighbor = new Int2IntOpenHashMap[parents.length];
     Arrays.setAll(arcByNeighbor, _ -> new Int2IntOpenHashMap(4));
     for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
       if (inventory.getSource(link) != inventory.getTarget(link)) {
@@ -68,12 +75,12 @@ final class GraphContraction {
             candidates.add(computePriority(node), node);
           }
         };
-    IntStream.range(0, inCore.length).forEach(addCandidate);
+    IntStream.range(0, parents.length).forEach(addCandidate);
     long maxAlternatives = (long) inventory.getDirectedLinkCount() / 2 * MAX_ALTERNATIVES_PER_LINK;
     while (candidates.getSize() > 0 && alternatives.size() < maxAlternatives) {
       long priority = candidates.getMinKey();
       int node = candidates.removeMin();
-      if (inCore[node] && priority == computePriority(node)) {
+      if (parents[node] == SearchGraph.CORE && priority == computePriority(node)) {
         int[] neighbors = arcByNeighbor[node].keySet().toIntArray();
         if (neighbors.length <= maxDegree
             && levels[node] <= MAX_LEVEL
@@ -87,10 +94,8 @@ final class GraphContraction {
 
   /** The level term spreads contraction evenly, which keeps the hierarchy of a chain shallow. */
   private long computePriority(int node) {
-    return (long) LEVEL * arcByNeighbor[node].size() + levels[node];
+    return 2L * arcByNeighbor[node].size() + levels[node];
   }
-
-  static int LEVEL = Integer.getInteger("level", 2);
 
   private boolean isFillAcceptable(int[] neighbors) {
     int allowedEdges = MAX_FILL_RATIO * neighbors.length;
@@ -103,7 +108,8 @@ final class GraphContraction {
   }
 
   private void contractSwitch(int node, int[] neighbors) {
-    inCore[node] = false;
+    parents[node] = SearchGraph.ROOT;
+    ranks[node] = ++contractedCount;
     Int2IntOpenHashMap arcs = arcByNeighbor[node];
     for (int first = 0; first < neighbors.length; first++) {
       int source = neighbors[first];
@@ -139,16 +145,26 @@ final class GraphContraction {
   }
 
   private SearchGraph toSearchGraph() {
-    int[] adjacencyOffsets = new int[inCore.length + 1];
+    int[] adjacencyOffsets = new int[parents.length + 1];
     IntArrayList arcs = new IntArrayList();
-    for (int node = 0; node < inCore.length; node++) {
+    for (int node = 0; node < parents.length; node++) {
       arcs.addAll(arcByNeighbor[node].values());
       adjacencyOffsets[node + 1] = arcs.size();
+      if (ranks[node] > 0) {
+        parents[node] =
+            arcByNeighbor[node]
+                .keySet()
+                .intStream()
+                .filter(neighbor -> ranks[neighbor] > 0)
+                .boxed()
+                .min(Comparator.comparingInt(neighbor -> ranks[neighbor]))
+                .orElse(SearchGraph.ROOT);
+      }
     }
     int[] alternativeOffsets = new int[lowerBounds.size() + 1];
     return new SearchGraph(
         inventory,
-        inCore,
+        parents,
         adjacencyOffsets,
         arcs.toIntArray(),
         arcs.intStream().map(arcTargets::getInt).toArray(),

@@ -37,6 +37,21 @@ final class LinkFilter {
     return true;
   }
 
+  /**
+   * Returns true if one of {@code links}, each XORed with {@code reversal}, is usable. Otherwise
+   * they are the only exclusions recorded. Call it before {@link #isUsable}.
+   */
+  boolean isAnyUsable(int[] links, int reversal) {
+    for (int link : links) {
+      if (isUsable(link ^ reversal)) {
+        excludedStale = false;
+        fullLinks.clear();
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean hasExcludedStale() {
     return excludedStale;
   }

@@ -10,7 +10,8 @@ import org.netquorum.model.Inventory;
  * arcs {@code 2e} and {@code 2e + 1}, its two directions. Since no alternative is dropped, the
  * graph preserves distances for every subset of the directed links.
  *
- * @param inCore by switch: it was not contracted
+ * @param parents by switch: the adjacent switch that was contracted first after it, {@link #ROOT}
+ *     if there is none, or {@link #CORE} if the switch was not contracted
  * @param adjacencyOffsets by switch: its range in the three adjacency arrays, which hold its arcs
  *     to switches contracted later and to the core
  * @param adjacentWeights the lower bound of each adjacent arc, duplicated for locality
@@ -22,7 +23,7 @@ import org.netquorum.model.Inventory;
  */
 record SearchGraph(
     Inventory inventory,
-    boolean[] inCore,
+    int[] parents,
     int[] adjacencyOffsets,
     int[] adjacentArcs,
     int[] adjacentSwitches,
@@ -32,6 +33,12 @@ record SearchGraph(
     int[] alternativeOffsets,
     long[] alternatives) {
   static final int NO_ARC = -1;
+  static final int ROOT = -1;
+  static final int CORE = -2;
+
+  boolean isInCore(int node) {
+    return parents[node] == CORE;
+  }
 
   static long packAlternative(int first, int second) {
     return ((long) first << 32) | Integer.toUnsignedLong(second);

@@ -37,7 +37,9 @@ class PathFinderPropertyTest {
         List.of(
             PathFinders.create(inventory),
             PathFinders.createUnindexed(inventory),
-            PathFinders.create(inventory, random.nextInt(5), random.nextInt(4)));
+            PathFinders.create(
+                inventory,
+                new PathFinders.Options(random.nextInt(5), random.nextInt(4), random.nextInt(3))));
     for (int index = 0; index < QUERIES_PER_NETWORK; index++) {
       LinkStateTable states = TestNetworks.createRandomStates(inventory, random);
       PathQuery query = createQuery(inventory, states, random);
@@ -64,9 +66,17 @@ class PathFinderPropertyTest {
             0,
             inventory.getSwitchCount() - 1,
             Long.MAX_VALUE,
-            link -> random.nextInt(4) > 0 && admittedLinks.add(link));
-    if (PathFinders.create(inventory).findPath(query, TestNetworks.ALL_UP)
-        instanceof PathResult.Found(int[] links)) {
+            link -> {
+              boolean admitted = random.nextInt(4) > 0;
+              if (admitted) {
+                admittedLinks.add(link);
+              }
+              return admitted;
+            });
+    PathResult result = PathFinders.create(inventory).findPath(query, TestNetworks.ALL_UP);
+    Statistics.collect(result instanceof PathResult.Found);
+    Statistics.coverage(coverage -> coverage.check(true).count(count -> count >= 50));
+    if (result instanceof PathResult.Found(int[] links)) {
       verifySimplePath(inventory, query, links, admittedLinks::contains);
     }
   }

@@ -11,7 +11,7 @@ final class RegionGenerator {
   /** Every switch below the spines adds this many links. */
   static final int LINKS_PER_SWITCH = 4;
 
-  static final long SPINE_CAPACITY_MBPS = 3_200_000;
+  static final long SPINE_CAPACITY_MBPS = 1_600_000;
 
   private static final long METRO_CAPACITY_MBPS = 1_600_000;
   private static final long AGGREGATION_CAPACITY_MBPS = 800_000;
@@ -22,7 +22,7 @@ final class RegionGenerator {
   private static final int MAX_RING_SIZE = 48;
 
   /** The share of a Clos metro area that is in pods; it sets the mean path length. */
-  private static final double POD_SHARE = 0.6;
+  private static final double POD_SHARE = 0.9;
 
   private static final double LATERAL_LINK_PROBABILITY = 0.02;
   private static final double PARALLEL_LINK_PROBABILITY = 0.4;
@@ -78,7 +78,8 @@ final class RegionGenerator {
   }
 
   private void generateClos(int size, Site center, List<Site> hubs) {
-    int podCount = (int) (size * POD_SHARE / POD_SIZE);
+    int podCount =
+        Math.min(size / POD_SIZE, (int) (size * POD_SHARE / POD_SIZE + random.nextDouble()));
     for (int pod = 0; pod < podCount; pod++) {
       Site podCenter = network.pickPosition(center, 30);
       List<Site> aggregation =

@@ -63,7 +63,6 @@ public final class TopologyFiles {
         JsonGenerator json = new JsonFactory().createGenerator(output)) {
       json.setPrettyPrinter(
           new DefaultPrettyPrinter()
-              .withoutSpacesInObjectEntries()
               .withObjectIndenter(DefaultPrettyPrinter.NopIndenter.instance)
               .withArrayIndenter(new DefaultIndenter("", "\n")));
       json.writeStartObject();

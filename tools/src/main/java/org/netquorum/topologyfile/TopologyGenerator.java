@@ -26,11 +26,6 @@ public final class TopologyGenerator {
           new Coordinates(-80.19, 25.76),
           new Coordinates(-74.01, 40.71));
 
-  /** For each region, the earlier regions to which it has long-haul links. */
-  private static final int[][] BACKBONE_NEIGHBORS = {
-    {}, {0}, {0, 1}, {1, 2}, {0, 2, 3}, {2, 3, 4}, {3, 5}, {4, 5, 6}
-  };
-
   private TopologyGenerator() {}
 
   public static TopologyFile generate(int switchCount, int regionCount, Shape shape, long seed) {
@@ -51,7 +46,7 @@ public final class TopologyGenerator {
       List<Site> spines =
           new RegionGenerator(network, random, REGIONS.get(region)).generateRegion(size, shape);
       spinesByRegion.add(spines);
-      for (int neighbor : BACKBONE_NEIGHBORS[region]) {
+      for (int neighbor = 0; neighbor < region; neighbor++) {
         // Long-haul fiber follows roads and railways, so it is longer than the great circle.
         double kilometers = 1.4 * CITIES.get(region).computeKilometers(CITIES.get(neighbor));
         for (Site source : spines) {

@@ -27,12 +27,12 @@ import org.netquorum.topologyfile.TopologyGenerator;
 /**
  * Times path search on one thread, in a network that Zipf-distributed reservations have filled.
  * Arguments: clos, rings, mesh or a topology file; a seed; then candidates, each as {@code
- * maxContractedDegree/landmarkCount}. Candidates must agree on every result.
+ * maxContractedDegree/landmarkCount/optimisticRounds}. Candidates must agree on every result.
  */
 public final class PathSearchBenchmark implements LinkStateTable {
   private static final int RESERVATION_COUNT = 200_000;
   private static final int QUERY_COUNT = 20_000;
-  private static final long MAX_NANOS_PER_RUN = 1_000_000_000L;
+  private static final long MAX_NANOS_PER_RUN = 400_000_000L;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Inventory inventory;
@@ -41,6 +41,12 @@ public final class PathSearchBenchmark implements LinkStateTable {
   private final double[] cumulativeWeights;
   private final long[] freeMbps;
   private final boolean[] down;
+
+  private enum Failure {
+    NONE,
+    BUSIEST_SWITCH,
+    TENTH_OF_LINKS
+  }
 
   private record Request(PathQuery query, int bandwidthMbps) {}
 
@@ -92,17 +98,25 @@ public final class PathSearchBenchmark implements LinkStateTable {
   }
 
   private void runAll(List<String> candidates) {
-    PathFinder reference =
-        createFinder(PathFinders.MAX_CONTRACTED_DEGREE + "/" + PathFinders.LANDMARK_COUNT);
+    PathFinder reference = createFinder(PathFinders.Options.INDEXED);
     int busiestSwitch = fillNetwork(reference);
     List<Request> requests = Stream.generate(this::createRequest).limit(QUERY_COUNT).toList();
     for (String candidate : candidates) {
-      PathFinder finder = createFinder(candidate);
-      for (boolean failed : new boolean[] {false, true}) {
-        for (int link : inventory.getOutgoingLinks(busiestSwitch)) {
-          down[link >> 1] = failed;
+      int[] values = Arrays.stream(candidate.split("/", 3)).mapToInt(Integer::parseInt).toArray();
+      PathFinder finder = createFinder(new PathFinders.Options(values[0], values[1], values[2]));
+      for (Failure failure : Failure.values()) {
+        Random failures = new Random(1);
+        for (int link = 0; link < freeMbps.length; link += 2) {
+          down[link >> 1] =
+              switch (failure) {
+                case NONE -> false;
+                case BUSIEST_SWITCH ->
+                    inventory.getSource(link) == busiestSwitch
+                        || inventory.getTarget(link) == busiestSwitch;
+                case TENTH_OF_LINKS -> failures.nextInt(10) == 0;
+              };
         }
-        System.out.printf("  %-20s", failed ? "busiest switch down:" : "all links up:");
+        System.out.printf("  failure %-15s", failure);
         timeRequests(finder, reference, requests);
         for (int run = 0; run < 3; run++) {
           System.out.print(timeRequests(finder, reference, requests));
@@ -112,12 +126,10 @@ public final class PathSearchBenchmark implements LinkStateTable {
     }
   }
 
-  private PathFinder createFinder(String candidate) {
-    String[] parts = candidate.split("/", 2);
+  private PathFinder createFinder(PathFinders.Options candidate) {
     long startBytes = measureHeapBytes();
     long startNanos = THREADS.getCurrentThreadCpuTime();
-    PathFinder finder =
-        PathFinders.create(inventory, Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
+    PathFinder finder = PathFinders.create(inventory, candidate);
     long buildMillis = (THREADS.getCurrentThreadCpuTime() - startNanos) / 1_000_000;
     finder.findPath(createRequest().query(), this);
     System.out.printf(
