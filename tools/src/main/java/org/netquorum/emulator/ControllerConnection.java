@@ -1,0 +1,274 @@
+package org.netquorum.emulator;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.netty.handler.codec.ByteToMessageDecoder;
+
+/** One OpenFlow connection of a switch. All replies to one read leave in one write. */
+final class ControllerConnection extends ByteToMessageDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerConnection.class);
+  private static final int MAX_DEFERRED_BYTES = 8 << 20;
+  private static final int ONF_EXPERIMENTER = 0x4f4e4600;
+  private static final int ONF_ROLE_STATUS = 1911;
+
+  final EmulatedSwitch device;
+  final int controllerIndex;
+  int role = OpenFlow.ROLE_EQUAL;
+
+  /** The generation of the last accepted MASTER or SLAVE request, or -1. */
+  long generation = -1;
+
+  private final Channel channel;
+  private boolean established;
+  private boolean closed;
+  private long lastReadNanos = System.nanoTime();
+  private @Nullable ByteBuf output;
+
+  /** The requests that wait for the rule change limit, in arrival order. */
+  private @Nullable ByteBuf deferredRequests;
+
+  ControllerConnection(EmulatedSwitch device, int controllerIndex, Channel channel) {
+    this.device = device;
+    this.controllerIndex = controllerIndex;
+    this.channel = channel;
+  }
+
+  boolean isEstablished() {
+    return established && !closed;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the time of the last read, or of the connection attempt if there was none. */
+  long getLastReadNanos() {
+    return lastReadNanos;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    // One version bitmap element that offers only OpenFlow 1.3.
+    startMessage(OpenFlow.HELLO, 16, 0).writeShort(1).writeShort(8).writeInt(1 << OpenFlow.VERSION);
+    flush();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    lastReadNanos = System.nanoTime();
+    while (!closed && input.readableBytes() >= OpenFlow.HEADER_LENGTH) {
+      int offset = input.readerIndex();
+      int length = input.getUnsignedShort(offset + 2);
+      if (length < OpenFlow.HEADER_LENGTH) {
+        close();
+      } else if (length > input.readableBytes()) {
+        return;
+      } else {
+        input.skipBytes(length);
+        receiveMessage(input, offset, length);
+      }
+    }
+    if (closed) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    flush();
+    updateReading();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    updateReading();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn("closing the connection of switch {} to {}: {}",
+          device.network.inventory.getSwitch(device.index).id(), channel.remoteAddress(), cause.toString());
+    }
+    close();
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    close();
+  }
+
+  void close() {
+    if (!closed) {
+      flush();
+      closed = true;
+      deferredRequests = null;
+      device.connections.remove(this);
+      channel.close();
+    }
+  }
+
+  void sendEchoRequest() {
+    startMessage(OpenFlow.ECHO_REQUEST, 8, 0);
+    flush();
+  }
+
+  /** Tells a master that another controller's request has demoted it. */
+  void sendRoleStatus() {
+    startMessage(OpenFlow.EXPERIMENTER, 32, 0).writeInt(ONF_EXPERIMENTER).writeInt(ONF_ROLE_STATUS)
+        .writeInt(role).writeInt(0).writeLong(device.getGeneration());
+    flush();
+  }
+
+  /** Queues a PORT_STATUS with the reason MODIFY until the next {@link #flush}. */
+  void writePortStatus(int link) {
+    MultipartReply.writePort(startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong(2L << 56), device.network, link);
+  }
+
+  void flush() {
+    if (output != null) {
+      ByteBuf messages = output;
+      output = null;
+      channel.writeAndFlush(messages, channel.voidPromise());
+    }
+  }
+
+  /** Stops reading while replies or deferred requests are backed up, which bounds both. */
+  private void updateReading() {
+    boolean reads = channel.isWritable() && (deferredRequests == null || deferredRequests.readableBytes() < MAX_DEFERRED_BYTES);
+    if (reads != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(reads);
+    }
+  }
+
+  private void receiveMessage(ByteBuf input, int offset, int length) {
+    int type = input.getUnsignedByte(offset + 1);
+    if (!established) {
+      receiveHello(input, offset, length);
+    } else if (deferredRequests != null && type != OpenFlow.ECHO_REQUEST) {
+      deferredRequests.writeBytes(input, offset, length);
+    } else if (acquirePermit(type)) {
+      executeRequest(input, offset, length);
+    } else {
+      deferredRequests = Unpooled.buffer().writeBytes(input, offset, length);
+    }
+  }
+
+  /** Returns whether a message may execute now; if not, schedules the deferred requests. */
+  private boolean acquirePermit(int type) {
+    long delayNanos = isCommand(type) ? device.acquireChangePermit() : 0;
+    if (delayNanos > 0) {
+      channel.eventLoop().schedule(this::executeDeferredRequests, Math.max(delayNanos, 1_000_000), TimeUnit.NANOSECONDS);
+    }
+    return delayNanos == 0;
+  }
+
+  private void executeDeferredRequests() {
+    ByteBuf requests = deferredRequests;
+    if (requests == null) {
+      return;
+    }
+    while (requests.isReadable() && acquirePermit(requests.getUnsignedByte(requests.readerIndex() + 1))) {
+      int offset = requests.readerIndex();
+      int length = requests.getUnsignedShort(offset + 2);
+      executeRequest(requests.skipBytes(length), offset, length);
+    }
+    deferredRequests = requests.isReadable() ? requests.discardSomeReadBytes() : null;
+    flush();
+    updateReading();
+  }
+
+  private void receiveHello(ByteBuf input, int offset, int length) {
+    boolean hasBitmap = length >= 16 && input.getShort(offset + 8) == 1;
+    boolean compatible = hasBitmap
+        ? (input.getInt(offset + 12) & 1 << OpenFlow.VERSION) != 0
+        : input.getUnsignedByte(offset) >= OpenFlow.VERSION;
+    if (compatible && input.getByte(offset + 1) == OpenFlow.HELLO) {
+      established = true;
+      device.connections.add(this);
+    } else {
+      writeError(ErrorCode.HELLO_INCOMPATIBLE, input, offset, length);
+      close();
+    }
+  }
+
+  private void executeRequest(ByteBuf input, int offset, int length) {
+    int type = input.getUnsignedByte(offset + 1);
+    int outputOffset = output == null ? 0 : output.writerIndex();
+    try {
+      ErrorCode.BAD_VERSION.require(input.getByte(offset) == OpenFlow.VERSION);
+      if (isCommand(type)) {
+        executeCommand(type, input, offset, length);
+      } else {
+        answerRequest(type, input, offset, length);
+      }
+    } catch (ErrorCode.RejectedException exception) {
+      if (isCommand(type)) {
+        device.network.recorder.countRejectedCommand();
+      }
+      getOutput().writerIndex(outputOffset);
+      writeError(exception.error, input, offset, length);
+    }
+  }
+
+  private void executeCommand(int type, ByteBuf input, int offset, int length) {
+    ErrorCode.IS_SLAVE.require(role != OpenFlow.ROLE_SLAVE);
+    if (type == OpenFlow.FLOW_MOD) {
+      TableCommands.applyFlowMod(this, input, offset, length, EventRecorder.getTimeMicros());
+    } else {
+      TableCommands.applyMeterMod(this, input, offset, length, EventRecorder.getTimeMicros());
+    }
+    device.network.recorder.countAcceptedCommand();
+  }
+
+  private void answerRequest(int type, ByteBuf input, int offset, int length) {
+    int xid = input.getInt(offset + 4);
+    switch (type) {
+      case OpenFlow.ECHO_REQUEST -> startMessage(OpenFlow.ECHO_REPLY, length, xid).writeBytes(input, offset + 8, length - 8);
+      case OpenFlow.BARRIER_REQUEST -> startMessage(OpenFlow.BARRIER_REPLY, 8, xid);
+      case OpenFlow.MULTIPART_REQUEST -> MultipartReply.writeReply(device, input, offset, length, getOutput());
+      case OpenFlow.ROLE_REQUEST -> {
+        ErrorCode.BAD_LENGTH.require(length == 24);
+        device.requestRole(this, input.getInt(offset + 8), input.getLong(offset + 16));
+        startMessage(OpenFlow.ROLE_REPLY, 24, xid).writeInt(role).writeInt(0).writeLong(device.getGeneration());
+      }
+      // No buffers, one table, and the capabilities FLOW_STATS and PORT_STATS.
+      case OpenFlow.FEATURES_REQUEST -> startMessage(OpenFlow.FEATURES_REPLY, 32, xid)
+          .writeLong(device.network.inventory.getSwitch(device.index).dpid()).writeInt(0).writeInt(1 << 24).writeInt(5).writeInt(0);
+      case OpenFlow.GET_CONFIG_REQUEST -> startMessage(OpenFlow.GET_CONFIG_REPLY, 12, xid).writeInt(0);
+      case OpenFlow.HELLO, OpenFlow.ERROR, OpenFlow.ECHO_REPLY, OpenFlow.SET_CONFIG -> {}
+      case OpenFlow.EXPERIMENTER -> throw new ErrorCode.RejectedException(ErrorCode.BAD_EXPERIMENTER);
+      default -> throw new ErrorCode.RejectedException(ErrorCode.BAD_MESSAGE_TYPE);
+    }
+  }
+
+  private static boolean isCommand(int type) {
+    return type == OpenFlow.FLOW_MOD || type == OpenFlow.METER_MOD;
+  }
+
+  private void writeError(ErrorCode error, ByteBuf input, int offset, int length) {
+    int copiedLength = Math.min(length, 64);
+    startMessage(OpenFlow.ERROR, 12 + copiedLength, input.getInt(offset + 4))
+        .writeShort(error.type).writeShort(error.code).writeBytes(input, offset, copiedLength);
+  }
+
+  private ByteBuf startMessage(int type, int length, int xid) {
+    return OpenFlow.writeHeader(getOutput(), type, length, xid);
+  }
+
+  private ByteBuf getOutput() {
+    if (output == null) {
+      output = channel.alloc().ioBuffer(256);
+    }
+    return output;
+  }
+}

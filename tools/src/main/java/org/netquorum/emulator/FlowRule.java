@@ -1,0 +1,52 @@
+package org.netquorum.emulator;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.emulator.wire.Rule;
+
+/** An entry of a flow table. A modification replaces the entry. */
+final class FlowRule {
+  final FlowMatch match;
+  final int priority;
+  final long cookie;
+  final FlowActions actions;
+  final long timeMicros;
+
+  /** The next entry of the same {@link FlowTable} bucket. */
+  @Nullable FlowRule next;
+
+  /** The traffic that {@link TrafficModel} currently attributes to this rule's output. */
+  long rateKbps;
+
+  FlowRule(FlowMatch match, int priority, long cookie, FlowActions actions, long timeMicros) {
+    this.match = match;
+    this.priority = priority;
+    this.cookie = cookie;
+    this.actions = actions;
+    this.timeMicros = timeMicros;
+  }
+
+  /** Returns the matched label, or 0 if the rule matches none. */
+  int getInLabel() {
+    return Math.max(0, match.label());
+  }
+
+  Rule toMessage() {
+    return Rule.newBuilder()
+        .setCookie(cookie)
+        .setPriority(priority)
+        .setInPort(match.inPort() == FlowMatch.WILDCARD ? 0 : match.inPort())
+        .setInLabel(getInLabel())
+        .setVlan(Math.max(0, match.vlan()) & ~FlowMatch.VLAN_PRESENT)
+        .setIpv4Source(match.source())
+        .setIpv4SourceMask(match.sourceMask())
+        .setIpv4Destination(match.destination())
+        .setIpv4DestinationMask(match.destinationMask())
+        .setMeterId(actions.meterId())
+        .setPushesLabel(actions.pushesLabel())
+        .setPopsLabel(actions.popsLabel())
+        .setOutLabel(actions.outLabel())
+        .setOutPort(actions.outPort())
+        .setTimeUs(timeMicros)
+        .build();
+  }
+}

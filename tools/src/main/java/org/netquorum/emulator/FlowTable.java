@@ -1,0 +1,107 @@
+package org.netquorum.emulator;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One flow table, hashed by (in_port, label). Each bucket is a list in descending priority. */
+final class FlowTable {
+  private final Long2ObjectOpenHashMap<FlowRule> buckets = new Long2ObjectOpenHashMap<>(4);
+  private int ruleCount;
+
+  int getRuleCount() {
+    return ruleCount;
+  }
+
+  /** Adds a rule; the table must hold none with the same match and priority. */
+  void addRule(FlowRule rule) {
+    long key = createKey(rule.match.inPort(), rule.match.label());
+    FlowRule previous = buckets.get(key);
+    if (previous == null || previous.priority <= rule.priority) {
+      rule.next = previous;
+      buckets.put(key, rule);
+    } else {
+      while (previous.next != null && previous.next.priority > rule.priority) {
+        previous = previous.next;
+      }
+      rule.next = previous.next;
+      previous.next = rule;
+    }
+    ruleCount++;
+  }
+
+  /** Removes a rule that the table holds. */
+  void removeRule(FlowRule rule) {
+    long key = createKey(rule.match.inPort(), rule.match.label());
+    FlowRule previous = buckets.get(key);
+    if (previous != rule) {
+      while (Objects.requireNonNull(previous).next != rule) {
+        previous = previous.next;
+      }
+      previous.next = rule.next;
+    } else if (rule.next == null) {
+      buckets.remove(key);
+    } else {
+      buckets.put(key, rule.next);
+    }
+    ruleCount--;
+  }
+
+  /** Returns the rule with exactly this match and priority. */
+  @Nullable FlowRule findRule(FlowMatch match, int priority) {
+    FlowRule rule = getBucket(match.inPort(), match.label());
+    while (rule != null && !(rule.priority == priority && rule.match.equals(match))) {
+      rule = rule.next;
+    }
+    return rule;
+  }
+
+  /** Returns the highest-priority rule whose match has exactly this port and label. */
+  @Nullable FlowRule getBucket(int inPort, int label) {
+    return buckets.get(createKey(inPort, label));
+  }
+
+  /** Returns the highest-priority rule that matches the packet. */
+  @Nullable FlowRule matchPacket(FlowMatch packet) {
+    FlowRule best = matchBucket(packet.inPort(), packet.label(), packet, null);
+    best = matchBucket(FlowMatch.WILDCARD, packet.label(), packet, best);
+    best = matchBucket(packet.inPort(), FlowMatch.WILDCARD, packet, best);
+    return matchBucket(FlowMatch.WILDCARD, FlowMatch.WILDCARD, packet, best);
+  }
+
+  /** Visits all rules; {@code visitor} must not add or remove any. */
+  void forEachRule(Consumer<FlowRule> visitor) {
+    for (FlowRule first : buckets.values()) {
+      for (FlowRule rule = first; rule != null; rule = rule.next) {
+        visitor.accept(rule);
+      }
+    }
+  }
+
+  List<FlowRule> selectRules(Predicate<FlowRule> filter) {
+    List<FlowRule> selected = new ArrayList<>();
+    forEachRule(rule -> {
+      if (filter.test(rule)) {
+        selected.add(rule);
+      }
+    });
+    return selected;
+  }
+
+  private @Nullable FlowRule matchBucket(int inPort, int label, FlowMatch packet, @Nullable FlowRule best) {
+    for (FlowRule rule = getBucket(inPort, label); rule != null; rule = rule.next) {
+      if ((best == null || rule.priority > best.priority) && rule.match.covers(packet)) {
+        return rule;
+      }
+    }
+    return best;
+  }
+
+  private static long createKey(int inPort, int label) {
+    return (long) inPort << 32 | Integer.toUnsignedLong(label);
+  }
+}
