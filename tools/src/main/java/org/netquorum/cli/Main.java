@@ -26,7 +26,11 @@ public final class Main {
           BenchCommand.class,
           CheckCommand.class,
           InitCommand.class,
+          DemoCommand.class,
+          LocalCommand.class,
+          EmulatorCommand.class,
           // Client commands.
+          TraceCommand.class,
           ReservationCommands.Reserve.class,
           ReservationCommands.Resize.class,
           ReservationCommands.Release.class,

@@ -40,8 +40,8 @@ public final class StartupTraining {
       server.start();
       ClusterFile.ControllerEntry controller =
           new ClusterFile.ControllerEntry(
-              "c1", "region", "http://127.0.0.1:" + server.getPort(), "", 0, null);
-      new ClusterFile(List.of(controller), List.of(), "", null, null, null, null, null)
+              "c1", "region", "http://127.0.0.1:" + server.getPort(), "127.0.0.1:6653", 0, null);
+      new ClusterFile(List.of(controller), List.of(), "topology.json", null, null, null, null)
           .write(directory);
       String reserve = "reserve r --source a --destination b --bandwidth-mbps 1 --max-delay-us 1";
       for (String line :

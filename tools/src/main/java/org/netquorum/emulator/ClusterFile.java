@@ -1,16 +1,17 @@
 package org.netquorum.emulator;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import static org.netquorum.config.JsonFiles.requireField;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.client.ClientBuilder;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.config.JsonFiles;
 
 /**
  * The content of {@code cluster.json}: the addresses of the controllers and emulators of a cluster.
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param wanFile the round-trip times that are added between regions, or null
  * @param authorityFile the PEM certificate of the cluster's authority, or null without TLS
  * @param tokenFile a file that contains one API token, or null without tokens
- * @param certificateFile the PEM certificate of the emulators and their clients, or null
- * @param privateKeyFile the PEM key of {@code certificateFile}, or null
+ * @param switchDirectory the switch credentials that {@code init} writes, or null without TLS
  */
 public record ClusterFile(
     List<ControllerEntry> controllers,
@@ -31,15 +31,9 @@ public record ClusterFile(
     @Nullable String wanFile,
     @Nullable String authorityFile,
     @Nullable String tokenFile,
-    @Nullable String certificateFile,
-    @Nullable String privateKeyFile) {
+    @Nullable String switchDirectory) {
   public static final String FILE_NAME = "cluster.json";
 
-  static final ObjectMapper MAPPER =
-      new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /**
    * A controller process.
@@ -96,7 +90,7 @@ public record ClusterFile(
     if (!Files.isRegularFile(path)) {
       throw new IOException(path + " does not exist; \"local up\" creates it");
     }
-    ClusterFile file = readJson(path, ClusterFile.class);
+    ClusterFile file = JsonFiles.read(path, ClusterFile.class);
     return new ClusterFile(
         file.controllers,
         file.emulators,
@@ -104,14 +98,13 @@ public record ClusterFile(
         resolvePath(directory, file.wanFile),
         resolvePath(directory, file.authorityFile),
         resolvePath(directory, file.tokenFile),
-        resolvePath(directory, file.certificateFile),
-        resolvePath(directory, file.privateKeyFile));
+        resolvePath(directory, file.switchDirectory));
   }
 
   /** Replaces {@code directory/cluster.json} atomically. */
   public void write(Path directory) throws IOException {
     Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
-    MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), this);
+    JsonFiles.write(this, temporaryFile);
     Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -123,8 +116,7 @@ public record ClusterFile(
         wanFile,
         authorityFile,
         tokenFile,
-        certificateFile,
-        privateKeyFile);
+        switchDirectory);
   }
 
   /** Returns the entry, or throws {@link IllegalArgumentException} for an unknown id. */
@@ -136,29 +128,11 @@ public record ClusterFile(
             () -> new IllegalArgumentException("controller \"" + id + "\" is not in " + FILE_NAME));
   }
 
-  /** Reads a JSON file; the message of a failure names the file, the position and the cause. */
-  static <T> T readJson(Path path, Class<T> type) throws IOException {
-    try {
-      T value = MAPPER.readValue(path.toFile(), type);
-      if (value == null) {
-        throw new IOException(path + ": expected a JSON object, found null");
-      }
-      return value;
-    } catch (JsonProcessingException exception) {
-      String position =
-          exception.getLocation() == null ? "" : ":" + exception.getLocation().getLineNr();
-      String cause =
-          exception.getCause() instanceof IllegalArgumentException invalid
-              ? invalid.getMessage()
-              : exception.getOriginalMessage();
-      throw new IOException(path + position + ": " + cause, exception);
-    }
-  }
-
-  static void requireField(String name, @Nullable Object value) {
-    if (value == null) {
-      throw new IllegalArgumentException(name + " is missing");
-    }
+  /** Returns the builder of an API client for all controllers, with the cluster's credentials. */
+  public ClientBuilder createClientBuilder() throws IOException {
+    return NetquorumClient.newBuilder(controllers.stream().map(controller -> URI.create(controller.apiUrl())).toList())
+        .setAuthorityCertificate(authorityFile == null ? null : Path.of(authorityFile))
+        .setToken(tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip());
   }
 
   private static @Nullable String resolvePath(Path directory, @Nullable String path) {

@@ -1,71 +1,229 @@
 package org.netquorum.emulator;
 
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.netquorum.api.Reservation;
-import org.netquorum.emulator.wire.*;
+import org.netquorum.emulator.wire.DumpPage;
+import org.netquorum.emulator.wire.DumpRequest;
+import org.netquorum.emulator.wire.Empty;
+import org.netquorum.emulator.wire.EmulatorStatus;
+import org.netquorum.emulator.wire.Event;
+import org.netquorum.emulator.wire.EventLog;
+import org.netquorum.emulator.wire.EventPage;
+import org.netquorum.emulator.wire.EventRequest;
+import org.netquorum.emulator.wire.Failure;
+import org.netquorum.emulator.wire.FlapStorm;
+import org.netquorum.emulator.wire.Packet;
+import org.netquorum.emulator.wire.PacketBatch;
+import org.netquorum.emulator.wire.RuleLimit;
+import org.netquorum.emulator.wire.SwitchTables;
+import org.netquorum.emulator.wire.Trace;
+import org.netquorum.emulator.wire.TraceBatch;
+import org.netquorum.model.Inventory;
+import java.net.Inet4Address;
+import java.nio.ByteBuffer;
+import org.netquorum.api.Match;
+import org.netquorum.emulator.wire.EmulatorServiceGrpc.EmulatorServiceStub;
 
-/** One facade over all emulator processes of a cluster. Thread-safe. */
+/**
+ * One facade over all emulator processes of a cluster. Thread-safe. A failed call throws a {@code
+ * CompletionException} whose cause names the process. Times are microseconds since 1970.
+ */
 public final class EmulatorClient implements AutoCloseable {
+  /** Bounds the time for which one call occupies the event loop of the switches. */
+  private static final int MAX_TRACE_BATCH_SIZE = 1000;
+
+  /** Lets a storm request reach all processes before the storm begins. */
+  private static final long STORM_START_DELAY_MICROS = 50_000;
+
+  private final NetworkLayout layout;
+  private final ControlChannels channels;
+  private final List<FailureQueue> failureQueues;
+
   /** Reads one event log of all processes. Not thread-safe. */
-  public interface EventCursor {
+  public final class EventCursor {
+    private final EventLog log;
+    private final long[] sequences = new long[channels.getEmulatorCount()];
+
+    private EventCursor(EventLog log) {
+      this.log = log;
+    }
+
     /** Passes the new events, in order per switch; returns how many were overwritten unread. */
-    long readEvents(Consumer<Event> consumer);
+    public long readEvents(Consumer<Event> consumer) {
+      long lostCount = 0;
+      List<CompletableFuture<EventPage>> firstPages = IntStream.range(0, sequences.length).mapToObj(this::requestPage).toList();
+      for (int index = 0; index < sequences.length; index++) {
+        EventPage page = firstPages.get(index).join();
+        long endSequence = page.getEndSequence();
+        while (true) {
+          page.getEventsList().forEach(consumer);
+          lostCount += page.getLostCount();
+          sequences[index] = page.getNextSequence();
+          if (sequences[index] >= endSequence || page.getEventsCount() == 0) {
+            break;
+          }
+          page = requestPage(index).join();
+        }
+      }
+      return lostCount;
+    }
 
     /** Skips all events recorded so far. */
-    void skipToEnd();
+    public void skipToEnd() {
+      Arrays.fill(sequences, -1);
+      readEvents(_ -> {});
+    }
+
+    private CompletableFuture<EventPage> requestPage(int emulatorIndex) {
+      EventRequest request = EventRequest.newBuilder().setLog(log).setSequence(sequences[emulatorIndex]).build();
+      return channels.callEmulator(emulatorIndex, (stub, observer) -> stub.readEvents(request, observer));
+    }
   }
 
+  private EmulatorClient(NetworkLayout layout, ControlChannels channels) {
+    this.layout = layout;
+    this.channels = channels;
+    failureQueues = IntStream.range(0, channels.getEmulatorCount()).mapToObj(index -> new FailureQueue(channels, index)).toList();
+  }
+
+  /** Reads the cluster's topology file; connections open on first use. */
   public static EmulatorClient connect(ClusterFile cluster) throws IOException {
-    return new EmulatorClient();
-  }
-
-  /** Returns the sums over all processes. */
-  public EmulatorStatus getStatus() {
-    throw new UnsupportedOperationException();
-  }
-
-  /**
-   * Fails or repairs a link at both ends. Calls apply in order. The result is the time in
-   * microseconds since 1970.
-   */
-  public CompletableFuture<Long> setLinkUp(String switchId, int port, boolean up) {
-    throw new UnsupportedOperationException();
-  }
-
-  public CompletableFuture<Long> setSwitchUp(String switchId, boolean up) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Flaps the links (indexes into the topology file's links), and returns at once. */
-  public void startFlapStorm(List<Integer> linkIndexes, int eventsPerSecond, long durationMillis) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void setRuleLimit(int changesPerSecond) {
-    throw new UnsupportedOperationException();
+    return new EmulatorClient(NetworkLayout.read(cluster), new ControlChannels(cluster.emulators()));
   }
 
   /** Returns a packet that the reservation's ingress rule must match. */
   public static Packet createPacket(Reservation reservation) {
-    throw new UnsupportedOperationException();
+    Match match = reservation.getMatch();
+    return Packet.newBuilder().setSwitch(reservation.getSource()).setLabel(reservation.getBindingLabel())
+        .setInPort(match.getInPort()).setVlan(match.getVlan())
+        .setIpv4Source(parseIpv4(match.getIpv4Source())).setIpv4Destination(parseIpv4(match.getIpv4Destination())).build();
   }
 
+  /** Returns the address of a literal or a prefix, or 0 for an empty string. */
+  public static int parseIpv4(String text) {
+    return text.isEmpty() ? 0 : ByteBuffer.wrap(Inet4Address.ofLiteral(text.replaceFirst("/.*", "")).getAddress()).getInt();
+  }
+
+  /** Returns the sums over all processes. */
+  public EmulatorStatus getStatus() {
+    EmulatorStatus.Builder total = EmulatorStatus.newBuilder();
+    for (EmulatorStatus status : this.<EmulatorStatus>callAll((stub, observer) -> stub.getStatus(Empty.getDefaultInstance(), observer))) {
+      total.setSwitchCount(total.getSwitchCount() + status.getSwitchCount())
+          .setConnectedSwitchCount(total.getConnectedSwitchCount() + status.getConnectedSwitchCount())
+          .setMasteredSwitchCount(total.getMasteredSwitchCount() + status.getMasteredSwitchCount())
+          .setConnectionCount(total.getConnectionCount() + status.getConnectionCount())
+          .setRuleCount(total.getRuleCount() + status.getRuleCount())
+          .setMeterCount(total.getMeterCount() + status.getMeterCount())
+          .setAcceptedCommandCount(total.getAcceptedCommandCount() + status.getAcceptedCommandCount())
+          .setRejectedCommandCount(total.getRejectedCommandCount() + status.getRejectedCommandCount())
+          .setPortEventCount(total.getPortEventCount() + status.getPortEventCount());
+    }
+    return total.build();
+  }
+
+  /**
+   * Fails or repairs a link at both ends. Calls apply in order and are batched. The result, once
+   * both ends have changed, is the time at which the first did.
+   */
+  public CompletableFuture<Long> setLinkUp(String switchId, int port, boolean up) {
+    if (port == 0) {
+      throw new IllegalArgumentException("port 0 of switch \"" + switchId + "\" has no link");
+    }
+    return applyFailure(Failure.newBuilder().setSwitch(switchId).setPort(port).setUp(up).build());
+  }
+
+  /** Fails a switch, or starts it with empty tables; otherwise as {@link #setLinkUp}. */
+  public CompletableFuture<Long> setSwitchUp(String switchId, boolean up) {
+    return applyFailure(Failure.newBuilder().setSwitch(switchId).setUp(up).build());
+  }
+
+  /** Flaps the links (indexes into the topology file's links), and returns at once. */
+  public void startFlapStorm(List<Integer> linkIndexes, int eventsPerSecond, long durationMillis) {
+    FlapStorm storm = FlapStorm.newBuilder().addAllLinkIndexes(linkIndexes).setEventsPerSecond(eventsPerSecond)
+        .setDurationMs(durationMillis).setStartTimeUs(EventRecorder.getTimeMicros() + STORM_START_DELAY_MICROS).build();
+    this.<Empty>callAll((stub, observer) -> stub.startFlapStorm(storm, observer));
+  }
+
+  /** Limits the rule and meter changes of each switch; 0 removes the limit. */
+  public void setRuleLimit(int changesPerSecond) {
+    RuleLimit limit = RuleLimit.newBuilder().setChangesPerSecond(changesPerSecond).build();
+    this.<Empty>callAll((stub, observer) -> stub.setRuleLimit(limit, observer));
+  }
+
+  /** Returns one trace per packet. Each process reads its tables when the packet reaches it. */
   public List<Trace> tracePackets(List<Packet> packets) {
-    throw new UnsupportedOperationException();
+    List<Trace> traces = new ArrayList<>();
+    for (int start = 0; start < packets.size(); start += MAX_TRACE_BATCH_SIZE) {
+      List<Trace.Builder> batch = packets.subList(start, Math.min(packets.size(), start + MAX_TRACE_BATCH_SIZE)).stream()
+          .map(packet -> Trace.newBuilder().setOutcome(Trace.Outcome.FORWARDED).setNextPacket(packet)).toList();
+      while (batch.stream().anyMatch(Trace.Builder::hasNextPacket)) {
+        advanceTraces(batch);
+      }
+      batch.forEach(trace -> traces.add(trace.build()));
+    }
+    return traces;
   }
 
+  /** Passes the tables of every switch. Each switch is read atomically, the network is not. */
   public void dumpTables(Consumer<SwitchTables> consumer) {
-    throw new UnsupportedOperationException();
+    for (int index = 0; index < channels.getEmulatorCount(); index++) {
+      DumpPage page = DumpPage.getDefaultInstance();
+      do {
+        DumpRequest request = DumpRequest.newBuilder().setOffset(page.getNextOffset()).build();
+        page = channels.<DumpPage>callEmulator(index, (stub, observer) -> stub.dumpTables(request, observer)).join();
+        page.getSwitchesList().forEach(consumer);
+      } while (page.getNextOffset() != 0);
+    }
   }
 
   /** Returns a cursor at the start of the log. */
   public EventCursor openEventCursor(EventLog log) {
-    throw new UnsupportedOperationException();
+    return new EventCursor(log);
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    channels.close();
+  }
+
+  private synchronized CompletableFuture<Long> applyFailure(Failure failure) {
+    Inventory inventory = layout.inventory;
+    IntStream neighbors = Arrays.stream(NetworkLayout.resolveLinks(inventory, failure)).map(inventory::getTarget);
+    return IntStream.concat(IntStream.of(inventory.findSwitch(failure.getSwitch())), neighbors)
+        .map(layout::getEmulatorIndex).distinct()
+        .mapToObj(index -> failureQueues.get(index).addFailure(failure))
+        .reduce(CompletableFuture.completedFuture(Long.MAX_VALUE), (first, second) -> first.thenCombine(second, Math::min));
+  }
+
+  /** Continues each unfinished trace through one process. */
+  private void advanceTraces(List<Trace.Builder> traces) {
+    Map<Integer, List<Trace.Builder>> tracesByEmulator = traces.stream().filter(Trace.Builder::hasNextPacket)
+        .collect(Collectors.groupingBy(trace -> layout.getEmulatorIndex(NetworkLayout.resolveSwitch(layout.inventory, trace.getNextPacket().getSwitch()))));
+    List<Runnable> completions = new ArrayList<>();
+    tracesByEmulator.forEach((emulatorIndex, group) -> {
+      PacketBatch request = PacketBatch.newBuilder().addAllPackets(group.stream().map(Trace.Builder::getNextPacket).toList()).build();
+      CompletableFuture<TraceBatch> response = channels.callEmulator(emulatorIndex, (stub, observer) -> stub.tracePackets(request, observer));
+      completions.add(() -> {
+        for (int index = 0; index < group.size(); index++) {
+          PacketTracer.appendTrace(group.get(index), response.join().getTraces(index));
+        }
+      });
+    });
+    completions.forEach(Runnable::run);
+  }
+
+  private <R> List<R> callAll(BiConsumer<EmulatorServiceStub, StreamObserver<R>> call) {
+    List<CompletableFuture<R>> responses = IntStream.range(0, channels.getEmulatorCount()).mapToObj(index -> channels.callEmulator(index, call)).toList();
+    return responses.stream().map(CompletableFuture::join).toList();
+  }
 }

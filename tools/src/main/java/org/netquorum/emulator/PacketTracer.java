@@ -64,6 +64,9 @@ final class PacketTracer {
       }
     }
     trace.setOutcome(continuation.getOutcome());
+    if (continuation.hasNextPacket()) {
+      trace.setNextPacket(continuation.getNextPacket());
+    }
   }
 
   private static boolean containsArrival(List<TraceHop> hops, TraceHop arrival) {

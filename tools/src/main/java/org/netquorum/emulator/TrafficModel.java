@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import org.netquorum.model.Inventory;
-import it.unimi.dsi.fastutil.longs.LongConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Derives link rates from the rules, without packets. A rule with a meter offers the meter's rate,

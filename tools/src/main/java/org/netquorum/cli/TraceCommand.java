@@ -1,0 +1,86 @@
+package org.netquorum.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.Packet;
+import org.netquorum.emulator.wire.Trace;
+import org.netquorum.emulator.wire.TraceHop;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.io.PrintWriter;
+import org.netquorum.api.GetReservationRequest;
+
+@Command(name = "trace", description = "Trace a packet through the flow tables of the emulated switches. Fails unless it is delivered.")
+@SuppressWarnings("NullAway.Init")
+final class TraceCommand extends ClientCommand<Trace> {
+  @Parameters(index = "0", arity = "0..1", paramLabel = "ID", description = "Trace a packet of this reservation.")
+  private @Nullable String reservationId;
+
+  @Option(names = "--switch", paramLabel = "SWITCH", description = "Instead of ID: the switch that receives the packet.")
+  private @Nullable String switchId;
+
+  @Option(names = "--in-port", paramLabel = "PORT", description = "Default: the LOCAL port.")
+  private int inPort;
+
+  @Option(names = "--label", paramLabel = "LABEL", description = "The MPLS label. Default: none.")
+  private int label;
+
+  @Option(names = "--vlan", paramLabel = "VLAN", description = "Default: untagged.")
+  private int vlan;
+
+  @Option(names = "--ipv4-source", paramLabel = "ADDRESS", description = "Default: 0.0.0.0.")
+  private String source = "";
+
+  @Option(names = "--ipv4-destination", paramLabel = "ADDRESS", description = "Default: 0.0.0.0.")
+  private String destination = "";
+
+  @Override
+  Trace sendRequest(NetquorumClient client) throws IOException {
+    Path directory = command.findOption("--directory").getValue();
+    if (directory == null) {
+      throw new IllegalArgumentException("--directory is required, since cluster.json lists the emulators");
+    }
+    Packet packet = createPacket(client);
+    try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
+      return emulators.tracePackets(List.of(packet)).getFirst();
+    }
+  }
+
+  @Override
+  void printResponse(Trace trace, PrintWriter output) {
+    Table table = new Table("SWITCH", "IN_PORT", "IN_LABEL", "OUT_PORT", "OUT_LABEL", "METER_KBPS");
+    for (TraceHop hop : trace.getHopsList()) {
+      table.addRow(hop.getSwitch(), formatValue(hop.getInPort(), "LOCAL"), formatValue(hop.getInLabel(), ""),
+          formatValue(hop.getOutPort(), hop.getRuleTimeUs() == 0 ? "" : "LOCAL"), formatValue(hop.getOutLabel(), ""), formatValue((int) hop.getMeterKbps(), ""));
+    }
+    table.print(output);
+    output.println(trace.getOutcome() + " at " + Table.escapeText(trace.getHopsList().getLast().getSwitch()));
+  }
+
+  @Override
+  int getExitCode(Trace trace) {
+    return trace.getOutcome() == Trace.Outcome.DELIVERED ? 0 : 1;
+  }
+
+  private Packet createPacket(NetquorumClient client) {
+    Packet fields = Packet.newBuilder().setInPort(inPort).setLabel(label).setVlan(vlan)
+        .setIpv4Source(EmulatorClient.parseIpv4(source)).setIpv4Destination(EmulatorClient.parseIpv4(destination)).build();
+    if (reservationId != null && switchId == null && fields.equals(Packet.getDefaultInstance())) {
+      return EmulatorClient.createPacket(client.getReservation(GetReservationRequest.newBuilder().setId(reservationId).build()));
+    }
+    if (reservationId != null || switchId == null) {
+      throw new IllegalArgumentException("pass either a reservation ID, or --switch with the packet's fields");
+    }
+    return fields.toBuilder().setSwitch(switchId).build();
+  }
+
+  private static String formatValue(int value, String zeroText) {
+    return value == 0 ? zeroText : Integer.toUnsignedString(value);
+  }
+}

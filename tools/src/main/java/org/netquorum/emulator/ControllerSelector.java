@@ -1,0 +1,73 @@
+package org.netquorum.emulator;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.netquorum.model.Inventory;
+import org.netquorum.emulator.ClusterFile.ControllerEntry;
+
+/** Chooses the controllers of each switch: two in its region and one in the nearest other. */
+final class ControllerSelector {
+  static final int TARGET_COUNT = 3;
+
+  private final Inventory inventory;
+  private final List<ControllerEntry> controllers;
+  private final WanFile wan;
+  private final List<String> regions;
+
+  /** The number of earlier switches with the same home region. */
+  private final int[] ordinals;
+
+  ControllerSelector(Inventory inventory, List<ControllerEntry> controllers, WanFile wan) {
+    this.inventory = inventory;
+    this.controllers = controllers;
+    this.wan = wan;
+    regions = controllers.stream().map(ControllerEntry::region).distinct().toList();
+    ordinals = new int[inventory.getSwitchCount()];
+    Object2IntOpenHashMap<String> switchCounts = new Object2IntOpenHashMap<>();
+    Arrays.setAll(ordinals, index -> switchCounts.addTo(getHomeRegion(index), 1));
+  }
+
+  /** Returns the switch's region; switches of regions without a controller are spread evenly. */
+  String getHomeRegion(int switchIndex) {
+    String region = inventory.getSwitch(switchIndex).region();
+    return regions.contains(region) ? region : regions.get((int) ((long) switchIndex * regions.size() / ordinals.length));
+  }
+
+  /** Returns the indexes of all controllers: the switch's regular targets, then its fallbacks. */
+  int[] orderControllers(int switchIndex) {
+    String homeRegion = getHomeRegion(switchIndex);
+    List<String> orderedRegions = new ArrayList<>(regions);
+    Collections.rotate(orderedRegions, -regions.indexOf(homeRegion));
+    orderedRegions.sort(Comparator.comparingLong(region -> wan.getDelayNanos(homeRegion, region)));
+    List<Integer> order = listControllers(homeRegion, ordinals[switchIndex]);
+    int localCount = order.size();
+    int cycle = ordinals[switchIndex] / localCount;
+    // Varying the second and third targets spreads a failed owner's switches over all the others.
+    Collections.rotate(order.subList(1, localCount), -cycle);
+    for (String region : orderedRegions.subList(1, regions.size())) {
+      order.addAll(listControllers(region, ordinals[switchIndex] + cycle));
+    }
+    if (localCount >= TARGET_COUNT && order.size() > localCount) {
+      Collections.swap(order, TARGET_COUNT - 1, localCount);
+    }
+    return order.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  long getDelayNanos(int switchIndex, int controllerIndex) {
+    return wan.getDelayNanos(getHomeRegion(switchIndex), controllers.get(controllerIndex).region());
+  }
+
+  private List<Integer> listControllers(String region, int rotation) {
+    List<Integer> indexes = IntStream.range(0, controllers.size())
+        .filter(index -> controllers.get(index).region().equals(region))
+        .boxed().collect(Collectors.toCollection(ArrayList::new));
+    Collections.rotate(indexes, -rotation);
+    return indexes;
+  }
+}

@@ -1,0 +1,135 @@
+package org.netquorum.emulator;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one switch connected to its regular controllers. While none of them responds, one more
+ * connection tries the other controllers in turn.
+ */
+final class SwitchConnector {
+  /** As in Open vSwitch: an idle connection is probed after 5 s, and closed after 10 s. */
+  private static final long IDLE_PROBE_NANOS = 5_000_000_000L;
+
+  /** A switch that hears from no controller probes after 1 s, and dials a fallback after 2 s. */
+  private static final long SILENCE_PROBE_NANOS = 1_000_000_000L;
+
+  private static final long MIN_BACKOFF_NANOS = 100_000_000L;
+  private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
+
+  /** The time that an unneeded fallback connection has to become the master. */
+  private static final long FALLBACK_LINGER_NANOS = 10_000_000_000L;
+
+  private final EmulatedSwitch device;
+  private final ControllerDialer dialer;
+  private final int[] controllerOrder;
+  private final Target[] regularTargets;
+  private final Target fallback = new Target();
+  private int fallbackCount;
+  private long fallbackNeededNanos;
+
+  SwitchConnector(EmulatedSwitch device, ControllerDialer dialer, int[] controllerOrder) {
+    this.device = device;
+    this.dialer = dialer;
+    this.controllerOrder = controllerOrder;
+    regularTargets = new Target[Math.min(ControllerSelector.TARGET_COUNT, controllerOrder.length)];
+    Arrays.setAll(regularTargets, _ -> new Target());
+    device.failureListener = () -> {
+      Arrays.stream(regularTargets).forEach(Target::resetConnection);
+      fallback.resetConnection();
+    };
+  }
+
+  void maintainConnections(long nowNanos) {
+    if (!device.network.isSwitchUp(device.index)) {
+      return;
+    }
+    long silenceNanos = Long.MAX_VALUE;
+    boolean awaitsDial = false;
+    for (int index = 0; index < regularTargets.length; index++) {
+      Target target = regularTargets[index];
+      if (target.isDialDue(nowNanos)) {
+        awaitsDial |= !target.dialController(controllerOrder[index], nowNanos) && dialer.isReachable(controllerOrder[index]);
+      }
+      silenceNanos = Math.min(silenceNanos, target.getSilenceNanos(nowNanos));
+    }
+    boolean silent = Math.min(silenceNanos, fallback.getSilenceNanos(nowNanos)) > SILENCE_PROBE_NANOS;
+    for (Target target : regularTargets) {
+      target.probeConnection(nowNanos, silent);
+    }
+    fallback.probeConnection(nowNanos, silent);
+    if (silenceNanos > 2 * SILENCE_PROBE_NANOS && !awaitsDial) {
+      fallbackNeededNanos = nowNanos;
+      maintainFallback(nowNanos);
+    } else if (fallback.connection != null && fallback.connection.role != OpenFlow.ROLE_MASTER
+        && nowNanos - fallbackNeededNanos > FALLBACK_LINGER_NANOS) {
+      fallback.resetConnection();
+    }
+  }
+
+  private void maintainFallback(long nowNanos) {
+    if (fallback.getSilenceNanos(nowNanos) <= 2 * SILENCE_PROBE_NANOS) {
+      return;
+    }
+    fallback.resetConnection();
+    int candidateCount = controllerOrder.length - regularTargets.length;
+    for (int attempt = 0; attempt < candidateCount && fallback.connection == null; attempt++) {
+      fallbackCount = (fallbackCount + 1) % candidateCount;
+      fallback.dialController(controllerOrder[regularTargets.length + fallbackCount], nowNanos);
+    }
+  }
+
+  /** The current connection to one controller, and the backoff for the next. */
+  private final class Target {
+    private @Nullable ControllerConnection connection;
+    private long dialNanos;
+    private long backoffNanos;
+    private long probeNanos;
+
+    boolean isDialDue(long nowNanos) {
+      return connection == null || (connection.isClosed() && nowNanos - dialNanos >= backoffNanos);
+    }
+
+    boolean dialController(int controllerIndex, long nowNanos) {
+      ControllerConnection newConnection = dialer.dialController(device, controllerIndex);
+      if (newConnection == null) {
+        return false;
+      }
+      boolean failedEarly = connection != null && nowNanos - dialNanos < 2 * MAX_BACKOFF_NANOS;
+      backoffNanos = failedEarly ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS) : MIN_BACKOFF_NANOS;
+      connection = newConnection;
+      dialNanos = nowNanos;
+      probeNanos = nowNanos;
+      return true;
+    }
+
+    /** A pending first attempt counts as a response; the retry of an unresponsive target does not. */
+    long getSilenceNanos(long nowNanos) {
+      if (connection == null || connection.isClosed() || !(connection.isEstablished() || dialer.isReachable(connection.controllerIndex))) {
+        return Long.MAX_VALUE;
+      }
+      return nowNanos - connection.getLastReadNanos();
+    }
+
+    void probeConnection(long nowNanos, boolean switchIsSilent) {
+      if (connection == null || connection.isClosed()) {
+        return;
+      }
+      long idleNanos = nowNanos - connection.getLastReadNanos();
+      boolean probeOutstanding = probeNanos - connection.getLastReadNanos() > 0;
+      if (idleNanos > 2 * IDLE_PROBE_NANOS && (!connection.isEstablished() || (probeOutstanding && nowNanos - probeNanos > IDLE_PROBE_NANOS))) {
+        connection.close();
+      } else if (connection.isEstablished() && !probeOutstanding && (switchIsSilent || idleNanos > IDLE_PROBE_NANOS)) {
+        probeNanos = nowNanos;
+        connection.sendEchoRequest();
+      }
+    }
+
+    void resetConnection() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.netquorum.emulator;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.netquorum.emulator.wire.Empty;
+import org.netquorum.emulator.wire.TrafficBatch;
+
+/** Propagates traffic changes periodically, and sends those that leave the process to their host. */
+final class TrafficExchange implements Runnable {
+  private static final int MAX_BATCH_FLOW_COUNT = 50_000;
+
+  private final EmulatedNetwork network;
+  private final NetworkLayout layout;
+  private final ControlChannels channels;
+  private final Executor switchThread;
+  private final Int2ObjectOpenHashMap<LongOpenHashSet> unsentFlows = new Int2ObjectOpenHashMap<>();
+
+  /** One call at a time per process keeps the rates of a flow in order. */
+  private final BitSet busyEmulators = new BitSet();
+
+  TrafficExchange(EmulatedNetwork network, NetworkLayout layout, ControlChannels channels, Executor switchThread) {
+    this.network = network;
+    this.layout = layout;
+    this.channels = channels;
+    this.switchThread = switchThread;
+  }
+
+  @Override
+  public void run() {
+    network.traffic.propagateChanges(this::queueFlow);
+    for (var entry : unsentFlows.int2ObjectEntrySet()) {
+      if (!entry.getValue().isEmpty() && !busyEmulators.get(entry.getIntKey())) {
+        sendFlows(entry.getIntKey(), entry.getValue());
+      }
+    }
+  }
+
+  private void queueFlow(long flow) {
+    int emulatorIndex = layout.getEmulatorIndex(layout.inventory.getTarget(TrafficModel.getLink(flow)));
+    unsentFlows.computeIfAbsent(emulatorIndex, _ -> new LongOpenHashSet()).add(flow);
+  }
+
+  private void sendFlows(int emulatorIndex, LongOpenHashSet flows) {
+    TrafficBatch.Builder builder = TrafficBatch.newBuilder();
+    for (var iterator = flows.iterator(); iterator.hasNext() && builder.getKeysCount() < MAX_BATCH_FLOW_COUNT; ) {
+      long flow = iterator.nextLong();
+      builder.addKeys(flow).addRatesKbps(network.traffic.getFlowRateKbps(flow));
+      iterator.remove();
+    }
+    TrafficBatch batch = builder.build();
+    busyEmulators.set(emulatorIndex);
+    // The call starts on the control thread, where its set-up cannot delay echo replies.
+    CompletableFuture.supplyAsync(() -> channels.<Empty>callEmulator(emulatorIndex, (stub, observer) -> stub.offerTraffic(batch, observer)), channels.group)
+        .thenCompose(response -> response)
+        .whenCompleteAsync((_, failure) -> {
+          busyEmulators.clear(emulatorIndex);
+          if (failure != null) {
+            flows.addAll(batch.getKeysList());
+          }
+        }, switchThread);
+  }
+}

@@ -1,0 +1,42 @@
+package org.netquorum.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.netquorum.model.Member;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * The partition side of each controller id, one byte each, in a file that all controllers map into
+ * memory. A change takes effect at once, and costs the controllers no polling.
+ */
+final class PartitionFile {
+  private final MappedByteBuffer sides;
+
+  PartitionFile(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve("partition"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      sides = channel.map(FileChannel.MapMode.READ_WRITE, 0, Member.MAX_ID + 1);
+    }
+  }
+
+  boolean areSeparated(int firstId, int secondId) {
+    return sides.get(firstId) != sides.get(secondId);
+  }
+
+  /** Moves the controllers to a new side; earlier partitions remain. */
+  void isolateControllers(List<String> ids) {
+    List<Integer> numbers = ids.stream().map(Member::parseId).toList();
+    BitSet usedSides = new BitSet();
+    IntStream.rangeClosed(1, Member.MAX_ID).filter(id -> !numbers.contains(id)).forEach(id -> usedSides.set(Byte.toUnsignedInt(sides.get(id))));
+    numbers.forEach(id -> sides.put(id, (byte) usedSides.nextClearBit(1)));
+  }
+
+  /** Returns the controllers to the side of those that were never isolated. */
+  void rejoinControllers(List<String> ids) {
+    ids.forEach(id -> sides.put(Member.parseId(id), (byte) 0));
+  }
+}

@@ -1,0 +1,79 @@
+package org.netquorum.local;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.emulator.ClusterFile;
+import java.util.concurrent.locks.LockSupport;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.emulator.ClusterFile.ControllerEntry;
+
+/** Polls the controllers of a starting cluster until a condition holds, and reports progress. */
+final class StartupMonitor {
+  /** The wait fails when it has made no progress for this long. */
+  private static final long STALL_TIMEOUT_SECONDS = 120;
+
+  private static final long POLL_INTERVAL_NANOS = 200_000_000;
+  private static final long REPORT_INTERVAL_NANOS = 2_000_000_000;
+
+  private final ClusterFile cluster;
+  private final NetquorumClient client;
+  private final ProcessTable processes;
+  private final Consumer<String> progress;
+
+  StartupMonitor(ClusterFile cluster, NetquorumClient client, ProcessTable processes, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.client = client.withSingleAttempt().withTimeout(Duration.ofSeconds(5));
+    this.processes = processes;
+    this.progress = progress;
+  }
+
+  /**
+   * Waits until all controllers are ready, have together reconciled {@code switchCount} switches,
+   * and each have {@code linkCount} fresh links. Fails when one of {@code processIds} exits.
+   */
+  void awaitReadiness(List<String> processIds, int switchCount, int linkCount) throws IOException {
+    long bestScore = -1;
+    long progressNanos = System.nanoTime();
+    long reportNanos = progressNanos;
+    while (true) {
+      for (String id : processIds) {
+        if (!processes.isRunning(id)) {
+          throw new IOException(processes.describeExit(id));
+        }
+      }
+      List<ClusterStatus> statuses = cluster.controllers().stream().map(this::requestStatus).toList().stream().map(CompletableFuture::join).toList();
+      long readyCount = statuses.stream().filter(ClusterStatus::getReady).count();
+      int reconciledCount = statuses.stream().mapToInt(ClusterStatus::getReconciledSwitchCount).sum();
+      int freshCount = statuses.stream().mapToInt(ClusterStatus::getFreshLinkCount).min().orElseThrow();
+      if (readyCount == statuses.size() && reconciledCount == switchCount && freshCount >= linkCount) {
+        return;
+      }
+      String state = "%d of %d controllers ready".formatted(readyCount, statuses.size())
+          + (switchCount == 0 ? "" : ", %d of %d switches reconciled, %d of %d links fresh".formatted(reconciledCount, switchCount, freshCount, linkCount));
+      long nowNanos = System.nanoTime();
+      if (readyCount + reconciledCount + freshCount > bestScore) {
+        bestScore = readyCount + reconciledCount + freshCount;
+        progressNanos = nowNanos;
+      } else if (nowNanos - progressNanos > TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS)) {
+        throw new IOException("no progress for %d s at %s; problems: %s".formatted(STALL_TIMEOUT_SECONDS, state,
+            statuses.stream().flatMap(status -> status.getProblemsList().stream()).distinct().limit(5).toList()));
+      }
+      if (nowNanos - reportNanos > REPORT_INTERVAL_NANOS) {
+        reportNanos = nowNanos;
+        progress.accept(state);
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  private CompletableFuture<ClusterStatus> requestStatus(ControllerEntry controller) {
+    return client.withController(URI.create(controller.apiUrl())).getStatusAsync()
+        .exceptionally(failure -> ClusterStatus.newBuilder().addProblems(controller.id() + ": " + failure.getMessage()).build());
+  }
+}
