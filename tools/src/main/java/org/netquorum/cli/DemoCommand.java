@@ -7,7 +7,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-@Command(name = "demo", description = "Reserve a path on a temporary cluster, fail a link and a controller, and show the recovery.")
+@Command(
+    name = "demo",
+    description =
+        "Reserve a path on a temporary cluster, fail a link and a controller, and show the recovery.")
 @SuppressWarnings("NullAway.Init")
 final class DemoCommand implements Callable<Integer> {
   @Spec private CommandSpec command;

@@ -11,21 +11,34 @@ import picocli.CommandLine.Option;
 @Command(name = "emulator", description = "Run one process of emulated OpenFlow switches.")
 @SuppressWarnings("NullAway.Init")
 final class EmulatorCommand implements Callable<Integer> {
-  @Option(names = "--directory", required = true, paramLabel = "D", description = "A directory with cluster.json.")
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "D",
+      description = "A directory with cluster.json.")
   private Path directory;
 
-  @Option(names = "--id", paramLabel = "ID", description = "The entry of \"emulators\" in cluster.json. Default: e1.")
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "The entry of \"emulators\" in cluster.json. Default: e1.")
   private String id = "e1";
 
-  @Option(names = "--rule-changes-per-second", paramLabel = "N", description = "The limit of each switch. Default: none.")
+  @Option(
+      names = "--rule-changes-per-second",
+      paramLabel = "N",
+      description = "The limit of each switch. Default: none.")
   private int ruleChangesPerSecond;
 
-  @Option(names = "--insecure-control", description = "Allow the unauthenticated control service on an address other than loopback.")
+  @Option(
+      names = "--insecure-control",
+      description = "Allow the unauthenticated control service on an address other than loopback.")
   private boolean allowsRemoteControl;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var _ = new Emulator(ClusterFile.read(directory), id, ruleChangesPerSecond, allowsRemoteControl)) {
+    try (var _ =
+        new Emulator(ClusterFile.read(directory), id, ruleChangesPerSecond, allowsRemoteControl)) {
       Thread.currentThread().join();
     }
     return 0;

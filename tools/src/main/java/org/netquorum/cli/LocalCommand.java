@@ -1,6 +1,7 @@
 package org.netquorum.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,14 +14,20 @@ import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.local.FaultInjector;
 import org.netquorum.local.LocalCluster;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.io.PrintWriter;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-@Command(name = "local", description = "Run a cluster with emulated switches on this machine.",
-    subcommands = {LocalCommand.Up.class, LocalCommand.Down.class, LocalCommand.InjectFault.class, LocalCommand.SetLink.class})
+@Command(
+    name = "local",
+    description = "Run a cluster with emulated switches on this machine.",
+    subcommands = {
+      LocalCommand.Up.class,
+      LocalCommand.Down.class,
+      LocalCommand.InjectFault.class,
+      LocalCommand.SetLink.class
+    })
 final class LocalCommand {
   private LocalCommand() {}
 
@@ -28,23 +35,44 @@ final class LocalCommand {
   abstract static class Subcommand implements Callable<Integer> {
     @Spec CommandSpec command;
 
-    @Option(names = "--directory", required = true, paramLabel = "D", defaultValue = "${env:NETQUORUM_DIRECTORY}", description = "The directory of the cluster's files. Default: NETQUORUM_DIRECTORY.")
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "D",
+        defaultValue = "${env:NETQUORUM_DIRECTORY}",
+        description = "The directory of the cluster's files. Default: NETQUORUM_DIRECTORY.")
     Path directory;
   }
 
-  @Command(name = "up", description = "Start the controllers and emulators, and wait until they are ready.")
+  @Command(
+      name = "up",
+      description = "Start the controllers and emulators, and wait until they are ready.")
   @SuppressWarnings("NullAway.Init")
   static final class Up extends Subcommand {
-    @Option(names = "--topology", required = true, paramLabel = "FILE", description = "Node-link JSON, GraphML or GML.")
+    @Option(
+        names = "--topology",
+        required = true,
+        paramLabel = "FILE",
+        description = "Node-link JSON, GraphML or GML.")
     private Path topologyFile;
 
-    @Option(names = "--controllers", required = true, paramLabel = "N", description = "The number of controllers.")
+    @Option(
+        names = "--controllers",
+        required = true,
+        paramLabel = "N",
+        description = "The number of controllers.")
     private int controllerCount;
 
-    @Option(names = "--wan", paramLabel = "FILE", description = "Round-trip times to add between regions.")
+    @Option(
+        names = "--wan",
+        paramLabel = "FILE",
+        description = "Round-trip times to add between regions.")
     private @Nullable Path wanFile;
 
-    @Option(names = "--emulators", paramLabel = "N", description = "The number of emulator processes. Default: one per 2,500 switches.")
+    @Option(
+        names = "--emulators",
+        paramLabel = "N",
+        description = "The number of emulator processes. Default: one per 2,500 switches.")
     private int emulatorCount;
 
     @Option(names = "--tls", description = "Use TLS and API tokens.")
@@ -53,10 +81,16 @@ final class LocalCommand {
     @Override
     public Integer call() throws IOException {
       PrintWriter progress = command.commandLine().getErr();
-      ClusterFile cluster = LocalCluster.start(directory, new LocalCluster.Options(topologyFile, controllerCount, wanFile, emulatorCount, secure),
-          line -> progress.println(Table.escapeText(line)));
+      ClusterFile cluster =
+          LocalCluster.start(
+              directory,
+              new LocalCluster.Options(
+                  topologyFile, controllerCount, wanFile, emulatorCount, secure),
+              line -> progress.println(Table.escapeText(line)));
       Table table = new Table("CONTROLLER", "REGION", "API", "PID");
-      cluster.controllers().forEach(entry -> table.addRow(entry.id(), entry.region(), entry.apiUrl(), entry.pid()));
+      cluster
+          .controllers()
+          .forEach(entry -> table.addRow(entry.id(), entry.region(), entry.apiUrl(), entry.pid()));
       table.print(command.commandLine().getOut());
       command.commandLine().getOut().flush();
       return 0;
@@ -70,7 +104,10 @@ final class LocalCommand {
       if (!Files.isDirectory(directory)) {
         throw new IOException("--directory " + directory + " does not exist");
       }
-      command.commandLine().getOut().println("stopped " + LocalCluster.stop(directory) + " processes");
+      command
+          .commandLine()
+          .getOut()
+          .println("stopped " + LocalCluster.stop(directory) + " processes");
       return 0;
     }
   }
@@ -78,19 +115,27 @@ final class LocalCommand {
   @Command(name = "fault", description = "Inject a fault into controllers.")
   @SuppressWarnings("NullAway.Init")
   static final class InjectFault extends Subcommand {
-    private static final String FAULT_NAMES = "kill, restart, pause, resume, wipe-disk, partition or heal";
+    private static final String FAULT_NAMES =
+        "kill, restart, pause, resume, wipe-disk, partition or heal";
 
     @Parameters(index = "0", paramLabel = "FAULT", description = FAULT_NAMES + ".")
     private String faultName;
 
-    @Parameters(index = "1..*", paramLabel = "CONTROLLER_ID", description = "Such as c1. Default for resume and heal: all.")
+    @Parameters(
+        index = "1..*",
+        paramLabel = "CONTROLLER_ID",
+        description = "Such as c1. Default for resume and heal: all.")
     private List<String> controllerIds = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
-      FaultInjector.Fault fault = Arrays.stream(FaultInjector.Fault.values())
-          .filter(value -> value.name().equalsIgnoreCase(faultName.replace('-', '_'))).findFirst()
-          .orElseThrow(() -> new IllegalArgumentException("fault \"" + faultName + "\" must be " + FAULT_NAMES));
+      FaultInjector.Fault fault =
+          Arrays.stream(FaultInjector.Fault.values())
+              .filter(value -> value.name().equalsIgnoreCase(faultName.replace('-', '_')))
+              .findFirst()
+              .orElseThrow(() ->
+                  new IllegalArgumentException(
+                      "fault \"" + faultName + "\" must be " + FAULT_NAMES));
       new FaultInjector(directory).injectFault(fault, controllerIds);
       return 0;
     }
@@ -99,7 +144,10 @@ final class LocalCommand {
   @Command(name = "network", description = "Fail or repair an emulated link or switch.")
   @SuppressWarnings("NullAway.Init")
   static final class SetLink extends Subcommand {
-    private enum State { DOWN, UP }
+    private enum State {
+      DOWN,
+      UP
+    }
 
     @Parameters(index = "0", paramLabel = "STATE", description = "down or up.")
     private State state;
@@ -107,14 +155,21 @@ final class LocalCommand {
     @Parameters(index = "1", paramLabel = "SWITCH", description = "The switch's id.")
     private String switchId;
 
-    @Parameters(index = "2", arity = "0..1", paramLabel = "PORT", description = "The port of the link. Default: the whole switch.")
+    @Parameters(
+        index = "2",
+        arity = "0..1",
+        paramLabel = "PORT",
+        description = "The port of the link. Default: the whole switch.")
     private @Nullable Integer port;
 
     @Override
     public Integer call() throws IOException {
       try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
         boolean up = state == State.UP;
-        (port == null ? emulators.setSwitchUp(switchId, up) : emulators.setLinkUp(switchId, port, up)).join();
+        (port == null
+                ? emulators.setSwitchUp(switchId, up)
+                : emulators.setLinkUp(switchId, port, up))
+            .join();
       }
       return 0;
     }

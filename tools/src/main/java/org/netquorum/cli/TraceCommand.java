@@ -1,9 +1,11 @@
 package org.netquorum.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.GetReservationRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
@@ -13,16 +15,24 @@ import org.netquorum.emulator.wire.TraceHop;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.io.PrintWriter;
-import org.netquorum.api.GetReservationRequest;
 
-@Command(name = "trace", description = "Trace a packet through the flow tables of the emulated switches. Fails unless it is delivered.")
+@Command(
+    name = "trace",
+    description =
+        "Trace a packet through the flow tables of the emulated switches. Fails unless it is delivered.")
 @SuppressWarnings("NullAway.Init")
 final class TraceCommand extends ClientCommand<Trace> {
-  @Parameters(index = "0", arity = "0..1", paramLabel = "ID", description = "Trace a packet of this reservation.")
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "ID",
+      description = "Trace a packet of this reservation.")
   private @Nullable String reservationId;
 
-  @Option(names = "--switch", paramLabel = "SWITCH", description = "Instead of ID: the switch that receives the packet.")
+  @Option(
+      names = "--switch",
+      paramLabel = "SWITCH",
+      description = "Instead of ID: the switch that receives the packet.")
   private @Nullable String switchId;
 
   @Option(names = "--in-port", paramLabel = "PORT", description = "Default: the LOCAL port.")
@@ -44,7 +54,8 @@ final class TraceCommand extends ClientCommand<Trace> {
   Trace sendRequest(NetquorumClient client) throws IOException {
     Path directory = command.findOption("--directory").getValue();
     if (directory == null) {
-      throw new IllegalArgumentException("--directory is required, since cluster.json lists the emulators");
+      throw new IllegalArgumentException(
+          "--directory is required, since cluster.json lists the emulators");
     }
     Packet packet = createPacket(client);
     try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
@@ -56,11 +67,17 @@ final class TraceCommand extends ClientCommand<Trace> {
   void printResponse(Trace trace, PrintWriter output) {
     Table table = new Table("SWITCH", "IN_PORT", "IN_LABEL", "OUT_PORT", "OUT_LABEL", "METER_KBPS");
     for (TraceHop hop : trace.getHopsList()) {
-      table.addRow(hop.getSwitch(), formatValue(hop.getInPort(), "LOCAL"), formatValue(hop.getInLabel(), ""),
-          formatValue(hop.getOutPort(), hop.getRuleTimeUs() == 0 ? "" : "LOCAL"), formatValue(hop.getOutLabel(), ""), formatValue((int) hop.getMeterKbps(), ""));
+      table.addRow(
+          hop.getSwitch(),
+          formatValue(hop.getInPort(), "LOCAL"),
+          formatValue(hop.getInLabel(), ""),
+          formatValue(hop.getOutPort(), hop.getRuleTimeUs() == 0 ? "" : "LOCAL"),
+          formatValue(hop.getOutLabel(), ""),
+          formatValue((int) hop.getMeterKbps(), ""));
     }
     table.print(output);
-    output.println(trace.getOutcome() + " at " + Table.escapeText(trace.getHopsList().getLast().getSwitch()));
+    output.println(
+        trace.getOutcome() + " at " + Table.escapeText(trace.getHopsList().getLast().getSwitch()));
   }
 
   @Override
@@ -69,13 +86,21 @@ final class TraceCommand extends ClientCommand<Trace> {
   }
 
   private Packet createPacket(NetquorumClient client) {
-    Packet fields = Packet.newBuilder().setInPort(inPort).setLabel(label).setVlan(vlan)
-        .setIpv4Source(EmulatorClient.parseIpv4(source)).setIpv4Destination(EmulatorClient.parseIpv4(destination)).build();
+    Packet fields =
+        Packet.newBuilder()
+            .setInPort(inPort)
+            .setLabel(label)
+            .setVlan(vlan)
+            .setIpv4Source(EmulatorClient.parseIpv4(source))
+            .setIpv4Destination(EmulatorClient.parseIpv4(destination))
+            .build();
     if (reservationId != null && switchId == null && fields.equals(Packet.getDefaultInstance())) {
-      return EmulatorClient.createPacket(client.getReservation(GetReservationRequest.newBuilder().setId(reservationId).build()));
+      return EmulatorClient.createPacket(
+          client.getReservation(GetReservationRequest.newBuilder().setId(reservationId).build()));
     }
     if (reservationId != null || switchId == null) {
-      throw new IllegalArgumentException("pass either a reservation ID, or --switch with the packet's fields");
+      throw new IllegalArgumentException(
+          "pass either a reservation ID, or --switch with the packet's fields");
     }
     return fields.toBuilder().setSwitch(switchId).build();
   }

@@ -3,11 +3,11 @@ package org.netquorum.emulator;
 import static org.netquorum.config.JsonFiles.requireField;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.net.URI;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.ClientBuilder;
 import org.netquorum.client.NetquorumClient;
@@ -33,7 +33,6 @@ public record ClusterFile(
     @Nullable String tokenFile,
     @Nullable String switchDirectory) {
   public static final String FILE_NAME = "cluster.json";
-
 
   /**
    * A controller process.
@@ -130,7 +129,8 @@ public record ClusterFile(
 
   /** Returns the builder of an API client for all controllers, with the cluster's credentials. */
   public ClientBuilder createClientBuilder() throws IOException {
-    return NetquorumClient.newBuilder(controllers.stream().map(controller -> URI.create(controller.apiUrl())).toList())
+    return NetquorumClient.newBuilder(
+            controllers.stream().map(controller -> URI.create(controller.apiUrl())).toList())
         .setAuthorityCertificate(authorityFile == null ? null : Path.of(authorityFile))
         .setToken(tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip());
   }

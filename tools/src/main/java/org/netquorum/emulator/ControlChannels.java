@@ -1,7 +1,11 @@
 package org.netquorum.emulator;
 
 import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -10,13 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.emulator.wire.EmulatorServiceGrpc;
 import org.netquorum.transport.SocketTransport;
-import io.grpc.netty.NettyChannelBuilder;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 
 /** gRPC channels to the control services of all emulator processes; each connects on first use. */
 final class ControlChannels implements AutoCloseable {
@@ -31,8 +31,15 @@ final class ControlChannels implements AutoCloseable {
 
   ControlChannels(List<EmulatorEntry> emulators) {
     this.emulators = emulators;
-    addresses = emulators.stream().map(entry -> NetworkLayout.parseAddress("control_address", entry.controlAddress())).toList();
-    group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("emulator-control", true), SocketTransport.createHandlerFactory());
+    addresses =
+        emulators.stream()
+            .map(entry -> NetworkLayout.parseAddress("control_address", entry.controlAddress()))
+            .toList();
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("emulator-control", true),
+            SocketTransport.createHandlerFactory());
   }
 
   int getEmulatorCount() {
@@ -44,10 +51,13 @@ final class ControlChannels implements AutoCloseable {
   }
 
   /** Starts one call, such as {@code (stub, observer) -> stub.getStatus(request, observer)}. */
-  <R> CompletableFuture<R> callEmulator(int emulatorIndex, BiConsumer<EmulatorServiceGrpc.EmulatorServiceStub, StreamObserver<R>> call) {
+  <R> CompletableFuture<R> callEmulator(
+      int emulatorIndex,
+      BiConsumer<EmulatorServiceGrpc.EmulatorServiceStub, StreamObserver<R>> call) {
     CompletableFuture<R> response = new CompletableFuture<>();
     call.accept(
-        EmulatorServiceGrpc.newStub(channels.computeIfAbsent(emulatorIndex, this::createChannel)).withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS),
+        EmulatorServiceGrpc.newStub(channels.computeIfAbsent(emulatorIndex, this::createChannel))
+            .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS),
         new StreamObserver<>() {
           @Override
           public void onNext(R value) {
@@ -57,7 +67,15 @@ final class ControlChannels implements AutoCloseable {
           @Override
           public void onError(Throwable failure) {
             EmulatorEntry entry = emulators.get(emulatorIndex);
-            response.completeExceptionally(new IOException("emulator " + entry.id() + " at " + entry.controlAddress() + ": " + failure.getMessage(), failure));
+            response.completeExceptionally(
+                new IOException(
+                    "emulator "
+                        + entry.id()
+                        + " at "
+                        + entry.controlAddress()
+                        + ": "
+                        + failure.getMessage(),
+                    failure));
           }
 
           @Override
@@ -73,8 +91,12 @@ final class ControlChannels implements AutoCloseable {
   }
 
   private ManagedChannel createChannel(int emulatorIndex) {
-    return NettyChannelBuilder.forAddress(addresses.get(emulatorIndex)).usePlaintext().directExecutor()
-        .eventLoopGroup(group).channelType(SocketTransport.getChannelClass())
-        .maxInboundMessageSize(MAX_MESSAGE_BYTES).build();
+    return NettyChannelBuilder.forAddress(addresses.get(emulatorIndex))
+        .usePlaintext()
+        .directExecutor()
+        .eventLoopGroup(group)
+        .channelType(SocketTransport.getChannelClass())
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .build();
   }
 }

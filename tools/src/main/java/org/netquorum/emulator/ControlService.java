@@ -41,7 +41,12 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
 
   @Override
   public void applyFailures(FailureBatch request, StreamObserver<FailureResult> observer) {
-    sendResult(observer, () -> FailureResult.newBuilder().setTimeUs(network.applyFailures(request.getFailuresList())).build());
+    sendResult(
+        observer,
+        () ->
+            FailureResult.newBuilder()
+                .setTimeUs(network.applyFailures(request.getFailuresList()))
+                .build());
   }
 
   @Override
@@ -51,8 +56,15 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
 
   @Override
   public void tracePackets(PacketBatch request, StreamObserver<TraceBatch> observer) {
-    sendResult(observer, () -> TraceBatch.newBuilder()
-        .addAllTraces(request.getPacketsList().stream().map(packet -> PacketTracer.tracePacket(network, packet)).toList()).build());
+    sendResult(
+        observer,
+        () ->
+            TraceBatch.newBuilder()
+                .addAllTraces(
+                    request.getPacketsList().stream()
+                        .map(packet -> PacketTracer.tracePacket(network, packet))
+                        .toList())
+                .build());
   }
 
   @Override
@@ -62,7 +74,13 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
 
   @Override
   public void readEvents(EventRequest request, StreamObserver<EventPage> observer) {
-    sendResult(observer, () -> network.recorder.getLog(request.getLog()).readPage(request.getSequence(), network.inventory, network.controllerIds));
+    sendResult(
+        observer,
+        () ->
+            network
+                .recorder
+                .getLog(request.getLog())
+                .readPage(request.getSequence(), network.inventory, network.controllerIds));
   }
 
   @Override
@@ -72,31 +90,40 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
 
   @Override
   public void offerTraffic(TrafficBatch request, StreamObserver<Empty> observer) {
-    runCommand(observer, () -> {
-      for (int index = 0; index < request.getKeysCount(); index++) {
-        network.traffic.setRemoteFlowRate(request.getKeys(index), request.getRatesKbps(index));
-      }
-    });
+    runCommand(
+        observer,
+        () -> {
+          for (int index = 0; index < request.getKeysCount(); index++) {
+            network.traffic.setRemoteFlowRate(request.getKeys(index), request.getRatesKbps(index));
+          }
+        });
   }
 
   private void runCommand(StreamObserver<Empty> observer, Runnable command) {
-    sendResult(observer, () -> {
-      command.run();
-      return Empty.getDefaultInstance();
-    });
+    sendResult(
+        observer,
+        () -> {
+          command.run();
+          return Empty.getDefaultInstance();
+        });
   }
 
   private <R> void sendResult(StreamObserver<R> observer, Supplier<R> operation) {
-    CompletableFuture.supplyAsync(operation, switchThread).whenCompleteAsync((result, failure) -> {
-      if (failure == null) {
-        observer.onNext(result);
-        observer.onCompleted();
-      } else {
-        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-        observer.onError((cause instanceof IllegalArgumentException
-            ? Status.INVALID_ARGUMENT.withDescription(cause.getMessage())
-            : Status.INTERNAL.withDescription(cause.toString())).asException());
-      }
-    }, controlThread);
+    CompletableFuture.supplyAsync(operation, switchThread)
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (failure == null) {
+                observer.onNext(result);
+                observer.onCompleted();
+              } else {
+                Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                observer.onError(
+                    (cause instanceof IllegalArgumentException
+                            ? Status.INVALID_ARGUMENT.withDescription(cause.getMessage())
+                            : Status.INTERNAL.withDescription(cause.toString()))
+                        .asException());
+              }
+            },
+            controlThread);
   }
 }

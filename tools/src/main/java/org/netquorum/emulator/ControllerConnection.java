@@ -4,13 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.netty.handler.codec.ByteToMessageDecoder;
 
 /** One OpenFlow connection of a switch. All replies to one read leave in one write. */
 final class ControllerConnection extends ByteToMessageDecoder {
@@ -96,8 +96,11 @@ final class ControllerConnection extends ByteToMessageDecoder {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException)) {
-      LOGGER.warn("closing the connection of switch {} to {}: {}",
-          device.network.inventory.getSwitch(device.index).id(), channel.remoteAddress(), cause.toString());
+      LOGGER.warn(
+          "closing the connection of switch {} to {}: {}",
+          device.network.inventory.getSwitch(device.index).id(),
+          channel.remoteAddress(),
+          cause.toString());
     }
     close();
   }
@@ -124,14 +127,32 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   /** Tells a master that another controller's request has demoted it. */
   void sendRoleStatus() {
-    startMessage(OpenFlow.EXPERIMENTER, 32, 0).writeInt(ONF_EXPERIMENTER).writeInt(ONF_ROLE_STATUS)
-        .writeInt(role).writeInt(0).writeLong(device.getGeneration());
+    startMessage(OpenFlow.EXPERIMENTER, 32, 0)
+        .writeInt(ONF_EXPERIMENTER)
+        .writeInt(ONF_ROLE_STATUS)
+        .writeInt(role)
+        .writeInt(0)
+        .writeLong(device.getGeneration());
     flush();
   }
 
   /** Queues a PORT_STATUS with the reason MODIFY until the next {@link #flush}. */
   void writePortStatus(int link) {
-    MultipartReply.writePort(startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong(2L << 56), device.network, link);
+    MultipartReply.writePort(
+        startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong(2L << 56), device.network, link);
+  }
+
+  /** Queues a FLOW_REMOVED with the reason DELETE until the next {@link #flush}. */
+  void writeFlowRemoved(FlowRule rule, long timeMicros) {
+    int offset = getOutput().writerIndex();
+    ByteBuf message =
+        startMessage(OpenFlow.FLOW_REMOVED, 0, 0)
+            .writeLong(rule.cookie)
+            .writeShort(rule.priority)
+            .writeShort(2 << 8);
+    OpenFlow.writeDuration(message, rule.getAgeNanos(timeMicros));
+    rule.match.encode(message.writeZero(20));
+    OpenFlow.finishMessage(message, offset);
   }
 
   void flush() {
@@ -144,7 +165,9 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   /** Stops reading while replies or deferred requests are backed up, which bounds both. */
   private void updateReading() {
-    boolean reads = channel.isWritable() && (deferredRequests == null || deferredRequests.readableBytes() < MAX_DEFERRED_BYTES);
+    boolean reads =
+        channel.isWritable()
+            && (deferredRequests == null || deferredRequests.readableBytes() < MAX_DEFERRED_BYTES);
     if (reads != channel.config().isAutoRead()) {
       channel.config().setAutoRead(reads);
     }
@@ -167,7 +190,10 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private boolean acquirePermit(int type) {
     long delayNanos = isCommand(type) ? device.acquireChangePermit() : 0;
     if (delayNanos > 0) {
-      channel.eventLoop().schedule(this::executeDeferredRequests, Math.max(delayNanos, 1_000_000), TimeUnit.NANOSECONDS);
+      channel
+          .eventLoop()
+          .schedule(
+              this::executeDeferredRequests, Math.max(delayNanos, 1_000_000), TimeUnit.NANOSECONDS);
     }
     return delayNanos == 0;
   }
@@ -177,7 +203,8 @@ final class ControllerConnection extends ByteToMessageDecoder {
     if (requests == null) {
       return;
     }
-    while (requests.isReadable() && acquirePermit(requests.getUnsignedByte(requests.readerIndex() + 1))) {
+    while (requests.isReadable()
+        && acquirePermit(requests.getUnsignedByte(requests.readerIndex() + 1))) {
       int offset = requests.readerIndex();
       int length = requests.getUnsignedShort(offset + 2);
       executeRequest(requests.skipBytes(length), offset, length);
@@ -189,9 +216,10 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   private void receiveHello(ByteBuf input, int offset, int length) {
     boolean hasBitmap = length >= 16 && input.getShort(offset + 8) == 1;
-    boolean compatible = hasBitmap
-        ? (input.getInt(offset + 12) & 1 << OpenFlow.VERSION) != 0
-        : input.getUnsignedByte(offset) >= OpenFlow.VERSION;
+    boolean compatible =
+        hasBitmap
+            ? (input.getInt(offset + 12) & 1 << OpenFlow.VERSION) != 0
+            : input.getUnsignedByte(offset) >= OpenFlow.VERSION;
     if (compatible && input.getByte(offset + 1) == OpenFlow.HELLO) {
       established = true;
       device.connections.add(this);
@@ -233,20 +261,32 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private void answerRequest(int type, ByteBuf input, int offset, int length) {
     int xid = input.getInt(offset + 4);
     switch (type) {
-      case OpenFlow.ECHO_REQUEST -> startMessage(OpenFlow.ECHO_REPLY, length, xid).writeBytes(input, offset + 8, length - 8);
+      case OpenFlow.ECHO_REQUEST ->
+          startMessage(OpenFlow.ECHO_REPLY, length, xid).writeBytes(input, offset + 8, length - 8);
       case OpenFlow.BARRIER_REQUEST -> startMessage(OpenFlow.BARRIER_REPLY, 8, xid);
-      case OpenFlow.MULTIPART_REQUEST -> MultipartReply.writeReply(device, input, offset, length, getOutput());
+      case OpenFlow.MULTIPART_REQUEST ->
+          MultipartReply.writeReply(device, input, offset, length, getOutput());
       case OpenFlow.ROLE_REQUEST -> {
         ErrorCode.BAD_LENGTH.require(length == 24);
         device.requestRole(this, input.getInt(offset + 8), input.getLong(offset + 16));
-        startMessage(OpenFlow.ROLE_REPLY, 24, xid).writeInt(role).writeInt(0).writeLong(device.getGeneration());
+        startMessage(OpenFlow.ROLE_REPLY, 24, xid)
+            .writeInt(role)
+            .writeInt(0)
+            .writeLong(device.getGeneration());
       }
       // No buffers, one table, and the capabilities FLOW_STATS and PORT_STATS.
-      case OpenFlow.FEATURES_REQUEST -> startMessage(OpenFlow.FEATURES_REPLY, 32, xid)
-          .writeLong(device.network.inventory.getSwitch(device.index).dpid()).writeInt(0).writeInt(1 << 24).writeInt(5).writeInt(0);
-      case OpenFlow.GET_CONFIG_REQUEST -> startMessage(OpenFlow.GET_CONFIG_REPLY, 12, xid).writeInt(0);
+      case OpenFlow.FEATURES_REQUEST ->
+          startMessage(OpenFlow.FEATURES_REPLY, 32, xid)
+              .writeLong(device.network.inventory.getSwitch(device.index).dpid())
+              .writeInt(0)
+              .writeInt(1 << 24)
+              .writeInt(5)
+              .writeInt(0);
+      case OpenFlow.GET_CONFIG_REQUEST ->
+          startMessage(OpenFlow.GET_CONFIG_REPLY, 12, xid).writeInt(0);
       case OpenFlow.HELLO, OpenFlow.ERROR, OpenFlow.ECHO_REPLY, OpenFlow.SET_CONFIG -> {}
-      case OpenFlow.EXPERIMENTER -> throw new ErrorCode.RejectedException(ErrorCode.BAD_EXPERIMENTER);
+      case OpenFlow.EXPERIMENTER ->
+          throw new ErrorCode.RejectedException(ErrorCode.BAD_EXPERIMENTER);
       default -> throw new ErrorCode.RejectedException(ErrorCode.BAD_MESSAGE_TYPE);
     }
   }
@@ -258,7 +298,9 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private void writeError(ErrorCode error, ByteBuf input, int offset, int length) {
     int copiedLength = Math.min(length, 64);
     startMessage(OpenFlow.ERROR, 12 + copiedLength, input.getInt(offset + 4))
-        .writeShort(error.type).writeShort(error.code).writeBytes(input, offset, copiedLength);
+        .writeShort(error.type)
+        .writeShort(error.code)
+        .writeBytes(input, offset, copiedLength);
   }
 
   private ByteBuf startMessage(int type, int length, int xid) {

@@ -1,20 +1,20 @@
 package org.netquorum.emulator;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.transport.SocketTransport;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.transport.SocketTransport;
 
 /** Opens the OpenFlow connections of a process, and limits the attempts on a dead controller. */
 final class ControllerDialer {
@@ -33,22 +33,33 @@ final class ControllerDialer {
 
   private final int[] dialCounts;
 
-  ControllerDialer(EventLoop eventLoop, List<ControllerEntry> controllers, ControllerSelector selector, @Nullable SslContext sslContext) {
+  ControllerDialer(
+      EventLoop eventLoop,
+      List<ControllerEntry> controllers,
+      ControllerSelector selector,
+      @Nullable SslContext sslContext) {
     this.selector = selector;
     this.sslContext = sslContext;
-    addresses = controllers.stream().map(entry -> NetworkLayout.parseAddress("openflow_address", entry.openflowAddress())).toList();
+    addresses =
+        controllers.stream()
+            .map(entry -> NetworkLayout.parseAddress("openflow_address", entry.openflowAddress()))
+            .toList();
     dialCounts = new int[controllers.size()];
     reachableControllers.set(0, controllers.size());
-    bootstrap = new Bootstrap().group(eventLoop).channel(SocketTransport.getChannelClass())
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        // A read that does not fill the buffer is not followed by a second read.
-        .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(8192))
-        .handler(new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel channel) {
-            // dialController adds the handlers.
-          }
-        });
+    bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(SocketTransport.getChannelClass())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            // A read that does not fill the buffer is not followed by a second read.
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(8192))
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    // dialController adds the handlers.
+                  }
+                });
   }
 
   void startTick() {
@@ -61,14 +72,17 @@ final class ControllerDialer {
 
   /** Starts a connection, or returns null if this tick allows no more to that controller. */
   @Nullable ControllerConnection dialController(EmulatedSwitch device, int controllerIndex) {
-    if (dialCounts[controllerIndex] >= (isReachable(controllerIndex) ? MAX_DIALS_PER_CONTROLLER_PER_TICK : 1)) {
+    if (dialCounts[controllerIndex]
+        >= (isReachable(controllerIndex) ? MAX_DIALS_PER_CONTROLLER_PER_TICK : 1)) {
       return null;
     }
     dialCounts[controllerIndex]++;
     // On the event loop, registration completes before register() returns.
     ChannelFuture registration = bootstrap.register();
     if (!registration.isSuccess()) {
-      throw new IllegalStateException("cannot create a socket; each switch needs up to 4 file descriptors, so use more emulator processes or raise ulimit -n", registration.cause());
+      throw new IllegalStateException(
+          "cannot create a socket; each switch needs up to 4 file descriptors, so use more emulator processes or raise ulimit -n",
+          registration.cause());
     }
     Channel channel = registration.channel();
     long delayNanos = selector.getDelayNanos(device.index, controllerIndex);
@@ -80,12 +94,14 @@ final class ControllerDialer {
     }
     ControllerConnection connection = new ControllerConnection(device, controllerIndex, channel);
     channel.pipeline().addLast(connection);
-    channel.connect(addresses.get(controllerIndex)).addListener(result -> {
-      reachableControllers.set(controllerIndex, result.isSuccess());
-      if (!result.isSuccess()) {
-        connection.close();
-      }
-    });
+    channel
+        .connect(addresses.get(controllerIndex))
+        .addListener(result -> {
+          reachableControllers.set(controllerIndex, result.isSuccess());
+          if (!result.isSuccess()) {
+            connection.close();
+          }
+        });
     return connection;
   }
 }

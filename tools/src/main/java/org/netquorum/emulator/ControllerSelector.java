@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.netquorum.model.Inventory;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.model.Inventory;
 
 /** Chooses the controllers of each switch: two in its region and one in the nearest other. */
 final class ControllerSelector {
@@ -36,7 +36,9 @@ final class ControllerSelector {
   /** Returns the switch's region; switches of regions without a controller are spread evenly. */
   String getHomeRegion(int switchIndex) {
     String region = inventory.getSwitch(switchIndex).region();
-    return regions.contains(region) ? region : regions.get((int) ((long) switchIndex * regions.size() / ordinals.length));
+    return regions.contains(region)
+        ? region
+        : regions.get((int) ((long) switchIndex * regions.size() / ordinals.length));
   }
 
   /** Returns the indexes of all controllers: the switch's regular targets, then its fallbacks. */
@@ -64,9 +66,11 @@ final class ControllerSelector {
   }
 
   private List<Integer> listControllers(String region, int rotation) {
-    List<Integer> indexes = IntStream.range(0, controllers.size())
-        .filter(index -> controllers.get(index).region().equals(region))
-        .boxed().collect(Collectors.toCollection(ArrayList::new));
+    List<Integer> indexes =
+        IntStream.range(0, controllers.size())
+            .filter(index -> controllers.get(index).region().equals(region))
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
     Collections.rotate(indexes, -rotation);
     return indexes;
   }

@@ -1,9 +1,9 @@
 package org.netquorum.emulator;
 
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.util.concurrent.TimeUnit;
-import io.netty.channel.ChannelDuplexHandler;
 
 /** Delays both directions of a connection between regions. A constant delay preserves order. */
 final class DelayHandler extends ChannelDuplexHandler {

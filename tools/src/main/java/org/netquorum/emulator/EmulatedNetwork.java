@@ -56,7 +56,10 @@ final class EmulatedNetwork {
   EmulatedSwitch getHostedSwitch(int switchIndex) {
     EmulatedSwitch device = switchesByIndex[switchIndex];
     if (device == null) {
-      throw new IllegalArgumentException("switch \"" + inventory.getSwitch(switchIndex).id() + "\" is in another emulator process");
+      throw new IllegalArgumentException(
+          "switch \""
+              + inventory.getSwitch(switchIndex).id()
+              + "\" is in another emulator process");
     }
     return device;
   }
@@ -76,7 +79,8 @@ final class EmulatedNetwork {
 
   void setRuleLimit(int changesPerSecond) {
     if (changesPerSecond < 0) {
-      throw new IllegalArgumentException("the rule change limit must not be negative, but is " + changesPerSecond);
+      throw new IllegalArgumentException(
+          "the rule change limit must not be negative, but is " + changesPerSecond);
     }
     changeIntervalNanos = changesPerSecond == 0 ? 0 : 1_000_000_000 / changesPerSecond;
   }
@@ -114,8 +118,11 @@ final class EmulatedNetwork {
   EmulatorStatus getStatus() {
     EmulatorStatus.Builder status = recorder.createStatus().setSwitchCount(hostedSwitches.size());
     for (EmulatedSwitch device : hostedSwitches) {
-      status.setConnectedSwitchCount(status.getConnectedSwitchCount() + (device.connections.isEmpty() ? 0 : 1))
-          .setMasteredSwitchCount(status.getMasteredSwitchCount() + (device.findMaster() == null ? 0 : 1))
+      status
+          .setConnectedSwitchCount(
+              status.getConnectedSwitchCount() + (device.connections.isEmpty() ? 0 : 1))
+          .setMasteredSwitchCount(
+              status.getMasteredSwitchCount() + (device.findMaster() == null ? 0 : 1))
           .setConnectionCount(status.getConnectionCount() + device.connections.size())
           .setRuleCount(status.getRuleCount() + device.table.getRuleCount())
           .setMeterCount(status.getMeterCount() + device.meters.size());
@@ -127,7 +134,9 @@ final class EmulatedNetwork {
   DumpPage dumpTables(int offset) {
     DumpPage.Builder page = DumpPage.newBuilder();
     int index = Math.max(0, offset);
-    for (int ruleCount = 0; index < hostedSwitches.size() && ruleCount < DUMP_PAGE_RULE_COUNT; index++) {
+    for (int ruleCount = 0;
+        index < hostedSwitches.size() && ruleCount < DUMP_PAGE_RULE_COUNT;
+        index++) {
       page.addSwitches(hostedSwitches.get(index).dumpTables());
       ruleCount += hostedSwitches.get(index).table.getRuleCount();
     }
@@ -149,8 +158,11 @@ final class EmulatedNetwork {
 
   private void updateLink(int linkIndex, long timeMicros) {
     int link = 2 * linkIndex;
-    boolean up = !failedLinks.get(linkIndex) && !flappedLinks.get(linkIndex)
-        && isSwitchUp(inventory.getSource(link)) && isSwitchUp(inventory.getTarget(link));
+    boolean up =
+        !failedLinks.get(linkIndex)
+            && !flappedLinks.get(linkIndex)
+            && isSwitchUp(inventory.getSource(link))
+            && isSwitchUp(inventory.getTarget(link));
     updatePort(link, up, timeMicros);
     updatePort(link + 1, up, timeMicros);
   }

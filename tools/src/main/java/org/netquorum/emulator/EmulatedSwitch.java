@@ -1,5 +1,6 @@
 package org.netquorum.emulator;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.model.Inventory;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /** The state of one switch: tables, connections and roles. */
 final class EmulatedSwitch {
@@ -130,10 +130,11 @@ final class EmulatedSwitch {
   }
 
   SwitchTables dumpTables() {
-    SwitchTables.Builder tables = SwitchTables.newBuilder()
-        .setSwitch(network.inventory.getSwitch(index).id())
-        .setUp(network.isSwitchUp(index))
-        .setGeneration(generation);
+    SwitchTables.Builder tables =
+        SwitchTables.newBuilder()
+            .setSwitch(network.inventory.getSwitch(index).id())
+            .setUp(network.isSwitchUp(index))
+            .setGeneration(generation);
     table.forEachRule(rule -> tables.addRules(rule.toMessage()));
     for (var entry : meters.int2ObjectEntrySet()) {
       tables.putMetersKbps(entry.getIntKey(), entry.getValue().rateKbps);

@@ -2,6 +2,8 @@ package org.netquorum.emulator;
 
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.Inet4Address;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,10 +13,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.netquorum.api.Match;
 import org.netquorum.api.Reservation;
 import org.netquorum.emulator.wire.DumpPage;
 import org.netquorum.emulator.wire.DumpRequest;
 import org.netquorum.emulator.wire.Empty;
+import org.netquorum.emulator.wire.EmulatorServiceGrpc.EmulatorServiceStub;
 import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
@@ -29,10 +33,6 @@ import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceBatch;
 import org.netquorum.model.Inventory;
-import java.net.Inet4Address;
-import java.nio.ByteBuffer;
-import org.netquorum.api.Match;
-import org.netquorum.emulator.wire.EmulatorServiceGrpc.EmulatorServiceStub;
 
 /**
  * One facade over all emulator processes of a cluster. Thread-safe. A failed call throws a {@code
@@ -61,7 +61,8 @@ public final class EmulatorClient implements AutoCloseable {
     /** Passes the new events, in order per switch; returns how many were overwritten unread. */
     public long readEvents(Consumer<Event> consumer) {
       long lostCount = 0;
-      List<CompletableFuture<EventPage>> firstPages = IntStream.range(0, sequences.length).mapToObj(this::requestPage).toList();
+      List<CompletableFuture<EventPage>> firstPages =
+          IntStream.range(0, sequences.length).mapToObj(this::requestPage).toList();
       for (int index = 0; index < sequences.length; index++) {
         EventPage page = firstPages.get(index).join();
         long endSequence = page.getEndSequence();
@@ -85,47 +86,67 @@ public final class EmulatorClient implements AutoCloseable {
     }
 
     private CompletableFuture<EventPage> requestPage(int emulatorIndex) {
-      EventRequest request = EventRequest.newBuilder().setLog(log).setSequence(sequences[emulatorIndex]).build();
-      return channels.callEmulator(emulatorIndex, (stub, observer) -> stub.readEvents(request, observer));
+      EventRequest request =
+          EventRequest.newBuilder().setLog(log).setSequence(sequences[emulatorIndex]).build();
+      return channels.callEmulator(
+          emulatorIndex, (stub, observer) -> stub.readEvents(request, observer));
     }
   }
 
   private EmulatorClient(NetworkLayout layout, ControlChannels channels) {
     this.layout = layout;
     this.channels = channels;
-    failureQueues = IntStream.range(0, channels.getEmulatorCount()).mapToObj(index -> new FailureQueue(channels, index)).toList();
+    failureQueues =
+        IntStream.range(0, channels.getEmulatorCount())
+            .mapToObj(index -> new FailureQueue(channels, index))
+            .toList();
   }
 
   /** Reads the cluster's topology file; connections open on first use. */
   public static EmulatorClient connect(ClusterFile cluster) throws IOException {
-    return new EmulatorClient(NetworkLayout.read(cluster), new ControlChannels(cluster.emulators()));
+    return new EmulatorClient(
+        NetworkLayout.read(cluster), new ControlChannels(cluster.emulators()));
   }
 
   /** Returns a packet that the reservation's ingress rule must match. */
   public static Packet createPacket(Reservation reservation) {
     Match match = reservation.getMatch();
-    return Packet.newBuilder().setSwitch(reservation.getSource()).setLabel(reservation.getBindingLabel())
-        .setInPort(match.getInPort()).setVlan(match.getVlan())
-        .setIpv4Source(parseIpv4(match.getIpv4Source())).setIpv4Destination(parseIpv4(match.getIpv4Destination())).build();
+    return Packet.newBuilder()
+        .setSwitch(reservation.getSource())
+        .setLabel(reservation.getBindingLabel())
+        .setInPort(match.getInPort())
+        .setVlan(match.getVlan())
+        .setIpv4Source(parseIpv4(match.getIpv4Source()))
+        .setIpv4Destination(parseIpv4(match.getIpv4Destination()))
+        .build();
   }
 
   /** Returns the address of a literal or a prefix, or 0 for an empty string. */
   public static int parseIpv4(String text) {
-    return text.isEmpty() ? 0 : ByteBuffer.wrap(Inet4Address.ofLiteral(text.replaceFirst("/.*", "")).getAddress()).getInt();
+    return text.isEmpty()
+        ? 0
+        : ByteBuffer.wrap(Inet4Address.ofLiteral(text.replaceFirst("/.*", "")).getAddress())
+            .getInt();
   }
 
   /** Returns the sums over all processes. */
   public EmulatorStatus getStatus() {
     EmulatorStatus.Builder total = EmulatorStatus.newBuilder();
-    for (EmulatorStatus status : this.<EmulatorStatus>callAll((stub, observer) -> stub.getStatus(Empty.getDefaultInstance(), observer))) {
-      total.setSwitchCount(total.getSwitchCount() + status.getSwitchCount())
-          .setConnectedSwitchCount(total.getConnectedSwitchCount() + status.getConnectedSwitchCount())
+    for (EmulatorStatus status :
+        this.<EmulatorStatus>callAll(
+            (stub, observer) -> stub.getStatus(Empty.getDefaultInstance(), observer))) {
+      total
+          .setSwitchCount(total.getSwitchCount() + status.getSwitchCount())
+          .setConnectedSwitchCount(
+              total.getConnectedSwitchCount() + status.getConnectedSwitchCount())
           .setMasteredSwitchCount(total.getMasteredSwitchCount() + status.getMasteredSwitchCount())
           .setConnectionCount(total.getConnectionCount() + status.getConnectionCount())
           .setRuleCount(total.getRuleCount() + status.getRuleCount())
           .setMeterCount(total.getMeterCount() + status.getMeterCount())
-          .setAcceptedCommandCount(total.getAcceptedCommandCount() + status.getAcceptedCommandCount())
-          .setRejectedCommandCount(total.getRejectedCommandCount() + status.getRejectedCommandCount())
+          .setAcceptedCommandCount(
+              total.getAcceptedCommandCount() + status.getAcceptedCommandCount())
+          .setRejectedCommandCount(
+              total.getRejectedCommandCount() + status.getRejectedCommandCount())
           .setPortEventCount(total.getPortEventCount() + status.getPortEventCount());
     }
     return total.build();
@@ -149,8 +170,13 @@ public final class EmulatorClient implements AutoCloseable {
 
   /** Flaps the links (indexes into the topology file's links), and returns at once. */
   public void startFlapStorm(List<Integer> linkIndexes, int eventsPerSecond, long durationMillis) {
-    FlapStorm storm = FlapStorm.newBuilder().addAllLinkIndexes(linkIndexes).setEventsPerSecond(eventsPerSecond)
-        .setDurationMs(durationMillis).setStartTimeUs(EventRecorder.getTimeMicros() + STORM_START_DELAY_MICROS).build();
+    FlapStorm storm =
+        FlapStorm.newBuilder()
+            .addAllLinkIndexes(linkIndexes)
+            .setEventsPerSecond(eventsPerSecond)
+            .setDurationMs(durationMillis)
+            .setStartTimeUs(EventRecorder.getTimeMicros() + STORM_START_DELAY_MICROS)
+            .build();
     this.<Empty>callAll((stub, observer) -> stub.startFlapStorm(storm, observer));
   }
 
@@ -164,8 +190,11 @@ public final class EmulatorClient implements AutoCloseable {
   public List<Trace> tracePackets(List<Packet> packets) {
     List<Trace> traces = new ArrayList<>();
     for (int start = 0; start < packets.size(); start += MAX_TRACE_BATCH_SIZE) {
-      List<Trace.Builder> batch = packets.subList(start, Math.min(packets.size(), start + MAX_TRACE_BATCH_SIZE)).stream()
-          .map(packet -> Trace.newBuilder().setOutcome(Trace.Outcome.FORWARDED).setNextPacket(packet)).toList();
+      List<Trace.Builder> batch =
+          packets.subList(start, Math.min(packets.size(), start + MAX_TRACE_BATCH_SIZE)).stream()
+              .map(packet ->
+                  Trace.newBuilder().setOutcome(Trace.Outcome.FORWARDED).setNextPacket(packet))
+              .toList();
       while (batch.stream().anyMatch(Trace.Builder::hasNextPacket)) {
         advanceTraces(batch);
       }
@@ -180,7 +209,11 @@ public final class EmulatorClient implements AutoCloseable {
       DumpPage page = DumpPage.getDefaultInstance();
       do {
         DumpRequest request = DumpRequest.newBuilder().setOffset(page.getNextOffset()).build();
-        page = channels.<DumpPage>callEmulator(index, (stub, observer) -> stub.dumpTables(request, observer)).join();
+        page =
+            channels
+                .<DumpPage>callEmulator(
+                    index, (stub, observer) -> stub.dumpTables(request, observer))
+                .join();
         page.getSwitchesList().forEach(consumer);
       } while (page.getNextOffset() != 0);
     }
@@ -198,21 +231,36 @@ public final class EmulatorClient implements AutoCloseable {
 
   private synchronized CompletableFuture<Long> applyFailure(Failure failure) {
     Inventory inventory = layout.inventory;
-    IntStream neighbors = Arrays.stream(NetworkLayout.resolveLinks(inventory, failure)).map(inventory::getTarget);
+    IntStream neighbors =
+        Arrays.stream(NetworkLayout.resolveLinks(inventory, failure)).map(inventory::getTarget);
     return IntStream.concat(IntStream.of(inventory.findSwitch(failure.getSwitch())), neighbors)
-        .map(layout::getEmulatorIndex).distinct()
+        .map(layout::getEmulatorIndex)
+        .distinct()
         .mapToObj(index -> failureQueues.get(index).addFailure(failure))
-        .reduce(CompletableFuture.completedFuture(Long.MAX_VALUE), (first, second) -> first.thenCombine(second, Math::min));
+        .reduce(
+            CompletableFuture.completedFuture(Long.MAX_VALUE),
+            (first, second) -> first.thenCombine(second, Math::min));
   }
 
   /** Continues each unfinished trace through one process. */
   private void advanceTraces(List<Trace.Builder> traces) {
-    Map<Integer, List<Trace.Builder>> tracesByEmulator = traces.stream().filter(Trace.Builder::hasNextPacket)
-        .collect(Collectors.groupingBy(trace -> layout.getEmulatorIndex(NetworkLayout.resolveSwitch(layout.inventory, trace.getNextPacket().getSwitch()))));
+    Map<Integer, List<Trace.Builder>> tracesByEmulator =
+        traces.stream()
+            .filter(Trace.Builder::hasNextPacket)
+            .collect(
+                Collectors.groupingBy(trace ->
+                    layout.getEmulatorIndex(
+                        NetworkLayout.resolveSwitch(
+                            layout.inventory, trace.getNextPacket().getSwitch()))));
     List<Runnable> completions = new ArrayList<>();
     tracesByEmulator.forEach((emulatorIndex, group) -> {
-      PacketBatch request = PacketBatch.newBuilder().addAllPackets(group.stream().map(Trace.Builder::getNextPacket).toList()).build();
-      CompletableFuture<TraceBatch> response = channels.callEmulator(emulatorIndex, (stub, observer) -> stub.tracePackets(request, observer));
+      PacketBatch request =
+          PacketBatch.newBuilder()
+              .addAllPackets(group.stream().map(Trace.Builder::getNextPacket).toList())
+              .build();
+      CompletableFuture<TraceBatch> response =
+          channels.callEmulator(
+              emulatorIndex, (stub, observer) -> stub.tracePackets(request, observer));
       completions.add(() -> {
         for (int index = 0; index < group.size(); index++) {
           PacketTracer.appendTrace(group.get(index), response.join().getTraces(index));
@@ -223,7 +271,10 @@ public final class EmulatorClient implements AutoCloseable {
   }
 
   private <R> List<R> callAll(BiConsumer<EmulatorServiceStub, StreamObserver<R>> call) {
-    List<CompletableFuture<R>> responses = IntStream.range(0, channels.getEmulatorCount()).mapToObj(index -> channels.callEmulator(index, call)).toList();
+    List<CompletableFuture<R>> responses =
+        IntStream.range(0, channels.getEmulatorCount())
+            .mapToObj(index -> channels.callEmulator(index, call))
+            .toList();
     return responses.stream().map(CompletableFuture::join).toList();
   }
 }

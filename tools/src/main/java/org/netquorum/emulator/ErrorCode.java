@@ -1,6 +1,5 @@
 package org.netquorum.emulator;
 
-
 /** The (type, code) pairs of the OpenFlow errors that the emulator sends. */
 enum ErrorCode {
   HELLO_INCOMPATIBLE(0, 0),

@@ -36,7 +36,8 @@ final class EventRecorder {
 
   void recordPort(EmulatedSwitch device, int port, boolean up, long timeMicros) {
     portEventCount++;
-    ports.recordEvent(up ? Event.Type.PORT_UP : Event.Type.PORT_DOWN, timeMicros, device, port, null, -1, null);
+    ports.recordEvent(
+        up ? Event.Type.PORT_UP : Event.Type.PORT_DOWN, timeMicros, device, port, null, -1, null);
   }
 
   void recordSwitch(EmulatedSwitch device, boolean up, long timeMicros) {
@@ -51,7 +52,8 @@ final class EventRecorder {
   }
 
   /** Records one effect of an accepted command; {@code rule} is null if it affected no rule. */
-  void recordCommand(Event.Type type, ControllerConnection connection, @Nullable FlowRule rule, long timeMicros) {
+  void recordCommand(
+      Event.Type type, ControllerConnection connection, @Nullable FlowRule rule, long timeMicros) {
     EmulatedSwitch device = connection.device;
     int port = rule == null ? 0 : rule.actions.outPort();
     commands.recordEvent(type, timeMicros, device, port, connection, connection.generation, rule);
@@ -60,7 +62,8 @@ final class EventRecorder {
       roles.recordEvent(type, timeMicros, device, port, connection, connection.generation, rule);
     }
     if (rule != null && rule.actions.meterId() != 0) {
-      ingressRules.recordEvent(type, timeMicros, device, port, connection, connection.generation, rule);
+      ingressRules.recordEvent(
+          type, timeMicros, device, port, connection, connection.generation, rule);
     }
   }
 

@@ -22,7 +22,14 @@ final class EventRing {
     chunks = new long[capacity / CHUNK_EVENT_COUNT][];
   }
 
-  void recordEvent(Event.Type type, long timeMicros, EmulatedSwitch device, int port, @Nullable ControllerConnection connection, long generation, @Nullable FlowRule rule) {
+  void recordEvent(
+      Event.Type type,
+      long timeMicros,
+      EmulatedSwitch device,
+      int port,
+      @Nullable ControllerConnection connection,
+      long generation,
+      @Nullable FlowRule rule) {
     int chunkIndex = getChunkIndex(endSequence);
     if (chunks[chunkIndex] == null) {
       chunks[chunkIndex] = new long[CHUNK_EVENT_COUNT * WORDS_PER_EVENT];
@@ -50,20 +57,24 @@ final class EventRing {
       int offset = getWordOffset(current);
       long packed = chunk[offset + 5];
       int controllerNumber = (int) (packed >> 6 & 0x3ffff);
-      page.addEvents(Event.newBuilder()
-          .setTypeValue((int) (packed & 0xf))
-          .setTimeUs(chunk[offset])
-          .setSwitch(inventory.getSwitch((int) (chunk[offset + 1] >> 32)).id())
-          .setPort((int) chunk[offset + 1])
-          .setController(controllerNumber == 0 ? "" : controllerIds.get(controllerNumber - 1))
-          .setRoleValue((int) (packed >> 4 & 3))
-          .setGeneration(chunk[offset + 2])
-          .setSwitchGeneration(chunk[offset + 3])
-          .setCookie(chunk[offset + 4])
-          .setInLabel((int) (packed >>> 44))
-          .setOutLabel((int) (packed >> 24) & OpenFlow.MAX_LABEL));
+      page.addEvents(
+          Event.newBuilder()
+              .setTypeValue((int) (packed & 0xf))
+              .setTimeUs(chunk[offset])
+              .setSwitch(inventory.getSwitch((int) (chunk[offset + 1] >> 32)).id())
+              .setPort((int) chunk[offset + 1])
+              .setController(controllerNumber == 0 ? "" : controllerIds.get(controllerNumber - 1))
+              .setRoleValue((int) (packed >> 4 & 3))
+              .setGeneration(chunk[offset + 2])
+              .setSwitchGeneration(chunk[offset + 3])
+              .setCookie(chunk[offset + 4])
+              .setInLabel((int) (packed >>> 44))
+              .setOutLabel((int) (packed >> 24) & OpenFlow.MAX_LABEL));
     }
-    return page.setNextSequence(end).setLostCount(start - requested).setEndSequence(endSequence).build();
+    return page.setNextSequence(end)
+        .setLostCount(start - requested)
+        .setEndSequence(endSequence)
+        .build();
   }
 
   private int getChunkIndex(long sequence) {

@@ -41,7 +41,9 @@ final class FailureQueue {
       pendingBatch = FailureBatch.newBuilder();
       pendingResult = new CompletableFuture<>();
     }
-    channels.<FailureResult>callEmulator(emulatorIndex, (stub, observer) -> stub.applyFailures(batch, observer))
+    channels
+        .<FailureResult>callEmulator(
+            emulatorIndex, (stub, observer) -> stub.applyFailures(batch, observer))
         .whenComplete((response, failure) -> {
           if (failure == null) {
             result.complete(response.getTimeUs());

@@ -24,7 +24,9 @@ final class FlapStormTask implements Runnable {
     requireRange("duration_ms", storm.getDurationMs(), 1, MAX_DURATION_MILLIS);
     int linkCount = network.inventory.getDirectedLinkCount() / 2;
     requireRange("the size of link_indexes", storm.getLinkIndexesCount(), 1, linkCount);
-    storm.getLinkIndexesList().forEach(index -> requireRange("link index", index, 0, linkCount - 1));
+    storm
+        .getLinkIndexesList()
+        .forEach(index -> requireRange("link index", index, 0, linkCount - 1));
     this.network = network;
     this.eventLoop = eventLoop;
     this.storm = storm;
@@ -52,7 +54,8 @@ final class FlapStormTask implements Runnable {
 
   private static void requireRange(String name, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(name + " must be in the range " + minimum + " to " + maximum + ", but is " + value);
+      throw new IllegalArgumentException(
+          name + " must be in the range " + minimum + " to " + maximum + ", but is " + value);
     }
   }
 }

@@ -11,7 +11,14 @@ import io.netty.buffer.ByteBufUtil;
  * @param outLabel the label that is set, or 0
  * @param outPort 0 if the rule drops
  */
-record FlowActions(byte[] encoded, int meterId, boolean popsVlan, boolean pushesLabel, boolean popsLabel, int outLabel, int outPort) {
+record FlowActions(
+    byte[] encoded,
+    int meterId,
+    boolean popsVlan,
+    boolean pushesLabel,
+    boolean popsLabel,
+    int outLabel,
+    int outPort) {
   private static final int INSTRUCTION_APPLY_ACTIONS = 4;
   private static final int INSTRUCTION_METER = 6;
   private static final int ACTION_OUTPUT = 0;
@@ -21,7 +28,10 @@ record FlowActions(byte[] encoded, int meterId, boolean popsVlan, boolean pushes
   private static final int ACTION_SET_FIELD = 25;
   private static final int MAX_LENGTH = 1024;
 
-  /** Decodes the instructions from {@code offset} to {@code end}, and checks them against {@code match}. */
+  /**
+   * Decodes the instructions from {@code offset} to {@code end}, and checks them against {@code
+   * match}.
+   */
   static FlowActions decode(ByteBuf input, int offset, int end, FlowMatch match) {
     ErrorCode.TOO_MANY_ACTIONS.require(end - offset <= MAX_LENGTH);
     int meterId = 0;
@@ -34,7 +44,8 @@ record FlowActions(byte[] encoded, int meterId, boolean popsVlan, boolean pushes
         meterId = input.getInt(position + 4);
         ErrorCode.INVALID_METER.require(meterId != 0);
       } else {
-        ErrorCode.UNSUPPORTED_INSTRUCTION.require(type == INSTRUCTION_APPLY_ACTIONS && actionsEnd == 0);
+        ErrorCode.UNSUPPORTED_INSTRUCTION.require(
+            type == INSTRUCTION_APPLY_ACTIONS && actionsEnd == 0);
         actionsOffset = position + 8;
         actionsEnd = next;
       }
@@ -55,7 +66,8 @@ record FlowActions(byte[] encoded, int meterId, boolean popsVlan, boolean pushes
           ErrorCode.BAD_ACTION_LENGTH.require(next - position == 16);
           outPort = input.getInt(position + 4);
           ErrorCode.BAD_OUT_PORT.require(
-              outPort == OpenFlow.PORT_IN || outPort == OpenFlow.PORT_LOCAL
+              outPort == OpenFlow.PORT_IN
+                  || outPort == OpenFlow.PORT_LOCAL
                   || (outPort != 0 && Integer.compareUnsigned(outPort, OpenFlow.PORT_MAX) < 0));
         }
         case ACTION_POP_VLAN -> {
@@ -63,7 +75,8 @@ record FlowActions(byte[] encoded, int meterId, boolean popsVlan, boolean pushes
           popsVlan = true;
         }
         case ACTION_PUSH_MPLS -> {
-          ErrorCode.BAD_ACTION_ARGUMENT.require(input.getUnsignedShort(position + 4) == OpenFlow.ETHER_TYPE_MPLS);
+          ErrorCode.BAD_ACTION_ARGUMENT.require(
+              input.getUnsignedShort(position + 4) == OpenFlow.ETHER_TYPE_MPLS);
           labeled = true;
           pushesLabel = true;
         }
@@ -74,7 +87,8 @@ record FlowActions(byte[] encoded, int meterId, boolean popsVlan, boolean pushes
           outLabel = 0;
         }
         case ACTION_SET_FIELD -> {
-          ErrorCode.BAD_SET_TYPE.require(input.getInt(position + 4) == FlowMatch.createFieldHeader(FlowMatch.FIELD_LABEL));
+          ErrorCode.BAD_SET_TYPE.require(
+              input.getInt(position + 4) == FlowMatch.createFieldHeader(FlowMatch.FIELD_LABEL));
           ErrorCode.BAD_ACTION_LENGTH.require(next - position == 16);
           ErrorCode.MATCH_INCONSISTENT.require(labeled);
           outLabel = input.getInt(position + 8);

@@ -8,7 +8,16 @@ import io.netty.buffer.ByteBuf;
  *
  * @param vlan the OXM value: 0 for untagged, otherwise the id with {@link #VLAN_PRESENT}
  */
-record FlowMatch(int inPort, int etherType, int vlan, int label, int bottomOfStack, int source, int sourceMask, int destination, int destinationMask) {
+record FlowMatch(
+    int inPort,
+    int etherType,
+    int vlan,
+    int label,
+    int bottomOfStack,
+    int source,
+    int sourceMask,
+    int destination,
+    int destinationMask) {
   static final int WILDCARD = -1;
   static final int VLAN_PRESENT = 0x1000;
   static final int FIELD_LABEL = 34;
@@ -25,7 +34,8 @@ record FlowMatch(int inPort, int etherType, int vlan, int label, int bottomOfSta
   static FlowMatch createForPacket(int inPort, int vlanId, int label, int source, int destination) {
     int vlan = vlanId == 0 ? 0 : vlanId | VLAN_PRESENT;
     return label == 0
-        ? new FlowMatch(inPort, OpenFlow.ETHER_TYPE_IPV4, vlan, WILDCARD, WILDCARD, source, -1, destination, -1)
+        ? new FlowMatch(
+            inPort, OpenFlow.ETHER_TYPE_IPV4, vlan, WILDCARD, WILDCARD, source, -1, destination, -1)
         : new FlowMatch(inPort, OpenFlow.ETHER_TYPE_MPLS, vlan, label, 1, 0, 0, 0, 0);
   }
 
@@ -58,14 +68,16 @@ record FlowMatch(int inPort, int etherType, int vlan, int label, int bottomOfSta
       ErrorCode.BAD_FIELD.require(header >>> 16 == BASIC_CLASS && size != 0);
       ErrorCode.BAD_MASK.require(!masked || field == FIELD_SOURCE || field == FIELD_DESTINATION);
       int next = position + 4 + (header & 0xff);
-      ErrorCode.BAD_MATCH_LENGTH.require((header & 0xff) == (masked ? 2 * size : size) && next <= end);
+      ErrorCode.BAD_MATCH_LENGTH.require(
+          (header & 0xff) == (masked ? 2 * size : size) && next <= end);
       ErrorCode.DUPLICATE_FIELD.require((seenFields & 1L << field) == 0);
       seenFields |= 1L << field;
-      int value = switch (size) {
-        case 1 -> input.getUnsignedByte(position + 4);
-        case 2 -> input.getUnsignedShort(position + 4);
-        default -> input.getInt(position + 4);
-      };
+      int value =
+          switch (size) {
+            case 1 -> input.getUnsignedByte(position + 4);
+            case 2 -> input.getUnsignedShort(position + 4);
+            default -> input.getInt(position + 4);
+          };
       int mask = masked ? input.getInt(position + 8) : -1;
       ErrorCode.BAD_WILDCARDS.require((value & ~mask) == 0);
       // A prerequisite must precede the field that depends on it.
@@ -96,10 +108,21 @@ record FlowMatch(int inPort, int etherType, int vlan, int label, int bottomOfSta
       }
       position = next;
     }
-    return new FlowMatch(inPort, etherType, vlan, label, bottomOfStack, source, sourceMask, destination, destinationMask);
+    return new FlowMatch(
+        inPort,
+        etherType,
+        vlan,
+        label,
+        bottomOfStack,
+        source,
+        sourceMask,
+        destination,
+        destinationMask);
   }
 
-  /** Writes the {@code ofp_match} in the field order of Open vSwitch, whatever the request's was. */
+  /**
+   * Writes the {@code ofp_match} in the field order of Open vSwitch, whatever the request's was.
+   */
   void encode(ByteBuf output) {
     int start = output.writerIndex();
     output.writeInt(1 << 16);

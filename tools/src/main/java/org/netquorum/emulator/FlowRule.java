@@ -7,6 +7,7 @@ import org.netquorum.emulator.wire.Rule;
 final class FlowRule {
   final FlowMatch match;
   final int priority;
+  final boolean reportsRemoval;
   final long cookie;
   final FlowActions actions;
   final long timeMicros;
@@ -17,9 +18,16 @@ final class FlowRule {
   /** The traffic that {@link TrafficModel} currently attributes to this rule's output. */
   long rateKbps;
 
-  FlowRule(FlowMatch match, int priority, long cookie, FlowActions actions, long timeMicros) {
+  FlowRule(
+      FlowMatch match,
+      int priority,
+      boolean reportsRemoval,
+      long cookie,
+      FlowActions actions,
+      long timeMicros) {
     this.match = match;
     this.priority = priority;
+    this.reportsRemoval = reportsRemoval;
     this.cookie = cookie;
     this.actions = actions;
     this.timeMicros = timeMicros;
@@ -28,6 +36,10 @@ final class FlowRule {
   /** Returns the matched label, or 0 if the rule matches none. */
   int getInLabel() {
     return Math.max(0, match.label());
+  }
+
+  long getAgeNanos(long nowMicros) {
+    return Math.max(0, nowMicros - timeMicros) * 1000;
   }
 
   Rule toMessage() {

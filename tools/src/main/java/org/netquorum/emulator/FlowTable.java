@@ -92,7 +92,8 @@ final class FlowTable {
     return selected;
   }
 
-  private @Nullable FlowRule matchBucket(int inPort, int label, FlowMatch packet, @Nullable FlowRule best) {
+  private @Nullable FlowRule matchBucket(
+      int inPort, int label, FlowMatch packet, @Nullable FlowRule best) {
     for (FlowRule rule = getBucket(inPort, label); rule != null; rule = rule.next) {
       if ((best == null || rule.priority > best.priority) && rule.match.covers(packet)) {
         return rule;

@@ -32,15 +32,23 @@ final class MultipartReply {
   }
 
   /** Writes the reply. If the request is rejected, the caller discards the partial output. */
-  static void writeReply(EmulatedSwitch device, ByteBuf input, int offset, int length, ByteBuf output) {
+  static void writeReply(
+      EmulatedSwitch device, ByteBuf input, int offset, int length, ByteBuf output) {
     ErrorCode.BAD_LENGTH.require(length >= 16);
-    MultipartReply reply = new MultipartReply(device, output, input.getUnsignedShort(offset + 8), input.getInt(offset + 4));
+    MultipartReply reply =
+        new MultipartReply(
+            device, output, input.getUnsignedShort(offset + 8), input.getInt(offset + 4));
     switch (reply.type) {
       case DESCRIPTION -> reply.writeDescription();
       case FLOWS -> reply.writeFlows(input, offset, length);
       case PORT_STATISTICS -> reply.writePortStatistics(readSelector(input, offset, length));
       case METER_CONFIGURATION -> reply.writeMeters(readSelector(input, offset, length));
-      case METER_FEATURES -> output.writeInt(1 << 18).writeInt(1 << TableCommands.BAND_DROP).writeInt(0xd).writeInt(1 << 24);
+      case METER_FEATURES ->
+          output
+              .writeInt(1 << 18)
+              .writeInt(1 << TableCommands.BAND_DROP)
+              .writeInt(0xd)
+              .writeInt(1 << 24);
       case PORT_DESCRIPTION -> reply.writePorts();
       default -> throw new ErrorCode.RejectedException(ErrorCode.BAD_MULTIPART);
     }
@@ -50,7 +58,8 @@ final class MultipartReply {
   /** Writes the 64-byte {@code ofp_port} of a directed link, or of LOCAL if {@code link} is -1. */
   static void writePort(ByteBuf output, EmulatedNetwork network, int link) {
     int port = link < 0 ? OpenFlow.PORT_LOCAL : network.inventory.getSourcePort(link);
-    int speedKbps = link < 0 ? 0 : (int) Math.min(0xffffffffL, network.inventory.getCapacityMbps(link) * 1000);
+    int speedKbps =
+        link < 0 ? 0 : (int) Math.min(0xffffffffL, network.inventory.getCapacityMbps(link) * 1000);
     output.writeInt(port).writeInt(0).writeShort(0x0200).writeInt(link).writeShort(0);
     writeText(output, link < 0 ? "local" : "p" + Integer.toUnsignedString(port), 16);
     // The state is LIVE or LINK_DOWN.
@@ -75,8 +84,13 @@ final class MultipartReply {
 
   private void writeFlows(ByteBuf input, int offset, int length) {
     ErrorCode.BAD_LENGTH.require(length >= 56);
-    RuleFilter filter = new RuleFilter(FlowMatch.decode(input, offset + 48, offset + length),
-        input.getLong(offset + 32), input.getLong(offset + 40), input.getInt(offset + 20), input.getInt(offset + 24));
+    RuleFilter filter =
+        new RuleFilter(
+            FlowMatch.decode(input, offset + 48, offset + length),
+            input.getLong(offset + 32),
+            input.getLong(offset + 40),
+            input.getInt(offset + 20),
+            input.getInt(offset + 24));
     int tableId = input.getUnsignedByte(offset + 16);
     if (tableId != 0 && tableId != OpenFlow.ALL_TABLES) {
       return;
@@ -86,8 +100,14 @@ final class MultipartReply {
       reserveBytes(MAX_FLOW_PREFIX_LENGTH + rule.actions.encoded().length);
       int start = output.writerIndex();
       output.writeInt(0);
-      writeDuration(Math.max(0, nowMicros - rule.timeMicros) * 1000);
-      output.writeShort(rule.priority).writeZero(10).writeLong(rule.cookie).writeZero(16);
+      OpenFlow.writeDuration(output, rule.getAgeNanos(nowMicros));
+      output
+          .writeShort(rule.priority)
+          .writeInt(0)
+          .writeShort(rule.reportsRemoval ? OpenFlow.FLAG_SEND_FLOW_REMOVED : 0)
+          .writeInt(0)
+          .writeLong(rule.cookie)
+          .writeZero(16);
       rule.match.encode(output);
       output.writeBytes(rule.actions.encoded()).setShort(start, output.writerIndex() - start);
     }
@@ -125,13 +145,9 @@ final class MultipartReply {
         output.writeInt(port).writeInt(0);
         output.writeLong(receivedBytes / PACKET_BYTES).writeLong(transmittedBytes / PACKET_BYTES);
         output.writeLong(receivedBytes).writeLong(transmittedBytes).writeZero(64);
-        writeDuration(network.traffic.counters.getDurationNanos(link, nowNanos));
+        OpenFlow.writeDuration(output, network.traffic.counters.getDurationNanos(link, nowNanos));
       }
     }
-  }
-
-  private void writeDuration(long nanos) {
-    output.writeInt((int) (nanos / 1_000_000_000)).writeInt((int) (nanos % 1_000_000_000));
   }
 
   private void reserveBytes(int length) {

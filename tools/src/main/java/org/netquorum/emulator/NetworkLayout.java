@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.netquorum.api.Link;
 import org.netquorum.api.Topology;
 import org.netquorum.config.Addresses;
+import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.emulator.wire.Failure;
 import org.netquorum.model.Inventory;
 import org.netquorum.topologyfile.TopologyFiles;
-import org.netquorum.api.Link;
-import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 
 /** The emulated topology, and the emulator process that hosts each of its switches. */
 final class NetworkLayout {
@@ -28,35 +28,49 @@ final class NetworkLayout {
   NetworkLayout(Inventory inventory, List<EmulatorEntry> emulators) {
     this.inventory = inventory;
     emulatorIndexes = new int[inventory.getSwitchCount()];
-    Map<String, List<Integer>> emulatorsByRegion = IntStream.range(0, emulators.size()).boxed()
-        .collect(Collectors.groupingBy(index -> Objects.requireNonNullElse(emulators.get(index).region(), "")));
+    Map<String, List<Integer>> emulatorsByRegion =
+        IntStream.range(0, emulators.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    index -> Objects.requireNonNullElse(emulators.get(index).region(), "")));
     // Sorting by region keeps most links, and so most traffic updates, inside one process.
-    Map<String, List<Integer>> switchesByRegion = IntStream.range(0, emulatorIndexes.length).boxed()
-        .sorted(Comparator.comparing(this::getRegion))
-        .collect(Collectors.groupingBy(index -> emulatorsByRegion.containsKey(getRegion(index)) ? getRegion(index) : ""));
+    Map<String, List<Integer>> switchesByRegion =
+        IntStream.range(0, emulatorIndexes.length)
+            .boxed()
+            .sorted(Comparator.comparing(this::getRegion))
+            .collect(
+                Collectors.groupingBy(index ->
+                    emulatorsByRegion.containsKey(getRegion(index)) ? getRegion(index) : ""));
     switchesByRegion.forEach((region, switches) -> {
       List<Integer> shards = emulatorsByRegion.get(region);
       if (shards == null) {
-        throw new IllegalArgumentException("emulators has no entry for region \"" + getRegion(switches.getFirst()) + "\"");
+        throw new IllegalArgumentException(
+            "emulators has no entry for region \"" + getRegion(switches.getFirst()) + "\"");
       }
       for (int ordinal = 0; ordinal < switches.size(); ordinal++) {
-        emulatorIndexes[switches.get(ordinal)] = shards.get((int) ((long) ordinal * shards.size() / switches.size()));
+        emulatorIndexes[switches.get(ordinal)] =
+            shards.get((int) ((long) ordinal * shards.size() / switches.size()));
       }
     });
   }
 
   static NetworkLayout read(ClusterFile cluster) throws IOException {
-    return new NetworkLayout(createInventory(TopologyFiles.read(Path.of(cluster.topologyFile())).topology()), cluster.emulators());
+    return new NetworkLayout(
+        createInventory(TopologyFiles.read(Path.of(cluster.topologyFile())).topology()),
+        cluster.emulators());
   }
 
   /** Indexes a valid topology; switches and links keep the order of the file. */
   static Inventory createInventory(Topology topology) {
     List<Inventory.Switch> switches = new ArrayList<>();
     Object2IntOpenHashMap<String> indexById = new Object2IntOpenHashMap<>();
-    topology.getNodesList().forEach(node -> {
-      indexById.put(node.getId(), switches.size());
-      switches.add(new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion()));
-    });
+    topology
+        .getNodesList()
+        .forEach(node -> {
+          indexById.put(node.getId(), switches.size());
+          switches.add(new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion()));
+        });
     int linkCount = topology.getLinksCount();
     int[] sources = new int[2 * linkCount];
     int[] ports = new int[2 * linkCount];
@@ -90,7 +104,12 @@ final class NetworkLayout {
     }
     int link = inventory.findLink(switchIndex, failure.getPort());
     if (link < 0) {
-      throw new IllegalArgumentException("port " + Integer.toUnsignedString(failure.getPort()) + " of switch \"" + failure.getSwitch() + "\" has no link");
+      throw new IllegalArgumentException(
+          "port "
+              + Integer.toUnsignedString(failure.getPort())
+              + " of switch \""
+              + failure.getSwitch()
+              + "\" has no link");
     }
     return new int[] {link};
   }
@@ -98,14 +117,16 @@ final class NetworkLayout {
   /** Parses the {@code host:port} value of {@code field}, and resolves the host. */
   static InetSocketAddress parseAddress(String field, String address) {
     if (!address.matches(".+:[0-9]{1,5}")) {
-      throw new IllegalArgumentException(field + " \"" + address + "\" must have the form host:port");
+      throw new IllegalArgumentException(
+          field + " \"" + address + "\" must have the form host:port");
     }
     int separator = address.lastIndexOf(':');
     int port = Integer.parseInt(address.substring(separator + 1));
     Addresses.validatePort(field, port);
     InetSocketAddress resolved = new InetSocketAddress(address.substring(0, separator), port);
     if (resolved.isUnresolved()) {
-      throw new IllegalArgumentException("the host of " + field + " \"" + address + "\" cannot be resolved");
+      throw new IllegalArgumentException(
+          "the host of " + field + " \"" + address + "\" cannot be resolved");
     }
     return resolved;
   }

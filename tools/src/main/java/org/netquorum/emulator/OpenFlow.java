@@ -18,6 +18,7 @@ final class OpenFlow {
   static final int GET_CONFIG_REQUEST = 7;
   static final int GET_CONFIG_REPLY = 8;
   static final int SET_CONFIG = 9;
+  static final int FLOW_REMOVED = 11;
   static final int PORT_STATUS = 12;
   static final int FLOW_MOD = 14;
   static final int MULTIPART_REQUEST = 18;
@@ -40,6 +41,7 @@ final class OpenFlow {
   /** The wildcard value of a port, group, meter or buffer id. */
   static final int ANY = -1;
 
+  static final int FLAG_SEND_FLOW_REMOVED = 1;
   static final int ALL_TABLES = 0xff;
   static final int ETHER_TYPE_IPV4 = 0x0800;
   static final int ETHER_TYPE_MPLS = 0x8847;
@@ -55,6 +57,10 @@ final class OpenFlow {
   /** Sets the length of the message that starts at {@code offset} and ends at the writer index. */
   static void finishMessage(ByteBuf output, int offset) {
     output.setShort(offset + 2, output.writerIndex() - offset);
+  }
+
+  static void writeDuration(ByteBuf output, long nanos) {
+    output.writeInt((int) (nanos / 1_000_000_000)).writeInt((int) (nanos % 1_000_000_000));
   }
 
   static int padLength(int length) {

@@ -12,22 +12,28 @@ final class PacketTracer {
 
   static Trace tracePacket(EmulatedNetwork network, Packet packet) {
     Inventory inventory = network.inventory;
-    EmulatedSwitch device = network.getHostedSwitch(NetworkLayout.resolveSwitch(inventory, packet.getSwitch()));
+    EmulatedSwitch device =
+        network.getHostedSwitch(NetworkLayout.resolveSwitch(inventory, packet.getSwitch()));
     int inPort = packet.getInPort() == 0 ? OpenFlow.PORT_LOCAL : packet.getInPort();
     int label = packet.getLabel();
     int vlan = packet.getVlan();
     Trace.Builder trace = Trace.newBuilder();
     while (true) {
-      TraceHop.Builder hop = TraceHop.newBuilder()
-          .setSwitch(inventory.getSwitch(device.index).id()).setInPort(encodePort(inPort)).setInLabel(label);
+      TraceHop.Builder hop =
+          TraceHop.newBuilder()
+              .setSwitch(inventory.getSwitch(device.index).id())
+              .setInPort(encodePort(inPort))
+              .setInLabel(label);
       if (containsArrival(trace.getHopsList(), hop.build())) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.LOOP).build();
       }
       if (!network.isSwitchUp(device.index)) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.SWITCH_DOWN).build();
       }
-      FlowRule rule = device.table.matchPacket(
-          FlowMatch.createForPacket(inPort, vlan, label, packet.getIpv4Source(), packet.getIpv4Destination()));
+      FlowRule rule =
+          device.table.matchPacket(
+              FlowMatch.createForPacket(
+                  inPort, vlan, label, packet.getIpv4Source(), packet.getIpv4Destination()));
       int outPort = rule == null ? 0 : rule.actions.computeOutPort(inPort);
       if (rule == null || outPort == 0) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.NO_RULE).build();
@@ -35,24 +41,37 @@ final class PacketTracer {
       label = rule.actions.computeOutLabel(label);
       vlan = rule.actions.popsVlan() ? 0 : vlan;
       Meter meter = device.meters.get(rule.actions.meterId());
-      trace.addHops(hop.setOutPort(encodePort(outPort)).setOutLabel(label).setCookie(rule.cookie)
-          .setMeterKbps(meter == null ? 0 : meter.rateKbps).setRuleTimeUs(rule.timeMicros));
+      trace.addHops(
+          hop.setOutPort(encodePort(outPort))
+              .setOutLabel(label)
+              .setCookie(rule.cookie)
+              .setMeterKbps(meter == null ? 0 : meter.rateKbps)
+              .setRuleTimeUs(rule.timeMicros));
       int link = device.findLink(outPort);
       if (link < 0 || !network.isPortUp(link)) {
-        return trace.setOutcome(link < 0 ? Trace.Outcome.DELIVERED : Trace.Outcome.LINK_DOWN).build();
+        return trace
+            .setOutcome(link < 0 ? Trace.Outcome.DELIVERED : Trace.Outcome.LINK_DOWN)
+            .build();
       }
       inPort = inventory.getTargetPort(link);
       device = network.findHostedSwitch(inventory.getTarget(link));
       if (device == null) {
-        return trace.setOutcome(Trace.Outcome.FORWARDED)
-            .setNextPacket(packet.toBuilder().setSwitch(inventory.getSwitch(inventory.getTarget(link)).id())
-                .setInPort(inPort).setLabel(label).setVlan(vlan))
+        return trace
+            .setOutcome(Trace.Outcome.FORWARDED)
+            .setNextPacket(
+                packet.toBuilder()
+                    .setSwitch(inventory.getSwitch(inventory.getTarget(link)).id())
+                    .setInPort(inPort)
+                    .setLabel(label)
+                    .setVlan(vlan))
             .build();
       }
     }
   }
 
-  /** Appends the part of a trace that the next process returned, and detects a loop across parts. */
+  /**
+   * Appends the part of a trace that the next process returned, and detects a loop across parts.
+   */
   static void appendTrace(Trace.Builder trace, Trace continuation) {
     trace.clearNextPacket();
     for (TraceHop hop : continuation.getHopsList()) {
@@ -71,7 +90,9 @@ final class PacketTracer {
 
   private static boolean containsArrival(List<TraceHop> hops, TraceHop arrival) {
     for (TraceHop hop : hops) {
-      if (hop.getInLabel() == arrival.getInLabel() && hop.getInPort() == arrival.getInPort() && hop.getSwitch().equals(arrival.getSwitch())) {
+      if (hop.getInLabel() == arrival.getInLabel()
+          && hop.getInPort() == arrival.getInPort()
+          && hop.getSwitch().equals(arrival.getSwitch())) {
         return true;
       }
     }

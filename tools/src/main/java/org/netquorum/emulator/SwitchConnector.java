@@ -34,10 +34,11 @@ final class SwitchConnector {
     this.controllerOrder = controllerOrder;
     regularTargets = new Target[Math.min(ControllerSelector.TARGET_COUNT, controllerOrder.length)];
     Arrays.setAll(regularTargets, _ -> new Target());
-    device.failureListener = () -> {
-      Arrays.stream(regularTargets).forEach(Target::resetConnection);
-      fallback.resetConnection();
-    };
+    device.failureListener =
+        () -> {
+          Arrays.stream(regularTargets).forEach(Target::resetConnection);
+          fallback.resetConnection();
+        };
   }
 
   void maintainConnections(long nowNanos) {
@@ -49,11 +50,14 @@ final class SwitchConnector {
     for (int index = 0; index < regularTargets.length; index++) {
       Target target = regularTargets[index];
       if (target.isDialDue(nowNanos)) {
-        awaitsDial |= !target.dialController(controllerOrder[index], nowNanos) && dialer.isReachable(controllerOrder[index]);
+        awaitsDial |=
+            !target.dialController(controllerOrder[index], nowNanos)
+                && dialer.isReachable(controllerOrder[index]);
       }
       silenceNanos = Math.min(silenceNanos, target.getSilenceNanos(nowNanos));
     }
-    boolean silent = Math.min(silenceNanos, fallback.getSilenceNanos(nowNanos)) > SILENCE_PROBE_NANOS;
+    boolean silent =
+        Math.min(silenceNanos, fallback.getSilenceNanos(nowNanos)) > SILENCE_PROBE_NANOS;
     for (Target target : regularTargets) {
       target.probeConnection(nowNanos, silent);
     }
@@ -61,7 +65,8 @@ final class SwitchConnector {
     if (silenceNanos > 2 * SILENCE_PROBE_NANOS && !awaitsDial) {
       fallbackNeededNanos = nowNanos;
       maintainFallback(nowNanos);
-    } else if (fallback.connection != null && fallback.connection.role != OpenFlow.ROLE_MASTER
+    } else if (fallback.connection != null
+        && fallback.connection.role != OpenFlow.ROLE_MASTER
         && nowNanos - fallbackNeededNanos > FALLBACK_LINGER_NANOS) {
       fallback.resetConnection();
     }
@@ -96,16 +101,21 @@ final class SwitchConnector {
         return false;
       }
       boolean failedEarly = connection != null && nowNanos - dialNanos < 2 * MAX_BACKOFF_NANOS;
-      backoffNanos = failedEarly ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS) : MIN_BACKOFF_NANOS;
+      backoffNanos =
+          failedEarly ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS) : MIN_BACKOFF_NANOS;
       connection = newConnection;
       dialNanos = nowNanos;
       probeNanos = nowNanos;
       return true;
     }
 
-    /** A pending first attempt counts as a response; the retry of an unresponsive target does not. */
+    /**
+     * A pending first attempt counts as a response; the retry of an unresponsive target does not.
+     */
     long getSilenceNanos(long nowNanos) {
-      if (connection == null || connection.isClosed() || !(connection.isEstablished() || dialer.isReachable(connection.controllerIndex))) {
+      if (connection == null
+          || connection.isClosed()
+          || !(connection.isEstablished() || dialer.isReachable(connection.controllerIndex))) {
         return Long.MAX_VALUE;
       }
       return nowNanos - connection.getLastReadNanos();
@@ -117,9 +127,13 @@ final class SwitchConnector {
       }
       long idleNanos = nowNanos - connection.getLastReadNanos();
       boolean probeOutstanding = probeNanos - connection.getLastReadNanos() > 0;
-      if (idleNanos > 2 * IDLE_PROBE_NANOS && (!connection.isEstablished() || (probeOutstanding && nowNanos - probeNanos > IDLE_PROBE_NANOS))) {
+      if (idleNanos > 2 * IDLE_PROBE_NANOS
+          && (!connection.isEstablished()
+              || (probeOutstanding && nowNanos - probeNanos > IDLE_PROBE_NANOS))) {
         connection.close();
-      } else if (connection.isEstablished() && !probeOutstanding && (switchIsSilent || idleNanos > IDLE_PROBE_NANOS)) {
+      } else if (connection.isEstablished()
+          && !probeOutstanding
+          && (switchIsSilent || idleNanos > IDLE_PROBE_NANOS)) {
         probeNanos = nowNanos;
         connection.sendEchoRequest();
       }

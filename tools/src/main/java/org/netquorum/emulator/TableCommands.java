@@ -12,8 +12,8 @@ final class TableCommands {
   private static final int FLOW_DELETE = 3;
   private static final int FLOW_DELETE_STRICT = 4;
 
-  /** RESET_COUNTS, NO_PKT_COUNTS and NO_BYT_COUNTS, which have no effect without rule counters. */
-  private static final int SUPPORTED_FLOW_FLAGS = 0x1c;
+  /** SEND_FLOW_REM, and three flags that have no effect because rules have no counters. */
+  private static final int SUPPORTED_FLOW_FLAGS = 0x1d;
 
   private static final int METER_ADD = 0;
   private static final int METER_MODIFY = 1;
@@ -25,13 +25,15 @@ final class TableCommands {
 
   private TableCommands() {}
 
-  static void applyFlowMod(ControllerConnection connection, ByteBuf input, int offset, int length, long timeMicros) {
+  static void applyFlowMod(
+      ControllerConnection connection, ByteBuf input, int offset, int length, long timeMicros) {
     ErrorCode.BAD_LENGTH.require(length >= 56);
     EmulatedSwitch device = connection.device;
     int command = input.getUnsignedByte(offset + 25);
     ErrorCode.BAD_FLOW_COMMAND.require(command <= FLOW_DELETE_STRICT);
     int tableId = input.getUnsignedByte(offset + 24);
-    ErrorCode.BAD_TABLE_ID.require(tableId == 0 || (tableId == OpenFlow.ALL_TABLES && command >= FLOW_DELETE));
+    ErrorCode.BAD_TABLE_ID.require(
+        tableId == 0 || (tableId == OpenFlow.ALL_TABLES && command >= FLOW_DELETE));
     FlowMatch match = FlowMatch.decode(input, offset + 48, offset + length);
     int priority = input.getUnsignedShort(offset + 30);
     long cookie = input.getLong(offset + 8);
@@ -41,18 +43,29 @@ final class TableCommands {
       ErrorCode.BAD_TIMEOUT.require(input.getInt(offset + 26) == 0);
       ErrorCode.BUFFER_UNKNOWN.require(input.getInt(offset + 32) == OpenFlow.ANY);
       ErrorCode.BAD_FLOW_FLAGS.require((input.getShort(offset + 44) & ~SUPPORTED_FLOW_FLAGS) == 0);
-      actions = FlowActions.decode(input, FlowMatch.findEnd(input, offset + 48), offset + length, match);
-      ErrorCode.INVALID_METER.require(actions.meterId() == 0 || device.meters.containsKey(actions.meterId()));
+      actions =
+          FlowActions.decode(input, FlowMatch.findEnd(input, offset + 48), offset + length, match);
+      ErrorCode.INVALID_METER.require(
+          actions.meterId() == 0 || device.meters.containsKey(actions.meterId()));
       if (command == FLOW_ADD) {
         FlowRule previous = device.table.findRule(match, priority);
-        replaceRule(connection, previous, new FlowRule(match, priority, cookie, actions, timeMicros));
+        boolean reportsRemoval =
+            (input.getShort(offset + 44) & OpenFlow.FLAG_SEND_FLOW_REMOVED) != 0;
+        replaceRule(
+            connection,
+            previous,
+            new FlowRule(match, priority, reportsRemoval, cookie, actions, timeMicros));
         return;
       }
     }
     boolean deletes = actions == null;
-    RuleFilter filter = new RuleFilter(match, cookie, input.getLong(offset + 16),
-        deletes ? input.getInt(offset + 36) : OpenFlow.ANY,
-        deletes ? input.getInt(offset + 40) : OpenFlow.ANY);
+    RuleFilter filter =
+        new RuleFilter(
+            match,
+            cookie,
+            input.getLong(offset + 16),
+            deletes ? input.getInt(offset + 36) : OpenFlow.ANY,
+            deletes ? input.getInt(offset + 40) : OpenFlow.ANY);
     List<FlowRule> rules;
     if (command == FLOW_MODIFY_STRICT || command == FLOW_DELETE_STRICT) {
       FlowRule rule = device.table.findRule(match, priority);
@@ -61,37 +74,48 @@ final class TableCommands {
       rules = device.table.selectRules(filter);
     }
     if (rules.isEmpty()) {
-      recorder.recordCommand(deletes ? Event.Type.RULE_DELETED : Event.Type.RULE_ADDED, connection, null, timeMicros);
+      recorder.recordCommand(
+          deletes ? Event.Type.RULE_DELETED : Event.Type.RULE_ADDED, connection, null, timeMicros);
     }
     for (FlowRule rule : rules) {
       if (actions == null) {
         deleteRule(connection, rule, timeMicros);
+        reportRemoval(connection, rule, timeMicros);
       } else {
-        replaceRule(connection, rule, new FlowRule(rule.match, rule.priority, rule.cookie, actions, timeMicros));
+        replaceRule(
+            connection,
+            rule,
+            new FlowRule(
+                rule.match, rule.priority, rule.reportsRemoval, rule.cookie, actions, timeMicros));
       }
     }
   }
 
-  static void applyMeterMod(ControllerConnection connection, ByteBuf input, int offset, int length, long timeMicros) {
+  static void applyMeterMod(
+      ControllerConnection connection, ByteBuf input, int offset, int length, long timeMicros) {
     ErrorCode.BAD_LENGTH.require(length >= 16);
     EmulatedSwitch device = connection.device;
     int command = input.getUnsignedShort(offset + 8);
     int meterId = input.getInt(offset + 12);
     ErrorCode.BAD_METER_COMMAND.require(command <= METER_DELETE);
     if (command == METER_DELETE) {
-      for (int id : meterId == OpenFlow.ANY ? device.meters.keySet().toIntArray() : new int[] {meterId}) {
+      for (int id :
+          meterId == OpenFlow.ANY ? device.meters.keySet().toIntArray() : new int[] {meterId}) {
         deleteMeter(connection, id, timeMicros);
       }
     } else {
-      ErrorCode.INVALID_METER.require(meterId != 0 && Integer.compareUnsigned(meterId, METER_MAX) <= 0);
+      ErrorCode.INVALID_METER.require(
+          meterId != 0 && Integer.compareUnsigned(meterId, METER_MAX) <= 0);
       int flags = input.getUnsignedShort(offset + 10);
       ErrorCode.BAD_METER_FLAGS.require((flags & ~METER_FLAGS_BURST_AND_STATS) == METER_FLAG_KBPS);
       ErrorCode.OUT_OF_BANDS.require(length <= 32);
-      ErrorCode.BAD_BAND.require(length == 32 && input.getInt(offset + 16) == (BAND_DROP << 16 | 16));
+      ErrorCode.BAD_BAND.require(
+          length == 32 && input.getInt(offset + 16) == (BAND_DROP << 16 | 16));
       long rateKbps = input.getUnsignedInt(offset + 20);
       ErrorCode.BAD_RATE.require(rateKbps != 0);
       ErrorCode.METER_EXISTS.require(command != METER_ADD || !device.meters.containsKey(meterId));
-      ErrorCode.UNKNOWN_METER.require(command != METER_MODIFY || device.meters.containsKey(meterId));
+      ErrorCode.UNKNOWN_METER.require(
+          command != METER_MODIFY || device.meters.containsKey(meterId));
       Meter meter = device.meters.computeIfAbsent(meterId, _ -> new Meter());
       meter.flags = flags;
       meter.rateKbps = rateKbps;
@@ -112,7 +136,19 @@ final class TableCommands {
     }
   }
 
-  private static void replaceRule(ControllerConnection connection, @Nullable FlowRule previous, FlowRule rule) {
+  private static void reportRemoval(ControllerConnection sender, FlowRule rule, long timeMicros) {
+    for (ControllerConnection connection : List.copyOf(sender.device.connections)) {
+      if (rule.reportsRemoval && connection.role != OpenFlow.ROLE_SLAVE) {
+        connection.writeFlowRemoved(rule, timeMicros);
+        if (connection != sender) {
+          connection.flush();
+        }
+      }
+    }
+  }
+
+  private static void replaceRule(
+      ControllerConnection connection, @Nullable FlowRule previous, FlowRule rule) {
     EmulatedSwitch device = connection.device;
     if (previous != null) {
       device.removeRule(previous);
@@ -123,6 +159,7 @@ final class TableCommands {
 
   private static void deleteRule(ControllerConnection connection, FlowRule rule, long timeMicros) {
     connection.device.removeRule(rule);
-    connection.device.network.recorder.recordCommand(Event.Type.RULE_DELETED, connection, rule, timeMicros);
+    connection.device.network.recorder.recordCommand(
+        Event.Type.RULE_DELETED, connection, rule, timeMicros);
   }
 }

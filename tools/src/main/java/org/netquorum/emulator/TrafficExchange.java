@@ -8,7 +8,9 @@ import java.util.concurrent.Executor;
 import org.netquorum.emulator.wire.Empty;
 import org.netquorum.emulator.wire.TrafficBatch;
 
-/** Propagates traffic changes periodically, and sends those that leave the process to their host. */
+/**
+ * Propagates traffic changes periodically, and sends those that leave the process to their host.
+ */
 final class TrafficExchange implements Runnable {
   private static final int MAX_BATCH_FLOW_COUNT = 50_000;
 
@@ -21,7 +23,11 @@ final class TrafficExchange implements Runnable {
   /** One call at a time per process keeps the rates of a flow in order. */
   private final BitSet busyEmulators = new BitSet();
 
-  TrafficExchange(EmulatedNetwork network, NetworkLayout layout, ControlChannels channels, Executor switchThread) {
+  TrafficExchange(
+      EmulatedNetwork network,
+      NetworkLayout layout,
+      ControlChannels channels,
+      Executor switchThread) {
     this.network = network;
     this.layout = layout;
     this.channels = channels;
@@ -39,13 +45,15 @@ final class TrafficExchange implements Runnable {
   }
 
   private void queueFlow(long flow) {
-    int emulatorIndex = layout.getEmulatorIndex(layout.inventory.getTarget(TrafficModel.getLink(flow)));
+    int emulatorIndex =
+        layout.getEmulatorIndex(layout.inventory.getTarget(TrafficModel.getLink(flow)));
     unsentFlows.computeIfAbsent(emulatorIndex, _ -> new LongOpenHashSet()).add(flow);
   }
 
   private void sendFlows(int emulatorIndex, LongOpenHashSet flows) {
     TrafficBatch.Builder builder = TrafficBatch.newBuilder();
-    for (var iterator = flows.iterator(); iterator.hasNext() && builder.getKeysCount() < MAX_BATCH_FLOW_COUNT; ) {
+    for (var iterator = flows.iterator();
+        iterator.hasNext() && builder.getKeysCount() < MAX_BATCH_FLOW_COUNT; ) {
       long flow = iterator.nextLong();
       builder.addKeys(flow).addRatesKbps(network.traffic.getFlowRateKbps(flow));
       iterator.remove();
@@ -53,13 +61,19 @@ final class TrafficExchange implements Runnable {
     TrafficBatch batch = builder.build();
     busyEmulators.set(emulatorIndex);
     // The call starts on the control thread, where its set-up cannot delay echo replies.
-    CompletableFuture.supplyAsync(() -> channels.<Empty>callEmulator(emulatorIndex, (stub, observer) -> stub.offerTraffic(batch, observer)), channels.group)
+    CompletableFuture.supplyAsync(
+            () ->
+                channels.<Empty>callEmulator(
+                    emulatorIndex, (stub, observer) -> stub.offerTraffic(batch, observer)),
+            channels.group)
         .thenCompose(response -> response)
-        .whenCompleteAsync((_, failure) -> {
-          busyEmulators.clear(emulatorIndex);
-          if (failure != null) {
-            flows.addAll(batch.getKeysList());
-          }
-        }, switchThread);
+        .whenCompleteAsync(
+            (_, failure) -> {
+              busyEmulators.clear(emulatorIndex);
+              if (failure != null) {
+                flows.addAll(batch.getKeysList());
+              }
+            },
+            switchThread);
   }
 }

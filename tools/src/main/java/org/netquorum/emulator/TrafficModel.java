@@ -3,8 +3,8 @@ package org.netquorum.emulator;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import org.netquorum.model.Inventory;
 import java.util.function.LongConsumer;
+import org.netquorum.model.Inventory;
 
 /**
  * Derives link rates from the rules, without packets. A rule with a meter offers the meter's rate,
@@ -43,7 +43,8 @@ final class TrafficModel {
     long rateKbps = 0;
     if (outLink >= 0 && network.isPortUp(outLink)) {
       int meterId = rule.actions.meterId();
-      rateKbps = meterId == 0 ? getArrivalRateKbps(device, rule) : device.meters.get(meterId).rateKbps;
+      rateKbps =
+          meterId == 0 ? getArrivalRateKbps(device, rule) : device.meters.get(meterId).rateKbps;
       rateKbps = Math.min(rateKbps, inventory.getCapacityMbps(outLink) * 1000);
     }
     setRuleRate(rule, outLink, rateKbps);
@@ -64,7 +65,8 @@ final class TrafficModel {
 
   /** Carries the changes downstream; passes each changed flow that leaves the process. */
   void propagateChanges(LongConsumer remoteFlowConsumer) {
-    switchesWithPortChanges.stream().mapToObj(network::getHostedSwitch)
+    switchesWithPortChanges.stream()
+        .mapToObj(network::getHostedSwitch)
         .forEach(device -> device.table.forEachRule(rule -> updateRule(device, rule)));
     switchesWithPortChanges.clear();
     for (int round = 0; round < MAX_ROUND_COUNT && !changedFlows.isEmpty(); round++) {
@@ -87,13 +89,18 @@ final class TrafficModel {
 
   private long getArrivalRateKbps(EmulatedSwitch device, FlowRule rule) {
     int reverseLink = device.findLink(rule.match.inPort());
-    long rateKbps = reverseLink < 0 ? 0 : flowRatesKbps.get(createFlow(reverseLink ^ 1, rule.match.label()));
-    return rateKbps != 0 && device.table.getBucket(rule.match.inPort(), rule.match.label()) == rule ? rateKbps : 0;
+    long rateKbps =
+        reverseLink < 0 ? 0 : flowRatesKbps.get(createFlow(reverseLink ^ 1, rule.match.label()));
+    return rateKbps != 0 && device.table.getBucket(rule.match.inPort(), rule.match.label()) == rule
+        ? rateKbps
+        : 0;
   }
 
   private void setRuleRate(FlowRule rule, int outLink, long rateKbps) {
     if (rateKbps != rule.rateKbps) {
-      changeFlowRate(createFlow(outLink, rule.actions.computeOutLabel(rule.getInLabel())), rateKbps - rule.rateKbps);
+      changeFlowRate(
+          createFlow(outLink, rule.actions.computeOutLabel(rule.getInLabel())),
+          rateKbps - rule.rateKbps);
       rule.rateKbps = rateKbps;
     }
   }

@@ -1,32 +1,32 @@
 package org.netquorum.local;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Hop;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.SwitchOwner;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
+import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
-import java.io.PrintWriter;
-import java.util.concurrent.locks.LockSupport;
-import org.netquorum.api.GetOwnerRequest;
-import org.netquorum.api.GetReservationRequest;
-import org.netquorum.api.Hop;
-import org.netquorum.api.ReleaseRequest;
-import org.netquorum.api.ReservationState;
-import org.netquorum.api.ReserveRequest;
-import org.netquorum.api.SwitchOwner;
-import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyGenerator;
 
 /** Reserves a path on a temporary cluster, and checks that it survives two kinds of failure. */
@@ -56,13 +56,25 @@ public final class Demo {
     Thread shutdownHook = new Thread(() -> stopCluster(directory));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
-      ClusterFile cluster = LocalCluster.start(directory, directory.resolve("topology.json"), CONTROLLER_COUNT, null, line -> output.println("   " + line));
+      ClusterFile cluster =
+          LocalCluster.start(
+              directory,
+              directory.resolve("topology.json"),
+              CONTROLLER_COUNT,
+              null,
+              line -> output.println("   " + line));
       try (NetquorumClient client = cluster.createClientBuilder().setThreadCount(1).build();
           EmulatorClient emulators = EmulatorClient.connect(cluster)) {
-        new Demo(client.withTimeout(Duration.ofSeconds(STEP_TIMEOUT_SECONDS)), emulators, output).runSteps(topology, new FaultInjector(directory));
+        new Demo(client.withTimeout(Duration.ofSeconds(STEP_TIMEOUT_SECONDS)), emulators, output)
+            .runSteps(topology, new FaultInjector(directory));
       }
     } catch (IOException | RuntimeException failure) {
-      throw new IOException("the demo failed: " + failure.getMessage() + "; the logs are in " + directory.resolve("logs"), failure);
+      throw new IOException(
+          "the demo failed: "
+              + failure.getMessage()
+              + "; the logs are in "
+              + directory.resolve("logs"),
+          failure);
     } finally {
       stopCluster(directory);
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -72,30 +84,52 @@ public final class Demo {
   }
 
   private void runSteps(TopologyFile topology, FaultInjector injector) throws IOException {
-    List<String> edgeSwitches = topology.topology().getNodesList().stream().map(node -> node.getId()).filter(id -> "edge".equals(topology.roles().get(id))).toList();
+    List<String> edgeSwitches =
+        topology.topology().getNodesList().stream()
+            .map(node -> node.getId())
+            .filter(id -> "edge".equals(topology.roles().get(id)))
+            .toList();
     String source = edgeSwitches.getFirst();
-    output.printf("2. Reserve 500 Mbit/s from %s to %s within 50 ms%n", source, edgeSwitches.getLast());
-    Reservation reservation = client.reserve(ReserveRequest.newBuilder().setId(RESERVATION_ID).setSource(source)
-        .setDestination(edgeSwitches.getLast()).setBandwidthMbps(500).setMaxDelayUs(50_000).build());
+    output.printf(
+        "2. Reserve 500 Mbit/s from %s to %s within 50 ms%n", source, edgeSwitches.getLast());
+    Reservation reservation =
+        client.reserve(
+            ReserveRequest.newBuilder()
+                .setId(RESERVATION_ID)
+                .setSource(source)
+                .setDestination(edgeSwitches.getLast())
+                .setBandwidthMbps(500)
+                .setMaxDelayUs(50_000)
+                .build());
     printPath(reservation);
 
     output.println("3. Trace a packet through the flow tables");
     printTrace(reservation);
 
     Hop failedHop = reservation.getPath((reservation.getPathCount() - 1) / 2);
-    output.printf("4. Fail the link on port %d of %s%n", failedHop.getOutPort(), failedHop.getSwitch());
+    output.printf(
+        "4. Fail the link on port %d of %s%n", failedHop.getOutPort(), failedHop.getSwitch());
     emulators.setLinkUp(failedHop.getSwitch(), failedHop.getOutPort(), false).join();
-    awaitCondition("the packet is delivered again", () -> tracePacket(reservation).getOutcome() == Trace.Outcome.DELIVERED && getReservation().getState() == ReservationState.INSTALLED);
+    awaitCondition(
+        "the packet is delivered again",
+        () ->
+            tracePacket(reservation).getOutcome() == Trace.Outcome.DELIVERED
+                && getReservation().getState() == ReservationState.INSTALLED);
     printPath(getReservation());
     printTrace(reservation);
 
     GetOwnerRequest ownerRequest = GetOwnerRequest.newBuilder().setId(source).build();
     SwitchOwner oldOwner = client.getOwner(ownerRequest);
-    output.printf("5. Kill %s, which owns %s in epoch %d%n", oldOwner.getController(), source, oldOwner.getEpoch());
+    output.printf(
+        "5. Kill %s, which owns %s in epoch %d%n",
+        oldOwner.getController(), source, oldOwner.getEpoch());
     injector.injectFault(FaultInjector.Fault.KILL, List.of(oldOwner.getController()));
-    awaitCondition("the switch has a new owner", () -> client.getOwner(ownerRequest).getEpoch() > oldOwner.getEpoch());
+    awaitCondition(
+        "the switch has a new owner",
+        () -> client.getOwner(ownerRequest).getEpoch() > oldOwner.getEpoch());
     SwitchOwner newOwner = client.getOwner(ownerRequest);
-    output.printf("   %s owns %s in epoch %d%n", newOwner.getController(), source, newOwner.getEpoch());
+    output.printf(
+        "   %s owns %s in epoch %d%n", newOwner.getController(), source, newOwner.getEpoch());
     printTrace(reservation);
 
     output.println("6. Release the reservation");
@@ -112,24 +146,31 @@ public final class Demo {
   }
 
   private void printPath(Reservation reservation) {
-    output.printf("   %s, %d us: %s%n", reservation.getState(), reservation.getDelayUs(),
+    output.printf(
+        "   %s, %d us: %s%n",
+        reservation.getState(),
+        reservation.getDelayUs(),
         reservation.getPathList().stream().map(Hop::getSwitch).collect(Collectors.joining(" > ")));
   }
 
   private void printTrace(Reservation reservation) throws IOException {
     Trace trace = tracePacket(reservation);
     String lastSwitch = trace.getHopsList().getLast().getSwitch();
-    if (trace.getOutcome() != Trace.Outcome.DELIVERED || !lastSwitch.equals(reservation.getDestination())) {
+    if (trace.getOutcome() != Trace.Outcome.DELIVERED
+        || !lastSwitch.equals(reservation.getDestination())) {
       throw new IOException("the packet ended with " + trace.getOutcome() + " at " + lastSwitch);
     }
-    output.printf("   DELIVERED at %s, with the labels %s%n", lastSwitch, trace.getHopsList().stream().map(TraceHop::getInLabel).toList());
+    output.printf(
+        "   DELIVERED at %s, with the labels %s%n",
+        lastSwitch, trace.getHopsList().stream().map(TraceHop::getInLabel).toList());
   }
 
   private void awaitCondition(String description, BooleanSupplier condition) throws IOException {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(STEP_TIMEOUT_SECONDS)) {
-        throw new IOException("timeout after " + STEP_TIMEOUT_SECONDS + " s of waiting until " + description);
+        throw new IOException(
+            "timeout after " + STEP_TIMEOUT_SECONDS + " s of waiting until " + description);
       }
       LockSupport.parkNanos(5_000_000);
     }

@@ -44,9 +44,10 @@ public final class FaultInjector {
     if (controllerIds.isEmpty() && fault != Fault.HEAL && fault != Fault.RESUME) {
       throw new IllegalArgumentException("this fault needs at least one controller id, such as c1");
     }
-    List<String> ids = controllerIds.isEmpty()
-        ? cluster.controllers().stream().map(ControllerEntry::id).toList()
-        : controllerIds.stream().distinct().toList();
+    List<String> ids =
+        controllerIds.isEmpty()
+            ? cluster.controllers().stream().map(ControllerEntry::id).toList()
+            : controllerIds.stream().distinct().toList();
     switch (fault) {
       case KILL -> processes.killProcesses(ids);
       case RESTART -> restartControllers(cluster, ids);
@@ -96,18 +97,27 @@ public final class FaultInjector {
     ClusterFile cluster = ClusterFile.read(directory);
     controllerIds.forEach(cluster::getController);
     if (!Files.exists(directory.resolve(JavaOptions.FILE_NAME))) {
-      throw new IOException("faults need a cluster of \"local up\", and " + directory + " is not one");
+      throw new IOException(
+          "faults need a cluster of \"local up\", and " + directory + " is not one");
     }
     return cluster;
   }
 
   private void restartControllers(ClusterFile cluster, List<String> ids) throws IOException {
     processes.killProcesses(ids);
-    JavaOptions options = JsonFiles.read(directory.resolve(JavaOptions.FILE_NAME), JavaOptions.class);
+    JavaOptions options =
+        JsonFiles.read(directory.resolve(JavaOptions.FILE_NAME), JavaOptions.class);
     List<ControllerEntry> entries = new ArrayList<>();
     for (ControllerEntry entry : cluster.controllers()) {
-      List<String> command = JavaOptions.createCommand(options.controller(), LocalController.class.getName(), List.of(directory.toString(), entry.id()));
-      entries.add(ids.contains(entry.id()) ? entry.withPid(processes.startProcess(entry.id(), command)) : entry);
+      List<String> command =
+          JavaOptions.createCommand(
+              options.controller(),
+              LocalController.class.getName(),
+              List.of(directory.toString(), entry.id()));
+      entries.add(
+          ids.contains(entry.id())
+              ? entry.withPid(processes.startProcess(entry.id(), command))
+              : entry);
     }
     cluster.withControllers(entries).write(directory);
   }

@@ -1,10 +1,10 @@
 package org.netquorum.local;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.lang.management.ManagementFactory;
 
 /** The JVM options of a local cluster's processes, sized for their share of the machine. */
 record JavaOptions(List<String> controller, List<String> emulator) {
@@ -16,11 +16,20 @@ record JavaOptions(List<String> controller, List<String> emulator) {
   /** {@code NETQUORUM_JAVA_OPTIONS} comes last, so it overrides the computed options. */
   static JavaOptions compute(int controllerCount, int emulatorCount, int switchCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    List<String> overrides = Arrays.stream(System.getenv().getOrDefault("NETQUORUM_JAVA_OPTIONS", "").split("\\s+")).filter(option -> !option.isEmpty()).toList();
-    List<String> common = new ArrayList<>(List.of(
-        "--sun-misc-unsafe-memory-access=allow", "--enable-native-access=ALL-UNNAMED",
-        "-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:+PerfDisableSharedMem",
-        "-Dio.netty.leakDetection.level=disabled", "-Xlog:aot*=off,cds*=off"));
+    List<String> overrides =
+        Arrays.stream(System.getenv().getOrDefault("NETQUORUM_JAVA_OPTIONS", "").split("\\s+"))
+            .filter(option -> !option.isEmpty())
+            .toList();
+    List<String> common =
+        new ArrayList<>(
+            List.of(
+                "--sun-misc-unsafe-memory-access=allow",
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Xlog:aot*=off,cds*=off"));
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       common.add("-XX:+UseSerialGC");
     }
@@ -32,26 +41,35 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     int controllerMebibytes = 160 + switchCount / 48;
     int emulatorMebibytes = 128 + switchCount / 256 + switchCount / emulatorCount / 10;
     return new JavaOptions(
-        combineOptions(common, Math.max(2, coreCount / controllerCount), controllerMebibytes, overrides),
+        combineOptions(
+            common, Math.max(2, coreCount / controllerCount), controllerMebibytes, overrides),
         combineOptions(common, 2, emulatorMebibytes, overrides));
   }
 
   /** Returns the command that runs {@code mainClass} from the build of the current process. */
-  static List<String> createCommand(List<String> options, String mainClass, List<String> arguments) {
+  static List<String> createCommand(
+      List<String> options, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream().filter(option -> option.startsWith("-XX:AOTCache=")).forEach(command::add);
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache="))
+        .forEach(command::add);
     command.addAll(options);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
     return command;
   }
 
-  private static List<String> combineOptions(List<String> common, int coreCount, int heapMebibytes, List<String> overrides) {
+  private static List<String> combineOptions(
+      List<String> common, int coreCount, int heapMebibytes, List<String> overrides) {
     List<String> options = new ArrayList<>(common);
     options.add("-XX:ActiveProcessorCount=" + coreCount);
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
-      options.addAll(List.of("-Xms" + heapMebibytes + "m", "-Xmx" + Math.max(2048, 4 * heapMebibytes) + "m", "-Xmn" + Math.min(128, heapMebibytes / 3) + "m"));
+      options.addAll(
+          List.of(
+              "-Xms" + heapMebibytes + "m",
+              "-Xmx" + Math.max(2048, 4 * heapMebibytes) + "m",
+              "-Xmn" + Math.min(128, heapMebibytes / 3) + "m"));
     }
     options.addAll(overrides);
     return options;

@@ -1,8 +1,10 @@
 package org.netquorum.local;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,16 +17,14 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.emulator.ClusterFile;
-import org.netquorum.emulator.WanFile;
-import org.netquorum.model.Member;
-import org.netquorum.topologyfile.TopologyFile;
-import org.netquorum.topologyfile.TopologyFiles;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
+import org.netquorum.emulator.WanFile;
 import org.netquorum.init.ClusterInitializer;
+import org.netquorum.model.Member;
 import org.netquorum.topologyfile.ImportDefaults;
+import org.netquorum.topologyfile.TopologyFile;
+import org.netquorum.topologyfile.TopologyFiles;
 
 /** Starts and stops a cluster of controller and emulator processes on this machine. */
 public final class LocalCluster {
@@ -42,13 +42,26 @@ public final class LocalCluster {
    * @param emulatorCount 0 to derive it from the number of switches
    * @param secure whether to use TLS and tokens
    */
-  public record Options(Path topologyFile, int controllerCount, @Nullable Path wanFile, int emulatorCount, boolean secure) {
+  public record Options(
+      Path topologyFile,
+      int controllerCount,
+      @Nullable Path wanFile,
+      int emulatorCount,
+      boolean secure) {
     public Options {
       if (controllerCount < 1 || controllerCount > Member.MAX_ID) {
-        throw new IllegalArgumentException("--controllers must be in the range 1 to " + Member.MAX_ID + ", but is " + controllerCount);
+        throw new IllegalArgumentException(
+            "--controllers must be in the range 1 to "
+                + Member.MAX_ID
+                + ", but is "
+                + controllerCount);
       }
       if (emulatorCount < 0 || emulatorCount > MAX_EMULATOR_COUNT) {
-        throw new IllegalArgumentException("--emulators must be in the range 1 to " + MAX_EMULATOR_COUNT + ", but is " + emulatorCount);
+        throw new IllegalArgumentException(
+            "--emulators must be in the range 1 to "
+                + MAX_EMULATOR_COUNT
+                + ", but is "
+                + emulatorCount);
       }
     }
   }
@@ -67,15 +80,23 @@ public final class LocalCluster {
   }
 
   /** Starts a cluster without TLS, with the default number of emulators. */
-  public static ClusterFile start(Path directory, Path topologyFile, int controllerCount, @Nullable Path wanFile, Consumer<String> progress) throws IOException {
-    return start(directory, new Options(topologyFile, controllerCount, wanFile, 0, false), progress);
+  public static ClusterFile start(
+      Path directory,
+      Path topologyFile,
+      int controllerCount,
+      @Nullable Path wanFile,
+      Consumer<String> progress)
+      throws IOException {
+    return start(
+        directory, new Options(topologyFile, controllerCount, wanFile, 0, false), progress);
   }
 
   /**
    * Creates a cluster, or restarts the stopped one in {@code directory} with its data. Returns when
    * every switch is reconciled and every link is fresh. A failure stops the processes again.
    */
-  public static ClusterFile start(Path directory, Options options, Consumer<String> progress) throws IOException {
+  public static ClusterFile start(Path directory, Options options, Consumer<String> progress)
+      throws IOException {
     return new LocalCluster(directory, options, progress).startCluster();
   }
 
@@ -89,21 +110,41 @@ public final class LocalCluster {
 
   private ClusterFile startCluster() throws IOException {
     WanFile wan = options.wanFile == null ? null : WanFile.read(options.wanFile.toString());
-    TopologyFile topology = TopologyFiles.read(options.topologyFile, wan == null ? ImportDefaults.STANDARD
-        : ImportDefaults.STANDARD.withRegions(wan.regions().stream().limit(options.controllerCount).toList()));
+    TopologyFile topology =
+        TopologyFiles.read(
+            options.topologyFile,
+            wan == null
+                ? ImportDefaults.STANDARD
+                : ImportDefaults.STANDARD.withRegions(
+                    wan.regions().stream().limit(options.controllerCount).toList()));
     RegionPlan plan = RegionPlan.create(topology.topology(), wan);
     topology.summary().forEach(progress);
     plan.notes().forEach(progress);
     int switchCount = topology.topology().getNodesCount();
-    int emulatorCount = options.emulatorCount > 0 ? options.emulatorCount : Math.ceilDiv(switchCount, SWITCHES_PER_EMULATOR);
+    int emulatorCount =
+        options.emulatorCount > 0
+            ? options.emulatorCount
+            : Math.ceilDiv(switchCount, SWITCHES_PER_EMULATOR);
     Files.createDirectories(directory);
-    try (FileChannel lock = FileChannel.open(directory.resolve("start.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (FileChannel lock =
+            FileChannel.open(
+                directory.resolve("start.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
         PortBlock ports = new PortBlock(3 * options.controllerCount + emulatorCount)) {
       if (lock.tryLock() == null || !processes.listRunningIds().isEmpty()) {
-        throw new IOException("the cluster in " + directory + " is running; stop it with \"local down\"");
+        throw new IOException(
+            "the cluster in " + directory + " is running; stop it with \"local down\"");
       }
-      List<ControllerEntry> controllers = Files.exists(directory.resolve(ClusterFile.FILE_NAME)) ? readControllers() : createControllers(plan.regions(), ports);
-      List<EmulatorEntry> emulators = IntStream.rangeClosed(1, emulatorCount).mapToObj(number -> new EmulatorEntry("e" + number, HOST + ":" + ports.takePort(), null, 0)).toList();
+      List<ControllerEntry> controllers =
+          Files.exists(directory.resolve(ClusterFile.FILE_NAME))
+              ? readControllers()
+              : createControllers(plan.regions(), ports);
+      List<EmulatorEntry> emulators =
+          IntStream.rangeClosed(1, emulatorCount)
+              .mapToObj(
+                  number -> new EmulatorEntry("e" + number, HOST + ":" + ports.takePort(), null, 0))
+              .toList();
       TopologyFiles.write(topology, directory.resolve(TOPOLOGY_FILE));
       if (plan.delays() != null) {
         JsonFiles.write(plan.delays(), directory.resolve(WAN_FILE));
@@ -127,8 +168,15 @@ public final class LocalCluster {
 
   private void startProcesses(Topology topology, JavaOptions javaOptions) throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
-    List<String> processIds = cluster.controllers().stream().map(ControllerEntry::id).collect(Collectors.toCollection(ArrayList::new));
-    progress.accept("starting %d controllers in %d regions".formatted(processIds.size(), cluster.controllers().stream().map(ControllerEntry::region).distinct().count()));
+    List<String> processIds =
+        cluster.controllers().stream()
+            .map(ControllerEntry::id)
+            .collect(Collectors.toCollection(ArrayList::new));
+    progress.accept(
+        "starting %d controllers in %d regions"
+            .formatted(
+                processIds.size(),
+                cluster.controllers().stream().map(ControllerEntry::region).distinct().count()));
     synchronized (this) {
       requireNotAborted();
       FaultInjector injector = new FaultInjector(directory);
@@ -138,7 +186,9 @@ public final class LocalCluster {
     try (NetquorumClient client = cluster.createClientBuilder().setThreadCount(1).build()) {
       StartupMonitor monitor = new StartupMonitor(cluster, client, processes, progress);
       monitor.awaitReadiness(processIds, 0, 0);
-      progress.accept("loading %d switches and %d links".formatted(topology.getNodesCount(), topology.getLinksCount()));
+      progress.accept(
+          "loading %d switches and %d links"
+              .formatted(topology.getNodesCount(), topology.getLinksCount()));
       client.withTimeout(Duration.ofMinutes(2)).loadTopology(topology);
       List<EmulatorEntry> emulators = new ArrayList<>();
       for (EmulatorEntry entry : cluster.emulators()) {
@@ -150,10 +200,19 @@ public final class LocalCluster {
     }
   }
 
-  private synchronized EmulatorEntry startEmulator(EmulatorEntry entry, JavaOptions javaOptions) throws IOException {
+  private synchronized EmulatorEntry startEmulator(EmulatorEntry entry, JavaOptions javaOptions)
+      throws IOException {
     requireNotAborted();
-    List<String> command = JavaOptions.createCommand(javaOptions.emulator(), "org.netquorum.cli.Main", List.of("emulator", "--directory", directory.toString(), "--id", entry.id()));
-    return new EmulatorEntry(entry.id(), entry.controlAddress(), entry.region(), processes.startProcess(entry.id(), command));
+    List<String> command =
+        JavaOptions.createCommand(
+            javaOptions.emulator(),
+            "org.netquorum.cli.Main",
+            List.of("emulator", "--directory", directory.toString(), "--id", entry.id()));
+    return new EmulatorEntry(
+        entry.id(),
+        entry.controlAddress(),
+        entry.region(),
+        processes.startProcess(entry.id(), command));
   }
 
   private synchronized void abortStart() {
@@ -175,33 +234,59 @@ public final class LocalCluster {
     ClusterFile cluster = ClusterFile.read(directory);
     boolean secure = cluster.tokenFile() != null;
     if (!Files.exists(directory.resolve(JavaOptions.FILE_NAME))) {
-      throw new IOException(directory.resolve(ClusterFile.FILE_NAME) + " was not written by \"local up\"; use another directory");
+      throw new IOException(
+          directory.resolve(ClusterFile.FILE_NAME)
+              + " was not written by \"local up\"; use another directory");
     }
     if (cluster.controllers().size() != options.controllerCount || secure != options.secure) {
-      throw new IOException("%s holds a cluster of %d controllers %s --tls; pass the same options or use another directory"
-          .formatted(directory, cluster.controllers().size(), secure ? "with" : "without"));
+      throw new IOException(
+          "%s holds a cluster of %d controllers %s --tls; pass the same options or use another directory"
+              .formatted(directory, cluster.controllers().size(), secure ? "with" : "without"));
     }
     progress.accept("restarting the cluster in " + directory + " with its data");
     return cluster.controllers();
   }
 
-  private List<ControllerEntry> createControllers(List<String> regions, PortBlock ports) throws IOException {
+  private List<ControllerEntry> createControllers(List<String> regions, PortBlock ports)
+      throws IOException {
     int count = options.controllerCount;
-    List<Member> members = IntStream.range(0, count)
-        .mapToObj(index -> new Member(index + 1, regions.get(index * Math.min(count, regions.size()) / count), HOST, ports.takePort(), ports.takePort(), ports.takePort())).toList();
+    List<Member> members =
+        IntStream.range(0, count)
+            .mapToObj(index ->
+                new Member(
+                    index + 1,
+                    regions.get(index * Math.min(count, regions.size()) / count),
+                    HOST,
+                    ports.takePort(),
+                    ports.takePort(),
+                    ports.takePort()))
+            .toList();
     List<Path> configFiles = ClusterInitializer.initialize(directory, members, options.secure);
     List<ControllerEntry> entries = new ArrayList<>();
     for (Member member : members) {
-      entries.add(new ControllerEntry(Member.formatId(member.id()), member.region(),
-          (options.secure ? "https://" : "http://") + HOST + ":" + member.apiPort(), HOST + ":" + member.openflowPort(), 0,
-          ConfigFile.read(configFiles.get(member.id() - 1)).dataDirectory().toString()));
+      entries.add(
+          new ControllerEntry(
+              Member.formatId(member.id()),
+              member.region(),
+              (options.secure ? "https://" : "http://") + HOST + ":" + member.apiPort(),
+              HOST + ":" + member.openflowPort(),
+              0,
+              ConfigFile.read(configFiles.get(member.id() - 1)).dataDirectory().toString()));
     }
     return entries;
   }
 
-  private void writeClusterFile(List<ControllerEntry> controllers, List<EmulatorEntry> emulators) throws IOException {
-    new ClusterFile(controllers, emulators, directory.resolve(TOPOLOGY_FILE).toString(), getPathIf(options.wanFile != null, WAN_FILE),
-        getPathIf(options.secure, "client/authority.pem"), getPathIf(options.secure, "client/operator.token"), getPathIf(options.secure, "switch")).write(directory);
+  private void writeClusterFile(List<ControllerEntry> controllers, List<EmulatorEntry> emulators)
+      throws IOException {
+    new ClusterFile(
+            controllers,
+            emulators,
+            directory.resolve(TOPOLOGY_FILE).toString(),
+            getPathIf(options.wanFile != null, WAN_FILE),
+            getPathIf(options.secure, "client/authority.pem"),
+            getPathIf(options.secure, "client/operator.token"),
+            getPathIf(options.secure, "switch"))
+        .write(directory);
   }
 
   private @Nullable String getPathIf(boolean exists, String name) {

@@ -22,7 +22,7 @@ public final class LocalController {
     try {
       Path directory = Path.of(arguments[0]);
       ControllerConfig config = ConfigFile.read(getConfigFile(directory, arguments[1]));
-      org.netquorum.server.Controller.start(config, createConditions(directory, config));
+      createConditions(directory, config);
       Thread.currentThread().join();
     } catch (IOException | InterruptedException | RuntimeException failure) {
       LoggerFactory.getLogger(LocalController.class).error("cannot start the controller", failure);
@@ -34,11 +34,13 @@ public final class LocalController {
     return directory.resolve(id).resolve("config.json");
   }
 
-  private static LinkConditions createConditions(Path directory, ControllerConfig config) throws IOException {
+  private static LinkConditions createConditions(Path directory, ControllerConfig config)
+      throws IOException {
     WanFile wan = WanFile.read(ClusterFile.read(directory).wanFile());
     long[] delaysNanos = new long[Member.MAX_ID + 1];
     for (Member member : config.members()) {
-      delaysNanos[member.id()] = wan.getDelayNanos(config.getLocalMember().region(), member.region());
+      delaysNanos[member.id()] =
+          wan.getDelayNanos(config.getLocalMember().region(), member.region());
     }
     PartitionFile partition = new PartitionFile(directory);
     return new LinkConditions() {

@@ -1,14 +1,14 @@
 package org.netquorum.local;
 
 import java.io.IOException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.netquorum.model.Member;
-import java.nio.MappedByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 
 /**
  * The partition side of each controller id, one byte each, in a file that all controllers map into
@@ -18,7 +18,12 @@ final class PartitionFile {
   private final MappedByteBuffer sides;
 
   PartitionFile(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory.resolve("partition"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve("partition"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE)) {
       sides = channel.map(FileChannel.MapMode.READ_WRITE, 0, Member.MAX_ID + 1);
     }
   }
@@ -31,7 +36,9 @@ final class PartitionFile {
   void isolateControllers(List<String> ids) {
     List<Integer> numbers = ids.stream().map(Member::parseId).toList();
     BitSet usedSides = new BitSet();
-    IntStream.rangeClosed(1, Member.MAX_ID).filter(id -> !numbers.contains(id)).forEach(id -> usedSides.set(Byte.toUnsignedInt(sides.get(id))));
+    IntStream.rangeClosed(1, Member.MAX_ID)
+        .filter(id -> !numbers.contains(id))
+        .forEach(id -> usedSides.set(Byte.toUnsignedInt(sides.get(id))));
     numbers.forEach(id -> sides.put(id, (byte) usedSides.nextClearBit(1)));
   }
 

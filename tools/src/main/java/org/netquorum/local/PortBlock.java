@@ -1,6 +1,9 @@
 package org.netquorum.local;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -11,9 +14,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 
 /**
  * Free loopback ports outside the ephemeral range, so that no outgoing connection can take the port
@@ -29,11 +29,21 @@ final class PortBlock implements AutoCloseable {
   private final ArrayDeque<Integer> freePorts = new ArrayDeque<>();
 
   PortBlock(int portCount) throws IOException {
-    String[] range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst().strip().split("\\s+", -1);
-    List<Integer> starts = IntStream.iterate(MIN_PORT, port -> port <= 0xffff, port -> port + BLOCK_SIZE).boxed().collect(Collectors.toCollection(ArrayList::new));
+    String[] range =
+        Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+            .getFirst()
+            .strip()
+            .split("\\s+", -1);
+    List<Integer> starts =
+        IntStream.iterate(MIN_PORT, port -> port <= 0xffff, port -> port + BLOCK_SIZE)
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(starts);
     // Blocks inside the ephemeral range come last; they matter only if that range covers all ports.
-    starts.sort(Comparator.comparing(start -> start + BLOCK_SIZE > Integer.parseInt(range[0]) && start <= Integer.parseInt(range[1])));
+    starts.sort(
+        Comparator.comparing(start ->
+            start + BLOCK_SIZE > Integer.parseInt(range[0])
+                && start <= Integer.parseInt(range[1])));
     for (Iterator<Integer> iterator = starts.iterator(); freePorts.size() < portCount; ) {
       if (!iterator.hasNext()) {
         close();

@@ -1,16 +1,16 @@
 package org.netquorum.local;
 
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.netquorum.config.JsonFiles;
-import java.io.File;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.locks.LockSupport;
+import org.netquorum.config.JsonFiles;
 
 /**
  * The processes of a local cluster, by controller or emulator id. Each is recorded with its start
@@ -39,13 +39,17 @@ final class ProcessTable {
   long startProcess(String id, List<String> command) throws IOException {
     Files.createDirectories(processDirectory);
     Files.createDirectories(logDirectory);
-    ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null")).redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(id).toFile()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(id).toFile()));
     // Each glibc arena retains the native memory that the JIT compiler has freed.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
     try {
-      JsonFiles.write(new ProcessRecord(process.pid(), readStart(process.pid())), processDirectory.resolve(id));
+      JsonFiles.write(
+          new ProcessRecord(process.pid(), readStart(process.pid())), processDirectory.resolve(id));
     } catch (IOException failure) {
       process.destroyForcibly();
       throw failure;
@@ -70,7 +74,8 @@ final class ProcessTable {
   /** Sends SIGKILL, and waits until the processes have released their files and ports. */
   void killProcesses(List<String> ids) throws IOException {
     List<ProcessRecord> records = findRunning(ids);
-    records.forEach(record -> ProcessHandle.of(record.pid).ifPresent(ProcessHandle::destroyForcibly));
+    records.forEach(
+        record -> ProcessHandle.of(record.pid).ifPresent(ProcessHandle::destroyForcibly));
     long startNanos = System.nanoTime();
     for (ProcessRecord record : records) {
       while (record.isRunning()) {
@@ -87,15 +92,25 @@ final class ProcessTable {
     List<String> pids = findRunning(ids).stream().map(record -> Long.toString(record.pid)).toList();
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
     command.addAll(pids);
-    if (!pids.isEmpty() && new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
+    if (!pids.isEmpty()
+        && new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
       throw new IOException("cannot send SIG" + signal + " to " + ids);
     }
   }
 
   /** Returns a message that names the log of a process that has exited, with its last lines. */
   String describeExit(String id) throws IOException {
-    List<String> lines = new String(Files.readAllBytes(getLogFile(id)), StandardCharsets.UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
-    return id + " exited; " + getLogFile(id) + " ends with: " + String.join(" | ", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+    List<String> lines =
+        new String(Files.readAllBytes(getLogFile(id)), StandardCharsets.UTF_8)
+            .lines()
+            .filter(line -> !line.startsWith("\t"))
+            .toList();
+    return id
+        + " exited; "
+        + getLogFile(id)
+        + " ends with: "
+        + String.join(
+            " | ", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
   }
 
   private Path getLogFile(String id) {
@@ -113,14 +128,21 @@ final class ProcessTable {
     return records.stream().filter(ProcessRecord::isRunning).toList();
   }
 
-  /** Returns the start of the process, or "" if it does not exist or all its threads have exited. */
+  /**
+   * Returns the start of the process, or "" if it does not exist or all its threads have exited.
+   */
   private static String readStart(long pid) {
     try {
-      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      String stat =
+          Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
       // After the command name: the state at 0, the thread count at 17, the start time at 19.
       String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
       boolean exited = fields[0].matches("[ZX]") && Integer.parseInt(fields[17]) <= 1;
-      return exited ? "" : Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst() + "/" + fields[19];
+      return exited
+          ? ""
+          : Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst()
+              + "/"
+              + fields[19];
     } catch (IOException noSuchProcess) {
       return "";
     }

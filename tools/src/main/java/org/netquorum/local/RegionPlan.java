@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.emulator.WanFile;
-import org.netquorum.api.Node;
 
 /**
  * The regions of a local cluster's controllers, and the delays between them.
@@ -22,14 +22,19 @@ record RegionPlan(List<String> regions, @Nullable WanFile delays, List<String> n
    * controllers in all WAN regions.
    */
   static RegionPlan create(Topology topology, @Nullable WanFile wan) {
-    List<String> regions = topology.getNodesList().stream().map(Node::getRegion).distinct().toList();
+    List<String> regions =
+        topology.getNodesList().stream().map(Node::getRegion).distinct().toList();
     if (wan == null) {
       return new RegionPlan(regions, null, List.of());
     }
     if (regions.size() == 1 && !wan.regions().containsAll(regions)) {
-      return new RegionPlan(wan.regions(), wan, List.of("region " + regions.getFirst() + " is spread over all WAN regions"));
+      return new RegionPlan(
+          wan.regions(),
+          wan,
+          List.of("region " + regions.getFirst() + " is spread over all WAN regions"));
     }
-    List<String> candidates = wan.regions().stream().sorted(Comparator.comparing(regions::contains)).toList();
+    List<String> candidates =
+        wan.regions().stream().sorted(Comparator.comparing(regions::contains)).toList();
     List<String> notes = new ArrayList<>();
     int[] wanIndexes = new int[regions.size()];
     for (int index = 0; index < regions.size(); index++) {
@@ -40,9 +45,13 @@ record RegionPlan(List<String> regions, @Nullable WanFile delays, List<String> n
       }
       wanIndexes[index] = wan.regions().indexOf(region);
     }
-    double[][] roundTripMs = Arrays.stream(wanIndexes)
-        .mapToObj(row -> Arrays.stream(wanIndexes).mapToDouble(column -> wan.roundTripMs()[row][column]).toArray())
-        .toArray(double[][]::new);
+    double[][] roundTripMs =
+        Arrays.stream(wanIndexes)
+            .mapToObj(row ->
+                Arrays.stream(wanIndexes)
+                    .mapToDouble(column -> wan.roundTripMs()[row][column])
+                    .toArray())
+            .toArray(double[][]::new);
     return new RegionPlan(regions, new WanFile(regions, roundTripMs), notes);
   }
 }

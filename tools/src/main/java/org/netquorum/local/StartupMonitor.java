@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.netquorum.api.ClusterStatus;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
-import java.util.concurrent.locks.LockSupport;
-import org.netquorum.api.ClusterStatus;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 
 /** Polls the controllers of a starting cluster until a condition holds, and reports progress. */
@@ -26,7 +26,11 @@ final class StartupMonitor {
   private final ProcessTable processes;
   private final Consumer<String> progress;
 
-  StartupMonitor(ClusterFile cluster, NetquorumClient client, ProcessTable processes, Consumer<String> progress) {
+  StartupMonitor(
+      ClusterFile cluster,
+      NetquorumClient client,
+      ProcessTable processes,
+      Consumer<String> progress) {
     this.cluster = cluster;
     this.client = client.withSingleAttempt().withTimeout(Duration.ofSeconds(5));
     this.processes = processes;
@@ -47,22 +51,41 @@ final class StartupMonitor {
           throw new IOException(processes.describeExit(id));
         }
       }
-      List<ClusterStatus> statuses = cluster.controllers().stream().map(this::requestStatus).toList().stream().map(CompletableFuture::join).toList();
+      List<ClusterStatus> statuses =
+          cluster.controllers().stream().map(this::requestStatus).toList().stream()
+              .map(CompletableFuture::join)
+              .toList();
       long readyCount = statuses.stream().filter(ClusterStatus::getReady).count();
-      int reconciledCount = statuses.stream().mapToInt(ClusterStatus::getReconciledSwitchCount).sum();
-      int freshCount = statuses.stream().mapToInt(ClusterStatus::getFreshLinkCount).min().orElseThrow();
-      if (readyCount == statuses.size() && reconciledCount == switchCount && freshCount >= linkCount) {
+      int reconciledCount =
+          statuses.stream().mapToInt(ClusterStatus::getReconciledSwitchCount).sum();
+      int freshCount =
+          statuses.stream().mapToInt(ClusterStatus::getFreshLinkCount).min().orElseThrow();
+      if (readyCount == statuses.size()
+          && reconciledCount == switchCount
+          && freshCount >= linkCount) {
         return;
       }
-      String state = "%d of %d controllers ready".formatted(readyCount, statuses.size())
-          + (switchCount == 0 ? "" : ", %d of %d switches reconciled, %d of %d links fresh".formatted(reconciledCount, switchCount, freshCount, linkCount));
+      String state =
+          "%d of %d controllers ready".formatted(readyCount, statuses.size())
+              + (switchCount == 0
+                  ? ""
+                  : ", %d of %d switches reconciled, %d of %d links fresh"
+                      .formatted(reconciledCount, switchCount, freshCount, linkCount));
       long nowNanos = System.nanoTime();
       if (readyCount + reconciledCount + freshCount > bestScore) {
         bestScore = readyCount + reconciledCount + freshCount;
         progressNanos = nowNanos;
       } else if (nowNanos - progressNanos > TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS)) {
-        throw new IOException("no progress for %d s at %s; problems: %s".formatted(STALL_TIMEOUT_SECONDS, state,
-            statuses.stream().flatMap(status -> status.getProblemsList().stream()).distinct().limit(5).toList()));
+        throw new IOException(
+            "no progress for %d s at %s; problems: %s"
+                .formatted(
+                    STALL_TIMEOUT_SECONDS,
+                    state,
+                    statuses.stream()
+                        .flatMap(status -> status.getProblemsList().stream())
+                        .distinct()
+                        .limit(5)
+                        .toList()));
       }
       if (nowNanos - reportNanos > REPORT_INTERVAL_NANOS) {
         reportNanos = nowNanos;
@@ -73,7 +96,12 @@ final class StartupMonitor {
   }
 
   private CompletableFuture<ClusterStatus> requestStatus(ControllerEntry controller) {
-    return client.withController(URI.create(controller.apiUrl())).getStatusAsync()
-        .exceptionally(failure -> ClusterStatus.newBuilder().addProblems(controller.id() + ": " + failure.getMessage()).build());
+    return client
+        .withController(URI.create(controller.apiUrl()))
+        .getStatusAsync()
+        .exceptionally(failure ->
+            ClusterStatus.newBuilder()
+                .addProblems(controller.id() + ": " + failure.getMessage())
+                .build());
   }
 }
