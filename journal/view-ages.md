@@ -1,0 +1,35 @@
+# Bounding the age of a relayed value
+
+## Problem
+
+An age label must never be too low, although a value crosses up to three controllers (owner, its relay,
+the reader's relay), any of which may pause or have its clock stepped. It must also stay under 300 ms at
+p99, of which the echo period of the switches takes 160 ms and the longest round trip 67 ms.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The sender states an age, and the receiver counts from the receipt | Wrong: time in the network and in a paused receiver's socket is lost. Kept as a seeded bug in `AgeTruthfulnessTest`, which catches it. |
+| Estimate each peer's clock offset, and send the owner's timestamp | My first plan. Rejected on paper: a forward step of the owner's clock makes later watermarks look newer than they are. |
+| Echo a timestamp and credit the time for which it was held, as NTP does | Rejected on paper for the same reason: a step during the hold inflates the credit. Clamping the credit is safe at the owner but not at a relay, whose value is itself derived. |
+| Keep a history of each peer's timestamps, and echo the last one before the vouch | Safe, but a new relay has no history. Its first usable watermark comes a whole echo period later, which would pass 500 ms on every relay failure. |
+| Echo the newest timestamp, state the age at sending, and credit nothing | Chosen. Each hop adds at most one message interval to the label; every error makes it larger. |
+
+## Evidence
+
+`AgeTruthfulnessTest` compares labels with true event times under pauses, steps of up to 73 minutes, rate
+errors of 0.2%, 5% loss, delays, partitions, restarts and handovers. 300 seeds gave no label that was too
+low. Two seeded bugs fail it. In `EventStormTest` the age p99 is 282 ms.
+
+## Consequences
+
+- Exceptions to the watermark are a flag in the switch's report, not a list beside the watermark. A list would
+  be repeated in every heartbeat, and longest when the cluster is overloaded.
+- An owner includes a switch only if it vouched after every earlier watermark. A replica can then keep the
+  maximum watermark from any path, with no per-switch work.
+- Proving that time *has* passed needs a lower bound, which a clock that can step does not give. Session
+  tokens expire by counting timer ticks instead.
+- A token with a position per switch would take 100 KB or more at 30,000 switches. One per owner process takes 903 characters
+  with 48 controllers. Checking only the owners in the read's scope looked sufficient and is not: a replica
+  that lags may not know that the switch has moved.
