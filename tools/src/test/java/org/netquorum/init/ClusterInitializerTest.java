@@ -1,0 +1,168 @@
+package org.netquorum.init;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.config.ConfigFile;
+import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.config.InvalidFileException;
+import org.netquorum.model.Member;
+import org.netquorum.security.Role;
+import org.netquorum.security.TlsContexts;
+import org.netquorum.security.TokenFile;
+
+class ClusterInitializerTest {
+  private static final ClusterDescription ONE_HOST =
+      new ClusterDescription(
+          List.of(new ClusterDescription.Host("127.0.0.1", "denver", null, null, null)));
+  private static final List<Member> MEMBERS =
+      ONE_HOST.appendMembers(ONE_HOST.appendMembers(List.of()));
+
+  @TempDir Path directory;
+
+  private List<Credentials> createCluster(String name) throws IOException {
+    List<Credentials> credentials = new ArrayList<>();
+    for (Path file : ClusterInitializer.initialize(directory.resolve(name), MEMBERS, true)) {
+      credentials.add(ConfigFile.read(file).credentials());
+    }
+    return credentials;
+  }
+
+  /** Runs a handshake in memory, and returns true if both ends accept it. */
+  private static boolean runHandshake(SslContext clientContext, SslContext serverContext) {
+    SslHandler clientHandler = clientContext.newHandler(ByteBufAllocator.DEFAULT);
+    SslHandler serverHandler = serverContext.newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(clientHandler);
+    EmbeddedChannel server = new EmbeddedChannel(serverHandler);
+    try {
+      while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
+        boolean fromClient = !client.outboundMessages().isEmpty();
+        Object message = (fromClient ? client : server).readOutbound();
+        (fromClient ? server : client).writeInbound(message);
+      }
+    } catch (DecoderException e) {
+      return false;
+    }
+    return clientHandler.handshakeFuture().isSuccess()
+        && serverHandler.handshakeFuture().isSuccess();
+  }
+
+  @Test
+  void peersAndSwitchesAreAcceptedOnlyInTheirOwnRole() throws IOException {
+    List<Credentials> cluster = createCluster("a");
+    SslContext peerServer = TlsContexts.createPeerServer(cluster.get(0));
+    SslContext openflowServer = TlsContexts.createOpenflowServer(cluster.get(0));
+    SslContext peer = TlsContexts.createPeerClient(cluster.get(1));
+    SslContext switchClient = TlsContexts.createSwitchClient(directory.resolve("a/switch"));
+
+    assertTrue(runHandshake(peer, peerServer));
+    assertTrue(runHandshake(switchClient, openflowServer));
+    assertFalse(runHandshake(switchClient, peerServer));
+    assertFalse(runHandshake(peer, openflowServer));
+  }
+
+  @Test
+  void peerOfAnotherClusterIsRefusedEvenIfItTrustsThisOne() throws IOException {
+    Credentials local = createCluster("a").getFirst();
+    Credentials other = createCluster("b").getFirst();
+    Credentials mixed =
+        new Credentials(
+            local.authorityCertificate(),
+            other.certificate(),
+            other.privateKey(),
+            other.tokens(),
+            other.switchAuthorityCertificate());
+
+    assertFalse(
+        runHandshake(TlsContexts.createPeerClient(mixed), TlsContexts.createPeerServer(local)));
+    assertFalse(
+        runHandshake(TlsContexts.createPeerClient(local), TlsContexts.createPeerServer(mixed)));
+  }
+
+  @Test
+  void controllersRecognizeEachTokenWithoutStoringIt() throws IOException {
+    Path tokenFile = createCluster("a").getFirst().tokens();
+    TokenFile tokens = TokenFile.read(tokenFile);
+
+    for (Role role : Role.values()) {
+      String token =
+          Files.readString(directory.resolve("a/client/" + role.getName() + ".token")).strip();
+      assertEquals(role, tokens.findRole(token));
+      assertFalse(Files.readString(tokenFile).contains(token));
+    }
+    assertNull(tokens.findRole(TokenFile.generateToken()));
+  }
+
+  @Test
+  void keysAndTokensAreReadableOnlyByTheirOwner() throws IOException {
+    createCluster("a");
+    try (Stream<Path> files = Files.walk(directory)) {
+      List<Path> secrets =
+          files.filter(file -> file.toString().matches(".*(private-key\\.pem|\\.token)")).toList();
+      assertEquals(8, secrets.size());
+      for (Path secret : secrets) {
+        assertEquals(
+            "rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)));
+      }
+    }
+  }
+
+  @Test
+  void existingControllerDirectoryStopsInitBeforeAnyWrite() throws IOException {
+    Path existing = Files.createDirectory(directory.resolve("c2"));
+
+    assertThrows(
+        InvalidFileException.class, () -> ClusterInitializer.initialize(directory, MEMBERS, true));
+
+    try (Stream<Path> files = Files.list(directory)) {
+      assertEquals(List.of(existing), files.toList());
+    }
+  }
+
+  @Test
+  void controllerDirectoryWorksAfterItIsMoved() throws IOException {
+    createCluster("a");
+    Path moved = Files.move(directory.resolve("a/c1"), directory.resolve("moved"));
+
+    ControllerConfig config = ConfigFile.read(moved.resolve("config.json"));
+
+    assertTrue(Files.isDirectory(config.dataDirectory()));
+    assertTrue(Files.isRegularFile(config.credentials().privateKey()));
+  }
+
+  @Test
+  void addedControllerHasANewIdTrustedCredentialsAndNoState() throws IOException {
+    Credentials founder = createCluster("a").getFirst();
+
+    ControllerConfig added =
+        ConfigFile.read(
+            ClusterInitializer.addControllers(directory.resolve("a"), ONE_HOST).getFirst());
+
+    assertEquals(new Member(3, "denver", "127.0.0.1", 7402, 7502, 6655), added.getLocalMember());
+    assertEquals(
+        ConfigFile.read(directory.resolve("a/c1/config.json")).clusterId(), added.clusterId());
+    assertEquals(0, added.dataDirectory().toFile().list().length);
+    assertTrue(
+        runHandshake(
+            TlsContexts.createPeerClient(added.credentials()),
+            TlsContexts.createPeerServer(founder)));
+  }
+}
