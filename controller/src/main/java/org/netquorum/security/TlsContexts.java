@@ -5,6 +5,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import org.netquorum.config.ControllerConfig.Credentials;
 
@@ -58,5 +59,13 @@ public final class TlsContexts {
         // through a shared address, so the host name adds no information.
         .endpointIdentificationAlgorithm(null)
         .build();
+  }
+
+  /** Returns the key and certificate of the API server, which creates its own context. */
+  public static KeyStore.PrivateKeyEntry readApiIdentity(Credentials credentials)
+      throws IOException {
+    X509Certificate[] chain = PemFiles.readCertificates(credentials.certificate());
+    return new KeyStore.PrivateKeyEntry(
+        PemFiles.readPrivateKey(credentials.privateKey(), chain[0]), chain);
   }
 }

@@ -1,25 +1,25 @@
 package org.netquorum.view;
 
-import io.grpc.stub.ServerCallStreamObserver;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.server.service.ViewEndpoint;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.TopologyViewTest.createRequest;
 
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.LinkStatus;
+import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.server.service.ViewEndpoint;
 
 /** Drives the gRPC service over simulated views; its steps run on the test thread. */
 @Timeout(120)
@@ -104,8 +104,10 @@ class TopologyWatchTest {
     startCluster(7000);
     RecordingStream stream = openWatch(createRequest());
     runUntil(() -> stream.messages.size() == 2);
-    assertEquals(List.of(20_000, 1000), stream.messages.stream().map(TopologyView::getLinksCount).toList());
-    assertEquals(List.of(true, false), stream.messages.stream().map(TopologyView::getIncomplete).toList());
+    assertEquals(
+        List.of(20_000, 1000), stream.messages.stream().map(TopologyView::getLinksCount).toList());
+    assertEquals(
+        List.of(true, false), stream.messages.stream().map(TopologyView::getIncomplete).toList());
   }
 
   @Test
@@ -116,7 +118,8 @@ class TopologyWatchTest {
     runUntil(() -> !complete.messages.isEmpty() && !partial.messages.isEmpty());
     cluster.silenceSwitch(1);
     cluster.network.runMillis(1000);
-    runUntil(() -> complete.failure != null && partial.messages.getLast().getStaleSwitchesCount() > 0);
+    runUntil(
+        () -> complete.failure != null && partial.messages.getLast().getStaleSwitchesCount() > 0);
     assertEquals(Reason.STALE_VIEW, complete.failure);
     assertEquals(LinkStatus.State.STALE, partial.messages.getLast().getLinks(0).getState());
   }
@@ -124,7 +127,8 @@ class TopologyWatchTest {
   @Test
   void watchesPastTheLimitAreRefusedUntilOneIsCancelled() {
     startCluster(4);
-    List<RecordingStream> streams = Stream.generate(() -> openWatch(createRequest())).limit(64).toList();
+    List<RecordingStream> streams =
+        Stream.generate(() -> openWatch(createRequest())).limit(64).toList();
     assertTrue(streams.stream().allMatch(stream -> stream.failure == null));
     assertEquals(Reason.OVERLOADED, openWatch(createRequest()).failure);
     streams.getFirst().cancelHandler.run();

@@ -3,14 +3,12 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.topologyfile.ImportDefaults;
 import org.netquorum.topologyfile.TopologyFile;
-import org.netquorum.topologyfile.TopologyFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -21,14 +19,18 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
   @Parameters(index = "0", paramLabel = "FILE", description = "Node-link JSON, GraphML or GML.")
   private Path path;
 
+  @Mixin private ImportOptions importOptions;
+
   @Override
   LoadTopologyResponse sendRequest(NetquorumClient client) throws IOException {
-    List<String> regions =
-        client.getStatus().getControllersList().stream()
-            .map(ControllerStatus::getRegion)
-            .distinct()
-            .toList();
-    TopologyFile file = TopologyFiles.read(path, ImportDefaults.STANDARD.withRegions(regions));
+    if (!command.commandLine().getParseResult().hasMatchedOption("--default-regions")) {
+      importOptions.regions =
+          client.getStatus().getControllersList().stream()
+              .map(ControllerStatus::getRegion)
+              .distinct()
+              .toList();
+    }
+    TopologyFile file = importOptions.readTopology(path);
     PrintWriter progress = command.commandLine().getErr();
     file.summary().forEach(line -> progress.println(Table.escapeText(line)));
     progress.printf(

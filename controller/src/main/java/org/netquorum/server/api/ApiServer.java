@@ -27,6 +27,8 @@ import io.grpc.StatusRuntimeException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.Role;
+import org.netquorum.security.TlsContexts;
 import org.netquorum.security.TokenFile;
 
 /**
@@ -96,8 +99,10 @@ public final class ApiServer implements AutoCloseable {
             // A client that fails over cancels all its calls at once.
             .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1);
     if (credentials != null) {
+      KeyStore.PrivateKeyEntry identity = TlsContexts.readApiIdentity(credentials);
       builder.tls(
-          TlsKeyPair.of(credentials.privateKey().toFile(), credentials.certificate().toFile()));
+          TlsKeyPair.of(
+              identity.getPrivateKey(), (X509Certificate[]) identity.getCertificateChain()));
     }
     List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
     for (BindableService service : services) {
