@@ -86,7 +86,6 @@ final class BatchFormat {
   }
 
   private static int computeChecksum(ByteBuffer bytes, int offset, int totalBytes) {
-    return DataDirectory.computeChecksum(
-        bytes.array(), offset + LENGTH_OFFSET, totalBytes - LENGTH_OFFSET);
+    return DataDirectory.computeChecksum(bytes, offset + LENGTH_OFFSET, totalBytes - LENGTH_OFFSET);
   }
 }

@@ -27,6 +27,8 @@ import org.netquorum.storage.wire.Manifest;
 /** An exclusively locked data directory: its file names, its manifest and its quarantine. */
 final class DataDirectory implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
+  static final String MANIFEST_NAME = "manifest";
+  static final String LOCK_NAME = "lock";
 
   /** "NQMF". */
   private static final int MANIFEST_MAGIC = 0x4e514d46;
@@ -55,7 +57,7 @@ final class DataDirectory implements AutoCloseable {
     }
     FileChannel lockFile = null;
     try {
-      lockFile = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+      lockFile = FileChannel.open(path.resolve(LOCK_NAME), CREATE, WRITE);
       if (lockFile.tryLock() == null) {
         throw new IOException(lockedMessage);
       }
@@ -98,9 +100,9 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  static int computeChecksum(byte[] bytes, int offset, int length) {
+  static int computeChecksum(ByteBuffer bytes, int offset, int length) {
     var checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
+    checksum.update(bytes.slice(offset, length));
     return (int) checksum.getValue();
   }
 
@@ -109,7 +111,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   Path getManifestFile() {
-    return path.resolve("manifest");
+    return path.resolve(MANIFEST_NAME);
   }
 
   Path getSegmentFile(long fileNumber) {
@@ -148,7 +150,7 @@ final class DataDirectory implements AutoCloseable {
     int checksumOffset = bytes.limit() - Integer.BYTES;
     if (checksumOffset < MANIFEST_HEADER_BYTES
         || bytes.getInt() != MANIFEST_MAGIC
-        || bytes.getInt(checksumOffset) != computeChecksum(bytes.array(), 0, checksumOffset)) {
+        || bytes.getInt(checksumOffset) != computeChecksum(bytes, 0, checksumOffset)) {
       throw new CorruptFileException(file, "checksum mismatch");
     }
     int version = bytes.getInt();
@@ -164,7 +166,7 @@ final class DataDirectory implements AutoCloseable {
     byte[] payload = manifest.toByteArray();
     ByteBuffer bytes = ByteBuffer.allocate(MANIFEST_HEADER_BYTES + payload.length + Integer.BYTES);
     bytes.putInt(MANIFEST_MAGIC).putInt(FORMAT_VERSION).put(payload);
-    bytes.putInt(computeChecksum(bytes.array(), 0, bytes.position()));
+    bytes.putInt(computeChecksum(bytes, 0, bytes.position()));
     Path temporaryFile = path.resolve("manifest.tmp");
     try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
       writeFully(channel, bytes.flip(), 0);

@@ -28,6 +28,10 @@ public record DataDirectoryReport(
     if (!Files.isDirectory(dataDirectory)) {
       throw new IOException("data directory " + dataDirectory + " does not exist");
     }
+    if (!Files.exists(dataDirectory.resolve(DataDirectory.MANIFEST_NAME))
+        && !Files.exists(dataDirectory.resolve(DataDirectory.LOCK_NAME))) {
+      throw new IOException(dataDirectory + " is not a data directory: it has no manifest");
+    }
     try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
       StoredState state = StoredState.read(directory);
       LogStorage.Condition condition = state.toRecovery().condition();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -63,6 +64,22 @@ class FileLogStorageTest {
     assertEquals(List.of(), DataDirectoryReport.create(directory).problems());
   }
 
+  /** The fixture is never regenerated: every later release must open it. */
+  @Test
+  void directoryOfFormatVersion1Opens() throws Exception {
+    try (Stream<Path> files = Files.list(Path.of(getClass().getResource("format-1").toURI()))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve(file.getFileName()));
+      }
+    }
+    try (var harness = new StorageHarness(directory)) {
+      assertEquals(Condition.CLEAN, harness.recovery.condition());
+      assertEquals(new Vote(3, 2, 77), harness.recovery.vote());
+      assertEquals(createEntries(11, 30, 3), harness.recovery.entries());
+      assertArrayEquals(new byte[] {1, 2, 3}, harness.loadSnapshot());
+    }
+  }
+
   @Test
   void lockedDirectoryIsRefused() throws Exception {
     try (var _ = new StorageHarness(directory)) {
@@ -79,6 +96,7 @@ class FileLogStorageTest {
       harness.storage.saveVote(new Vote(2, 1, 7));
       var failure = assertThrows(UncheckedIOException.class, harness::sync);
       assertTrue(failure.getMessage().contains("No space left on device"), failure.getMessage());
+      Files.delete(directory.resolve("manifest.tmp"));
     }
   }
 

@@ -29,6 +29,7 @@ public final class Main {
           DemoCommand.class,
           LocalCommand.class,
           EmulatorCommand.class,
+          VerifyCommand.class,
           // Client commands.
           TraceCommand.class,
           ReservationCommands.Reserve.class,

@@ -1,0 +1,28 @@
+# Peer connections and failure detection
+
+## Problem
+
+With 48 controllers on one machine there are 2,256 directed pairs, and system calls and wake-ups cost more
+than the protocol work. A topology storm must not delay the log.
+
+## Choices
+
+- **One connection per pair and state thread.** Shared I/O threads would add a wake-up on each side of
+  every message. The first byte of a connection selects the thread, and precedes TLS so that the socket
+  moves before it has any TLS state. That costs one more round trip per connection.
+- **One flush per batch of events.** On loopback (shared 32-core machine, load average 15), a single
+  200-byte message takes 139 to 165 us at the median from a test thread to a test thread. In batches of 100,
+  a message costs 2.1 to 2.9 us. A simulated delay of 5 ms gives 5.5 ms at the median and 6.9 ms at p99.
+- **Heartbeats that echo a timestamp, instead of ping and reply.** This halves the idle messages, and any
+  other traffic replaces all but one heartbeat a second.
+- **Both sides dial.** If only the lower id dialed, a restarted controller would wait for its peers' backoff,
+  and a joining one could not connect before the members know it.
+- **A connection closes after 3 s of silence.** Otherwise TCP's retransmission backoff keeps it silent long
+  after a partition has healed.
+
+## A pause of the local process
+
+Resetting all timers after a pause was rejected: on an overloaded machine, repeated stalls would postpone
+detection for ever. Silence instead counts at most 150 ms of any gap. That alone is not enough, because
+peers close their connections during a long pause and a closed connection means dead at once. So after a
+long pause, a closed connection implicates nobody for 1.5 s.
