@@ -17,6 +17,7 @@ import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.history.HistoryFile;
 import org.netquorum.history.NetworkIndex;
+import org.netquorum.history.Partitions;
 import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.ControllerFault;
 import org.netquorum.history.wire.Entry;
@@ -42,6 +43,7 @@ public final class BenchRun {
   private final String runName = Long.toString(MicrosClock.getMicros() / 1000, 36) + "-";
   private final List<Map<String, Object>> events = new ArrayList<>();
   private final Set<Operation> failedElements = new HashSet<>();
+  private final Partitions partitions;
   private long originMicros;
 
   private BenchRun(
@@ -59,6 +61,7 @@ public final class BenchRun {
     this.progress = progress;
     network = new NetworkIndex(clients.getBulkClient().getInventory());
     reservations = new LiveReservations(network);
+    partitions = new Partitions(clients.getControllerIds());
     if (network.getSwitchCount() == 0) {
       throw new IllegalArgumentException("the cluster has no switches; load a topology first");
     }
@@ -266,7 +269,7 @@ public final class BenchRun {
     List<String> targets = faults.selectTargets(step, this::findLeader);
     String label = FaultSchedule.getLabel(step.fault());
     long startMicros = MicrosClock.getMicros();
-    injector.injectFault(step.fault(), step.fault() == Fault.HEAL ? List.of() : targets);
+    injector.injectFault(step.fault(), targets);
     history.append(
         startMicros,
         MicrosClock.getMicros(),
@@ -274,7 +277,8 @@ public final class BenchRun {
             .setControllerFault(
                 ControllerFault.newBuilder().setFault(label).addAllControllers(targets)));
     if (step.fault() == Fault.PARTITION || step.fault() == Fault.HEAL) {
-      prober.setPartition(step.fault() == Fault.HEAL ? List.of() : targets);
+      partitions.applyFault(label, targets);
+      prober.setMinority(partitions.getMinority());
     }
     addEvent(startMicros, label, targets);
   }

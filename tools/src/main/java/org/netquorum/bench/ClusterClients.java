@@ -2,8 +2,6 @@ package org.netquorum.bench;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,17 +30,7 @@ final class ClusterClients implements AutoCloseable {
       idsByUrl.put(url, controller.id());
       urlsByRegion.computeIfAbsent(controller.region(), _ -> new ArrayList<>()).add(url);
     }
-    client =
-        NetquorumClient.newBuilder(List.copyOf(idsByUrl.keySet()))
-            .setAuthorityCertificate(
-                cluster.authorityFile() == null ? null : Path.of(cluster.authorityFile()))
-            .setToken(
-                cluster.tokenFile() == null
-                    ? null
-                    : Files.readString(Path.of(cluster.tokenFile())).strip())
-            .setThreadCount(threadCount)
-            .build()
-            .withTimeout(timeout);
+    client = cluster.createClientBuilder().setThreadCount(threadCount).build().withTimeout(timeout);
     urlsByRegion.forEach(
         (region, urls) -> clientsByRegion.put(region, client.withPreferredControllers(urls)));
     idsByUrl.forEach((url, id) ->

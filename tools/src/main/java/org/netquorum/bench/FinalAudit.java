@@ -1,7 +1,5 @@
 package org.netquorum.bench;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +13,8 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Packet;
-import org.netquorum.emulator.wire.Rule;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
-import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.history.HistoryFile;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Call;
@@ -130,8 +126,7 @@ final class FinalAudit {
     client.forEachLink(ListLinksRequest.getDefaultInstance(), links::add);
     auditEntries.add(
         Entry.newBuilder().setLinkRead(RequestSender.toLinkRead(network, links).setFinal(true)));
-    Long2LongOpenHashMap writeMicrosByRule = new Long2LongOpenHashMap();
-    emulators.dumpTables(tables -> recordTables(tables, writeMicrosByRule));
+    emulators.dumpTables(this::recordTables);
     List<Map.Entry<String, Row>> rows = List.copyOf(reservations.rows().entrySet());
     for (int offset = 0; offset < rows.size(); offset += TRACE_BATCH_SIZE) {
       List<Map.Entry<String, Row>> batch =
@@ -141,24 +136,12 @@ final class FinalAudit {
       for (int index = 0; index < batch.size(); index++) {
         PacketTrace.Builder trace =
             SwitchRecorder.toPacketTrace(network, batch.get(index).getKey(), traces.get(index));
-        for (TraceHop hop : traces.get(index).getHopsList()) {
-          trace.addRuleWrittenUs(
-              writeMicrosByRule.get(
-                  hashRule(hop.getSwitch(), hop.getCookie(), hop.getInLabel(), hop.getOutLabel())));
-        }
         auditEntries.add(Entry.newBuilder().setPacketTrace(trace.setFinal(true)));
       }
     }
   }
 
-  private void recordTables(SwitchTables tables, Long2LongOpenHashMap writeMicrosByRule) {
-    for (Rule rule : tables.getRulesList()) {
-      // Rules with one hash keep the earliest time, which cannot cause a false violation.
-      writeMicrosByRule.mergeLong(
-          hashRule(tables.getSwitch(), rule.getCookie(), rule.getInLabel(), rule.getOutLabel()),
-          rule.getTimeUs(),
-          Math::min);
-    }
+  private void recordTables(SwitchTables tables) {
     auditEntries.add(
         Entry.newBuilder()
             .setSwitchAudit(
@@ -167,11 +150,6 @@ final class FinalAudit {
                     .setDown(!tables.getUp())
                     .setRuleCount(tables.getRulesCount())
                     .setMeterCount(tables.getMetersKbpsCount())));
-  }
-
-  private long hashRule(String switchId, long cookie, int inLabel, int outLabel) {
-    return HashCommon.mix(cookie)
-        ^ ((long) network.findSwitch(switchId) << 40 | (long) inLabel << 20 | outLabel);
   }
 
   /** Appends what was read, and the footer. */

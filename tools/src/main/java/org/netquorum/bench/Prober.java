@@ -52,12 +52,9 @@ final class Prober {
     controllerIds = clients.getControllerIds();
   }
 
-  /** Sets one side of the current partition; empty after a heal. */
-  void setPartition(List<String> side) {
-    minority =
-        side.size() <= controllerIds.size() / 2
-            ? side
-            : controllerIds.stream().filter(id -> !side.contains(id)).toList();
+  /** Sets the controllers that are cut off from a majority. */
+  void setMinority(List<String> controllers) {
+    minority = controllers;
   }
 
   /** Samples the quorum sizes and the age of the view, which every report contains. */

@@ -170,7 +170,10 @@ final class SwitchRecorder {
         };
     PacketTrace.Builder result = PacketTrace.newBuilder().setId(id).setOutcome(outcome);
     for (TraceHop hop : trace.getHopsList()) {
-      result.addSwitches(network.findSwitch(hop.getSwitch())).addOutPorts(hop.getOutPort());
+      result
+          .addSwitches(network.findSwitch(hop.getSwitch()))
+          .addOutPorts(hop.getOutPort())
+          .addRuleWrittenUs(hop.getRuleTimeUs());
     }
     return result;
   }

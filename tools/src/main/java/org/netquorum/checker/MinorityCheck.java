@@ -1,8 +1,10 @@
 package org.netquorum.checker;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.netquorum.history.History;
+import org.netquorum.history.Partitions;
 import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.ControllerFault;
 import org.netquorum.history.wire.Entry;
@@ -14,47 +16,39 @@ final class MinorityCheck {
   static List<Finding> check(History history) {
     Finding finding =
         new Finding("P5 minority refuses writes", "writes answered by a minority side");
-    // A partition lasts until the next partition or heal.
-    List<Entry> changes =
-        history.getEntries(Entry.EventCase.CONTROLLER_FAULT).stream()
-            .filter(entry ->
-                Set.of("partition", "heal").contains(entry.getControllerFault().getFault()))
-            .toList();
-    for (int index = 0; index < changes.size(); index++) {
-      ControllerFault fault = changes.get(index).getControllerFault();
-      if (fault.getFault().equals("partition")) {
-        long untilMicros =
-            index + 1 < changes.size() ? changes.get(index + 1).getStartUs() : Long.MAX_VALUE;
-        checkPartition(
-            history,
-            Set.copyOf(fault.getControllersList()),
-            changes.get(index).getEndUs(),
-            untilMicros,
-            finding);
-      }
+    Partitions partitions = new Partitions(history.getControllers());
+    List<Entry> faults = history.getEntries(Entry.EventCase.CONTROLLER_FAULT);
+    // The time since which each controller has been cut off from a majority.
+    Map<String, Long> isolationMicros = new HashMap<>();
+    for (Entry entry : faults) {
+      ControllerFault fault = entry.getControllerFault();
+      partitions.applyFault(fault.getFault(), fault.getControllersList());
+      List<String> minority = partitions.getMinority();
+      Map<String, Long> rejoined = new HashMap<>(isolationMicros);
+      minority.forEach(rejoined::remove);
+      checkWrites(history, rejoined, entry.getStartUs(), finding);
+      isolationMicros.keySet().retainAll(minority);
+      minority.forEach(id -> isolationMicros.putIfAbsent(id, entry.getEndUs()));
     }
+    checkWrites(history, isolationMicros, Long.MAX_VALUE, finding);
     return List.of(finding);
   }
 
-  private static void checkPartition(
-      History history, Set<String> side, long fromMicros, long untilMicros, Finding finding) {
-    int controllerCount = history.getControllerCount();
+  private static void checkWrites(
+      History history, Map<String, Long> isolationMicros, long untilMicros, Finding finding) {
+    if (isolationMicros.isEmpty()) {
+      return;
+    }
     for (Entry entry : history.getEntries(Entry.EventCase.CALL)) {
       Call call = entry.getCall();
-      if (!History.isWrite(call)
-          || call.getController().isEmpty()
-          || entry.getStartUs() <= fromMicros
-          || entry.getEndUs() >= untilMicros) {
-        continue;
-      }
-      int sideSize =
-          side.contains(call.getController()) ? side.size() : controllerCount - side.size();
-      if (sideSize <= controllerCount / 2) {
+      if (History.isWrite(call)
+          && entry.getStartUs() > isolationMicros.getOrDefault(call.getController(), Long.MAX_VALUE)
+          && entry.getEndUs() < untilMicros) {
         finding.addEvidence(1);
         if (History.isSuccess(call) && !returnsEarlierRevision(history, entry)) {
           finding.addViolation(
-              "%s acknowledged %s %s on a side with %d of %d controllers",
-              call.getController(), call.getKind(), call.getId(), sideSize, controllerCount);
+              "%s acknowledged %s %s while cut off from a majority",
+              call.getController(), call.getKind(), call.getId());
         }
       }
     }

@@ -67,8 +67,8 @@ public final class History {
     return network;
   }
 
-  public int getControllerCount() {
-    return header.getControllersCount();
+  public List<String> getControllers() {
+    return header.getControllersList();
   }
 
   /** Returns the entries of one type in order of their start. */

@@ -252,6 +252,9 @@ class HistoryCheckerTest {
     assertViolated(
         createReserved().addFault(0, "partition", "c2", "c3"), "P5 minority refuses writes");
     assertValid(createReserved().addFault(0, "partition", "c2"));
+    assertViolated(
+        createReserved().addFault(0, "partition", "c2").addFault(0, "partition", "c3"),
+        "P5 minority refuses writes");
     assertValid(createReserved().addFault(0, "partition", "c1").addFault(9, "heal"));
   }
 
