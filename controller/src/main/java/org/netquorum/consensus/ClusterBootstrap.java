@@ -14,7 +14,7 @@ public final class ClusterBootstrap {
         1,
         1,
         EntryPayload.newBuilder()
-            .setMembership(MemberCodec.encodeMembership(members, List.of()))
+            .setConfiguration(Configuration.createRecord(members))
             .build()
             .toByteString());
   }

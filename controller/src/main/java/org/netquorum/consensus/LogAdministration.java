@@ -27,7 +27,7 @@ public interface LogAdministration {
    * This controller's knowledge of the log.
    *
    * @param confirmedIds the members whose newest known incarnation is confirmed
-   * @param awaitedIds without a leader, the members that did not answer the last election round
+   * @param awaitedIds without a leader, the members that are unreachable
    * @param queuedBytes proposals that wait here, plus the entries that are not committed yet
    */
   record LogStatus(

@@ -2,20 +2,14 @@ package org.netquorum.consensus;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.netquorum.consensus.wire.MemberRecord;
-import org.netquorum.consensus.wire.MembershipRecord;
 import org.netquorum.model.Member;
 
 /** Converts members to and from their stored form, in id order. */
 final class MemberCodec {
   private MemberCodec() {}
-
-  static MembershipRecord encodeMembership(List<Member> members, List<Member> outgoingMembers) {
-    return MembershipRecord.newBuilder()
-        .addAllMembers(encodeMembers(members))
-        .addAllOutgoingMembers(encodeMembers(outgoingMembers))
-        .build();
-  }
 
   static List<Member> decodeMembers(List<MemberRecord> records) {
     return records.stream()
@@ -30,7 +24,7 @@ final class MemberCodec {
         .toList();
   }
 
-  private static List<MemberRecord> encodeMembers(List<Member> members) {
+  static List<MemberRecord> encodeMembers(List<Member> members) {
     return members.stream()
         .sorted(Comparator.comparingInt(Member::id))
         .map(member ->
@@ -43,5 +37,12 @@ final class MemberCodec {
                 .setOpenflowPort(member.openflowPort())
                 .build())
         .toList();
+  }
+
+  /** Returns the union in id order; for a repeated id, the earliest list wins. */
+  static List<Member> mergeMembers(List<List<Member>> lists) {
+    Map<Integer, Member> membersById = new TreeMap<>();
+    lists.forEach(list -> list.forEach(member -> membersById.putIfAbsent(member.id(), member)));
+    return List.copyOf(membersById.values());
   }
 }

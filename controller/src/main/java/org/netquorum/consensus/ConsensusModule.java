@@ -1,0 +1,218 @@
+package org.netquorum.consensus;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated log of one controller. It may be constructed on any thread; everything else runs
+ * on the thread of its scheduler, beginning with {@link #start}.
+ */
+public final class ConsensusModule implements ReplicatedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConsensusModule.class);
+
+  private final Replica replica;
+  private final LogStorage storage;
+  private final SnapshotManager snapshots;
+  private final SnapshotReceiver snapshotReceiver;
+  private final RoleManager roles;
+  private final QuorumReader reader;
+  private final Administration administration;
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private volatile List<Member> members;
+  private long lastTickNanos;
+  private boolean tickSkipped;
+  private boolean restored;
+
+  /** {@code random} must differ between boots, since it provides the incarnation. */
+  public ConsensusModule(
+      ConsensusOptions options,
+      Scheduler scheduler,
+      PeerChannel channel,
+      PeerHealth health,
+      LogStorage storage,
+      RandomGenerator random) {
+    this.storage = storage;
+    replica = Replica.create(options, scheduler, channel, health, storage, random);
+    members = MemberCodec.mergeMembers(List.of(options.members()));
+    snapshots = new SnapshotManager(replica, storage);
+    snapshotReceiver = new SnapshotReceiver(replica, storage, snapshots);
+    roles = new RoleManager(replica, snapshots, snapshotReceiver, this::notifyLeaderChanged);
+    reader = new QuorumReader(replica, () -> roles.getRole().getConfirmedIds());
+    administration = new Administration(replica, roles, snapshots, this::getMembers);
+  }
+
+  /** Recovers the stored state, which blocks, and joins the cluster once its snapshot is loaded. */
+  public void start(StateMachine reservations, StateMachine ownership) {
+    LogStorage.Recovery recovery = storage.recover();
+    if (recovery.condition() != LogStorage.Condition.CLEAN) {
+      LOGGER.warn("The stored log is {}; it will be copied from the peers", recovery.condition());
+      replica.confirmation().markDamaged();
+    }
+    replica.frontiers().start(List.of(reservations, ownership), this::handleProgress);
+    replica.log().setDurabilityListener(this::handleDurability);
+    replica.channel().setReceiver(this::receive);
+    lastTickNanos = replica.getNanos();
+    replica.scheduler().repeat(Timing.TICK_NANOS, this::handleTick);
+    snapshots.restore(
+        recovery,
+        () -> {
+          restored = true;
+          updateMembers();
+          roles.becomeCandidate(members.size() == 1 ? 0 : CandidateRole.RETRY_NANOS);
+        });
+  }
+
+  public LogAdministration getAdministration() {
+    return administration;
+  }
+
+  @Override
+  public int getLocalId() {
+    return replica.getLocalId();
+  }
+
+  @Override
+  public long getIncarnation() {
+    return replica.confirmation().getIncarnation();
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return roles.getRole().getLeaderId();
+  }
+
+  @Override
+  public boolean isReady() {
+    return hasCaughtUp() && getLeaderId() != 0;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return replica.frontiers().getAppliedIndex();
+  }
+
+  @Override
+  public long getVisibleIndex(StateClass stateClass) {
+    return replica.frontiers().getVisibleIndex(StrongClasses.getOrdinal(stateClass));
+  }
+
+  @Override
+  public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
+    Command.Builder builder =
+        Command.newBuilder().setStateClass(StrongClasses.getOrdinal(stateClass)).setBody(command);
+    for (long key : keys) {
+      builder.addKeys(key);
+    }
+    Command proposal = builder.build();
+    if (command.size() > MAX_COMMAND_BYTES || !ProposalQueue.fitsInEntry(proposal)) {
+      throw new IllegalArgumentException(
+          "command of %d bytes with %d keys is too large".formatted(command.size(), keys.length));
+    }
+    return roles.getRole().propose(proposal);
+  }
+
+  @Override
+  public void read(StateClass stateClass, long key, ReadCallback callback) {
+    reader.read(StrongClasses.getOrdinal(stateClass), key, callback);
+  }
+
+  @Override
+  public void runWhenVisible(StateClass stateClass, long index, Runnable action) {
+    replica.frontiers().runWhenVisible(StrongClasses.getOrdinal(stateClass), index, action);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  private void receive(int senderId, byte[] encoded) throws IOException {
+    PeerMessage message = WireCodec.parseMessage(encoded);
+    if (!restored) {
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case READ_REQUEST ->
+          replica.send(
+              senderId,
+              PeerMessage.newBuilder().setReadReply(reader.createReply(message.getReadRequest())));
+      case READ_REPLY -> reader.receiveReply(senderId, message.getReadReply());
+      case CHUNK_REQUEST -> snapshots.serveChunk(senderId, message.getChunkRequest());
+      case CHUNK_REPLY -> snapshotReceiver.receiveChunk(senderId, message.getChunkReply());
+      case ADMIN_REQUEST ->
+          administration.receiveRequest(senderId, message.getTerm(), message.getAdminRequest());
+      case ADMIN_REPLY -> administration.receiveReply(message.getAdminReply());
+      case ACCEPT_DISKS -> {
+        if (getLeaderId() == 0) {
+          replica.confirmation().acceptDisks();
+        }
+      }
+      default -> roles.receive(senderId, message, encoded);
+    }
+  }
+
+  private void handleTick() {
+    // After a pause of this process, unread messages must get a turn before any timeout fires.
+    long nowNanos = replica.getNanos();
+    tickSkipped = !tickSkipped && nowNanos - lastTickNanos > 3 * Timing.TICK_NANOS;
+    lastTickNanos = nowNanos;
+    if (restored) {
+      roles.getRole().onTick(!tickSkipped);
+      updateMembers();
+    }
+    reader.completeWaitingReads();
+    administration.completeCalls();
+  }
+
+  private void handleDurability() {
+    replica.frontiers().updateConfirmation();
+    roles.getRole().onDurable();
+  }
+
+  private void handleProgress() {
+    roles.getRole().onProgress();
+    reader.completeWaitingReads();
+    administration.completeCalls();
+    snapshots.takeSnapshotIfDue();
+    listeners.forEach(Listener::onProgress);
+  }
+
+  private void notifyLeaderChanged() {
+    administration.completeCalls();
+    listeners.forEach(Listener::onLeaderChanged);
+  }
+
+  private boolean hasCaughtUp() {
+    Confirmation confirmation = replica.confirmation();
+    return confirmation.isConfirmed() && getAppliedIndex() >= confirmation.getEntryIndex();
+  }
+
+  /** Until it has caught up, the log may hold members so old that they exclude the leader. */
+  private void updateMembers() {
+    List<Member> current = replica.configurations().getReplicas(getAppliedIndex());
+    if (!hasCaughtUp()) {
+      current = MemberCodec.mergeMembers(List.of(replica.options().members(), current));
+    }
+    if (!current.equals(members)) {
+      members = current;
+      listeners.forEach(listener -> listener.onMembersChanged(members));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.netquorum.consensus;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.quorum.QuorumRules;
+
+/**
+ * The settings of a {@link ConsensusModule}.
+ *
+ * @param members the members to contact until the log provides the current ones
+ * @param toleratedRollbacks see {@link QuorumRules#isQuorum}
+ * @param directFanOut the leader sends entries to every follower itself. That saves one hop inside
+ *     a region, but multiplies the leader's messages and WAN traffic by the region size; use it
+ *     only for comparison (journal/replication-path.md).
+ * @param commitNoticesOnly only the leader counts acknowledgements. That saves the messages between
+ *     relays, but adds a trip through the leader to each commit; use it where regions have no delay
+ *     between them (journal/replication-path.md).
+ */
+public record ConsensusOptions(
+    int localId,
+    List<Member> members,
+    int toleratedRollbacks,
+    boolean directFanOut,
+    boolean commitNoticesOnly,
+    Limits limits) {
+  /**
+   * Memory and message bounds. Entries count as their payload plus a fixed overhead.
+   *
+   * @param batchBytes entries per message; the windows and queues are multiples of it
+   * @param cacheBytes applied entries that stay in memory for followers that lag
+   * @param minSnapshotIntervalBytes entries between snapshots, if the snapshot is small
+   * @param keyBucketCount a power of two; keys that share a bucket wait for each other's writes
+   */
+  public record Limits(
+      int batchBytes, int cacheBytes, int minSnapshotIntervalBytes, int keyBucketCount) {
+    public static final Limits DEFAULT = new Limits(1 << 20, 24 << 20, 32 << 20, 1 << 16);
+
+    /** Returns the bound on entries that are sent but unacknowledged, or not yet applied. */
+    long getWindowBytes() {
+      return 8L * batchBytes;
+    }
+
+    /** Returns the bound on the waiting proposals of one class. */
+    long getQueueBytes() {
+      return 8L * batchBytes;
+    }
+
+    int getChunkBytes() {
+      return 2 * batchBytes;
+    }
+  }
+
+  /** Returns the defaults; {@code toleratedRollbacks} is null for any minority. */
+  public static ConsensusOptions create(
+      int localId, List<Member> members, @Nullable Integer toleratedRollbacks) {
+    if (toleratedRollbacks != null && toleratedRollbacks < 0) {
+      throw new IllegalArgumentException(
+          "toleratedRollbacks " + toleratedRollbacks + " must not be negative");
+    }
+    return new ConsensusOptions(
+        localId,
+        List.copyOf(members),
+        Objects.requireNonNullElse(toleratedRollbacks, QuorumRules.ANY_MINORITY),
+        false,
+        false,
+        Limits.DEFAULT);
+  }
+
+  public ConsensusOptions withDirectFanOut() {
+    return new ConsensusOptions(
+        localId, members, toleratedRollbacks, true, commitNoticesOnly, limits);
+  }
+
+  public ConsensusOptions withCommitNoticesOnly() {
+    return new ConsensusOptions(localId, members, toleratedRollbacks, directFanOut, true, limits);
+  }
+
+  public ConsensusOptions withLimits(Limits newLimits) {
+    return new ConsensusOptions(
+        localId, members, toleratedRollbacks, directFanOut, commitNoticesOnly, newLimits);
+  }
+}

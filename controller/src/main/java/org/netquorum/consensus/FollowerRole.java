@@ -1,0 +1,300 @@
+package org.netquorum.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.AckBatch;
+import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.FrontierNotice;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.Proposals;
+import org.netquorum.consensus.wire.Rejection;
+import org.netquorum.consensus.wire.RelayGroup;
+import org.netquorum.consensus.wire.RelayPlan;
+import org.netquorum.model.Member;
+import org.netquorum.model.StateClass;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A controller that follows a leader, and is its region's relay when the leader says so. */
+final class FollowerRole implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FollowerRole.class);
+
+  private final Replica replica;
+  private final Transitions transitions;
+  private final SnapshotReceiver snapshotReceiver;
+  private final int leaderId;
+  private final AckTable acks;
+  private final RegionRelay relay;
+  private final ProposalQueue proposals;
+  private final Pacer proposalPacer;
+  private ByteString confirmedIds = ByteString.EMPTY;
+  private boolean leaderOverloaded;
+  private boolean divergenceReported;
+
+  /** The controller that takes this one's acknowledgements; the local id for a relay. */
+  private int ackTargetId;
+
+  /** The end of the local prefix that is known to equal the leader's log. */
+  private long verifiedIndex;
+
+  private long announcedCommitIndex;
+  private long lastContactNanos;
+  private Ack lastAck = Ack.getDefaultInstance();
+
+  FollowerRole(
+      Replica replica, Transitions transitions, SnapshotReceiver snapshotReceiver, int leaderId) {
+    this.replica = replica;
+    this.transitions = transitions;
+    this.snapshotReceiver = snapshotReceiver;
+    this.leaderId = leaderId;
+    ackTargetId = leaderId;
+    acks = new AckTable(replica);
+    relay = new RegionRelay(replica, leaderId, () -> verifiedIndex);
+    proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
+    proposalPacer =
+        new Pacer(
+            replica.scheduler(),
+            replica.configurations()::getBatchIntervalNanos,
+            this::sendProposals);
+  }
+
+  /** Handles an append; a relay forwards {@code encoded}, the whole message, unchanged. */
+  void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
+    lastContactNanos = replica.getNanos();
+    leaderOverloaded = append.getOverloaded();
+    confirmedIds = append.getConfirmedIds();
+    followPlan(append, encoded);
+    replica.lease().update(replica.log().getCurrentTerm(), append);
+    LocalLog log = replica.log();
+    if (snapshotReceiver.isInstalling()) {
+      sendAck();
+      return;
+    }
+    if (log.getTermAt(append.getPreviousIndex()) == append.getPreviousTerm()) {
+      storeEntries(append, payloads);
+    } else if (append.hasSnapshot()
+        && append.getPreviousIndex() > replica.frontiers().getCommitIndex()) {
+      snapshotReceiver.acceptOffer(leaderId, append.getSnapshot());
+    } else {
+      rejectAppend(append);
+      return;
+    }
+    learnFrontiers(append.getFrontiers());
+    // New entries are acknowledged after their fsync, but a slow disk must not look like silence.
+    if (verifiedIndex <= log.getDurableIndex()
+        || lastAck.getControllerId() == 0
+        || lastContactNanos - lastAck.getSentNanos() >= Timing.TICK_NANOS) {
+      sendAck();
+    }
+  }
+
+  @Override
+  public void receive(int senderId, PeerMessage message) {
+    switch (message.getBodyCase()) {
+      case ACKS -> {
+        for (Ack ack : message.getAcks().getAcksList()) {
+          if (acks.record(ack) && message.getAcks().getForRelay()) {
+            relay.addAck(ack);
+          }
+        }
+        advanceFrontiers();
+      }
+      case NOTICE -> learnFrontiers(message.getNotice());
+      case TIMEOUT_NOW -> transitions.becomeCandidate(CandidateRole.RETRY_NANOS).startElection();
+      default -> {}
+    }
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  /** Gives up on the leader a little before a candidate would, whose last contact may be older. */
+  @Override
+  public boolean hasWorkingLeader() {
+    return replica.getNanos() - lastContactNanos < getTimeoutNanos() * 3 / 4;
+  }
+
+  @Override
+  public ReplicatedLog.Admission propose(Command command) {
+    boolean refused =
+        leaderOverloaded && command.getStateClass() == StateClass.RESERVATION.ordinal();
+    if (refused || !proposals.offer(command)) {
+      return ReplicatedLog.Admission.OVERLOADED;
+    }
+    proposalPacer.requestRun();
+    return ReplicatedLog.Admission.ACCEPTED;
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return proposals.getQueuedBytes();
+  }
+
+  @Override
+  public BitSet getConfirmedIds() {
+    return BitSet.valueOf(confirmedIds.toByteArray());
+  }
+
+  @Override
+  public void onTick(boolean timeoutsEnabled) {
+    if (timeoutsEnabled && replica.getNanos() - lastContactNanos >= getTimeoutNanos()) {
+      transitions.becomeCandidate(0);
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    sendAck();
+  }
+
+  @Override
+  public void onProgress() {
+    if (replica.confirmation().isConfirmed() && !lastAck.getStatus().getConfirmed()) {
+      sendAck();
+    }
+  }
+
+  @Override
+  public void close() {
+    relay.close();
+    proposalPacer.close();
+  }
+
+  private long getTimeoutNanos() {
+    return replica.health().isAlive(leaderId)
+        ? Timing.ELECTION_TIMEOUT_NANOS
+        : Timing.DEAD_LEADER_TIMEOUT_NANOS;
+  }
+
+  private void followPlan(Append append, byte[] encoded) {
+    RelayPlan plan = append.getPlan();
+    int localId = replica.getLocalId();
+    RegionRelay.Route route = RegionRelay.Route.NONE;
+    ackTargetId = leaderId;
+    for (RelayGroup group : plan.getGroupsList()) {
+      if (group.getRelayId() == localId) {
+        ackTargetId = localId;
+        List<Integer> memberIds = group.getMemberIdsList();
+        if (plan.getForwardEntries()) {
+          replica.forwardToAll(memberIds, encoded);
+        }
+        List<Integer> relayIds = plan.getShareAcks() ? RelayPlanner.getRelayIds(plan) : List.of();
+        route = new RegionRelay.Route(memberIds.size() + 1, memberIds, relayIds);
+      } else if (group.getMemberIdsList().contains(localId)) {
+        ackTargetId = group.getRelayId();
+      }
+    }
+    relay.setRoute(route, append.getFrontiers());
+  }
+
+  private void storeEntries(Append append, List<EntryPayload> payloads) {
+    LocalLog log = replica.log();
+    long firstIndex = append.getPreviousIndex() + 1;
+    int count = payloads.size();
+    int heldCount = 0;
+    while (heldCount < count
+        && log.getTermAt(firstIndex + heldCount) == append.getTerms(heldCount)) {
+      heldCount++;
+    }
+    long newIndex = firstIndex + heldCount;
+    if (heldCount < count) {
+      if (newIndex <= replica.frontiers().getCommitIndex()) {
+        reportDivergence(newIndex);
+        return;
+      }
+      if (newIndex <= log.getLastIndex()) {
+        log.truncateFrom(newIndex);
+      }
+      List<LogEntry> entries = new ArrayList<>(count - heldCount);
+      for (int position = heldCount; position < count; position++) {
+        entries.add(
+            new LogEntry(
+                firstIndex + position, append.getTerms(position), append.getPayloads(position)));
+      }
+      log.append(entries, payloads.subList(heldCount, count));
+    }
+    verifiedIndex = Math.max(verifiedIndex, append.getPreviousIndex() + count);
+  }
+
+  private void rejectAppend(Append append) {
+    LocalLog log = replica.log();
+    if (append.getPreviousIndex() == log.getBaseIndex()) {
+      reportDivergence(log.getBaseIndex());
+    }
+    long hintIndex =
+        Math.max(
+            log.getBaseIndex(),
+            log.findLastIndex(append.getPreviousIndex(), append.getPreviousTerm()));
+    Ack.Builder ack =
+        replica
+            .createAck(verifiedIndex)
+            .setRejection(
+                Rejection.newBuilder()
+                    .setRound(append.getRound())
+                    .setHintIndex(hintIndex)
+                    .setHintTerm(log.getTermAt(hintIndex)));
+    replica.send(leaderId, replica.createMessage().setAcks(AckBatch.newBuilder().addAcks(ack)));
+  }
+
+  private void reportDivergence(long index) {
+    if (!divergenceReported) {
+      divergenceReported = true;
+      LOGGER.error(
+          "Leader {} contradicts committed entry {}: it is deposed, or disks that lacked the entry"
+              + " were accepted. In the second case, restart this controller with an empty data"
+              + " directory.",
+          Member.formatId(leaderId),
+          index);
+    }
+  }
+
+  private void learnFrontiers(FrontierNotice notice) {
+    announcedCommitIndex = Math.max(announcedCommitIndex, notice.getCommitIndex());
+    for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
+      replica.frontiers().advanceVisibleIndex(stateClass, notice.getVisibleIndexes(stateClass));
+    }
+    advanceFrontiers();
+  }
+
+  private void advanceFrontiers() {
+    replica.frontiers().advanceCommitIndex(Math.min(announcedCommitIndex, verifiedIndex));
+    if (ackTargetId == replica.getLocalId()) {
+      if (!replica.options().commitNoticesOnly()) {
+        acks.advanceFrontiers(verifiedIndex, replica.options().toleratedRollbacks());
+      }
+      relay.announceFrontiers();
+    }
+  }
+
+  private void sendAck() {
+    lastAck = replica.createAck(verifiedIndex).build();
+    if (ackTargetId == replica.getLocalId()) {
+      acks.record(lastAck);
+      relay.addAck(lastAck);
+      advanceFrontiers();
+    } else {
+      replica.send(
+          ackTargetId,
+          replica
+              .createMessage()
+              .setAcks(AckBatch.newBuilder().addAcks(lastAck).setForRelay(true)));
+    }
+  }
+
+  private void sendProposals() {
+    List<Command> batch = proposals.removeBatch(replica.options().limits().batchBytes());
+    replica.send(
+        leaderId,
+        replica.createMessage().setProposals(Proposals.newBuilder().addAllCommands(batch)));
+    if (proposals.getQueuedBytes() > 0) {
+      proposalPacer.requestRun();
+    }
+  }
+}

@@ -1,0 +1,310 @@
+package org.netquorum.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.netquorum.api.Reason;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.ConfigurationRecord;
+import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.Incarnation;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.ReplicaStatus;
+import org.netquorum.model.Member;
+import org.netquorum.model.StateClass;
+import org.netquorum.quorum.Participation;
+import org.netquorum.quorum.QuorumRules;
+
+/** The leader of a term: it orders proposals in paced batches and counts acknowledgements. */
+final class LeaderRole implements Role {
+  /** Bounds the replies that wait for a write quorum which is not available. */
+  private static final long MAX_INVISIBLE_ENTRIES = 200_000;
+
+  private final Replica replica;
+  private final Transitions transitions;
+  private final AckTable acks;
+  private final RegionRelay relay;
+  private final Replicator replicator;
+  private final LeaseGrantor leases;
+  private final QuorumResizer resizer;
+  private final MembershipChanger membership;
+  private final LeadershipTransfer transfer;
+  private final ProposalQueue proposals;
+  private final Pacer batchPacer;
+  private final long electedNanos;
+  private List<Member> replicas = List.of();
+  private int toleratedRollbacks;
+  private boolean removalPending;
+  private long round;
+  private long lastBroadcastNanos;
+
+  LeaderRole(
+      Replica replica, Transitions transitions, SnapshotManager snapshots, int toleratedRollbacks) {
+    this.replica = replica;
+    this.transitions = transitions;
+    this.toleratedRollbacks = toleratedRollbacks;
+    electedNanos = replica.getNanos();
+    acks = new AckTable(replica);
+    relay = new RegionRelay(replica, replica.getLocalId(), replica.log()::getLastIndex);
+    replicator = new Replicator(replica, snapshots, relay);
+    leases = new LeaseGrantor(replica, acks);
+    resizer = new QuorumResizer(replica, leases, this::appendConfiguration);
+    membership = new MembershipChanger(replica, leases, this::isReady, this::appendConfiguration);
+    transfer = new LeadershipTransfer(replica, acks);
+    proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
+    batchPacer =
+        new Pacer(
+            replica.scheduler(), replica.configurations()::getBatchIntervalNanos, this::sendBatch);
+  }
+
+  void start() {
+    appendEntry(EntryPayload.newBuilder());
+    if (!replica.confirmation().isConfirmed() && replica.confirmation().getEntryIndex() == 0) {
+      appendConfirmation(replica.getLocalId(), replica.confirmation().getStatus());
+    }
+    updateReplicas();
+    sendBatch();
+  }
+
+  void administer(AdminCall call) {
+    if (call.request().hasTransferTargetId()) {
+      transfer.start(call, this::isReady);
+    } else if (membership.isActive()) {
+      call.fail(Reason.OVERLOADED, "a membership change is in progress");
+    } else if (call.request().hasResize()) {
+      resizer.start(call);
+    } else {
+      resizer.cancelAll("a membership change superseded this resize");
+      membership.start(call);
+    }
+    advanceChanges();
+    batchPacer.requestRun();
+  }
+
+  @Override
+  public void receive(int senderId, PeerMessage message) {
+    if (message.hasProposals()) {
+      // A dropped command is like a lost message; followers learn of the overload in each append.
+      message.getProposals().getCommandsList().forEach(proposals::offer);
+      batchPacer.requestRun();
+    } else if (message.hasAcks()) {
+      for (Ack ack : message.getAcks().getAcksList()) {
+        receiveAck(ack, message.getAcks().getForRelay());
+      }
+      countAcks();
+    }
+  }
+
+  @Override
+  public int getLeaderId() {
+    return replica.getLocalId();
+  }
+
+  @Override
+  public boolean hasWorkingLeader() {
+    return true;
+  }
+
+  @Override
+  public ReplicatedLog.Admission propose(Command command) {
+    boolean refused = command.getStateClass() == StateClass.RESERVATION.ordinal() && isOverloaded();
+    if (refused || !proposals.offer(command)) {
+      return ReplicatedLog.Admission.OVERLOADED;
+    }
+    batchPacer.requestRun();
+    return ReplicatedLog.Admission.ACCEPTED;
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return proposals.getQueuedBytes();
+  }
+
+  @Override
+  public BitSet getConfirmedIds() {
+    BitSet ids = new BitSet();
+    for (Member member : replicas) {
+      ids.set(member.id(), acks.isConfirmed(member.id()));
+    }
+    return ids;
+  }
+
+  @Override
+  public void onTick(boolean timeoutsEnabled) {
+    long nowNanos = replica.getNanos();
+    Configuration newest = replica.configurations().getNewest();
+    if (newest.voters().hasCount(acks::isConfirmed, QuorumRules::getMajority)) {
+      toleratedRollbacks = replica.options().toleratedRollbacks();
+    }
+    if (timeoutsEnabled
+        && nowNanos - electedNanos >= Timing.QUORUM_TIMEOUT_NANOS
+        && !newest.voters().isQuorum(this::getRecentParticipation, toleratedRollbacks)) {
+      transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
+      return;
+    }
+    advanceChanges();
+    if (!newest.voters().contains(replica.getLocalId())
+        && newest.index() <= replica.frontiers().getCommitIndex()) {
+      sendBatch();
+      transfer.appointSuccessor();
+      transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
+      return;
+    }
+    if (nowNanos - lastBroadcastNanos >= Timing.HEARTBEAT_NANOS) {
+      sendBatch();
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    relay.addAck(recordOwnAck());
+    countAcks();
+  }
+
+  @Override
+  public void onProgress() {
+    if (replica.confirmation().isConfirmed() && !acks.isConfirmed(replica.getLocalId())) {
+      onDurable();
+    }
+    if (canAppendProposals()) {
+      batchPacer.requestRun();
+    }
+  }
+
+  @Override
+  public void close() {
+    batchPacer.close();
+    relay.close();
+    replicator.close();
+  }
+
+  private void receiveAck(Ack ack, boolean share) {
+    PeerProgress peer = replicator.getPeer(ack.getControllerId());
+    if (peer == null || !acks.record(ack)) {
+      return;
+    }
+    replicator.receiveAck(peer, ack);
+    leases.recordRequest(ack, round);
+    if (share) {
+      relay.addAck(ack);
+    }
+    // The follower needs another entry if it skipped the previous one by installing a snapshot.
+    if (!ack.getStatus().getConfirmed()
+        && ack.getConfirmationIndex() == 0
+        && ack.getVerifiedIndex() >= peer.confirmationIndex) {
+      peer.confirmationIndex = appendConfirmation(ack.getControllerId(), ack.getStatus());
+    }
+  }
+
+  private Ack recordOwnAck() {
+    Ack ack = replica.createAck(replica.log().getLastIndex()).build();
+    acks.record(ack);
+    leases.recordRequest(ack, round);
+    return ack;
+  }
+
+  private void countAcks() {
+    acks.advanceFrontiers(replica.log().getLastIndex(), toleratedRollbacks);
+    relay.announceFrontiers();
+    advanceChanges();
+  }
+
+  private void advanceChanges() {
+    resizer.advance();
+    membership.advance();
+    transfer.advance();
+  }
+
+  private void sendBatch() {
+    if (canAppendProposals()) {
+      List<EntryPayload> payloads = new ArrayList<>();
+      for (Command command : proposals.removeBatch(replica.options().limits().batchBytes())) {
+        payloads.add(EntryPayload.newBuilder().setCommand(command).build());
+      }
+      replica.log().appendAsLeader(payloads);
+    }
+    lastBroadcastNanos = replica.getNanos();
+    Append.Builder builder =
+        Append.newBuilder()
+            .setLeaderId(replica.getLocalId())
+            .setRound(++round)
+            .setFrontiers(replica.frontiers().createNotice(replica.log().getLastIndex()))
+            .setConfirmedIds(ByteString.copyFrom(getConfirmedIds().toByteArray()))
+            .setOverloaded(isOverloaded());
+    leases.addLeases(
+        builder, stateClass -> resizer.isLowering(stateClass) || membership.isActive());
+    Append header = builder.build();
+    replica.lease().update(replica.log().getCurrentTerm(), header);
+    recordOwnAck();
+    replicator.broadcast(header);
+    if (removalPending) {
+      // Removed controllers are dropped only after a broadcast has told them of the commit.
+      updateReplicas();
+    }
+    if (canAppendProposals() || replicator.hasUnsentEntries()) {
+      batchPacer.requestRun();
+    }
+  }
+
+  /** The window also waits for the local disk, since only durable entries can be evicted. */
+  private boolean canAppendProposals() {
+    LocalLog log = replica.log();
+    long settledIndex = Math.min(replica.frontiers().getAppliedIndex(), log.getDurableIndex());
+    return proposals.getQueuedBytes() > 0
+        && !transfer.isActive()
+        && log.getCache().getBytesAfter(settledIndex) < replica.options().limits().getWindowBytes();
+  }
+
+  private boolean isOverloaded() {
+    Frontiers frontiers = replica.frontiers();
+    long visibleIndex = frontiers.getKnownVisibleIndex(StateClass.RESERVATION.ordinal());
+    return proposals.isOverloaded()
+        || frontiers.getCommitIndex() - visibleIndex > MAX_INVISIBLE_ENTRIES;
+  }
+
+  private void updateReplicas() {
+    replicas = replica.configurations().getReplicas(replica.frontiers().getCommitIndex());
+    removalPending = replicas.size() > replica.configurations().getNewest().replicas().size();
+    replicator.setReplicas(replicas);
+  }
+
+  private boolean isReady(int controllerId) {
+    return getRecentParticipation(controllerId) == Participation.CONFIRMED
+        && replica.health().isAlive(controllerId);
+  }
+
+  private Participation getRecentParticipation(int controllerId) {
+    if (controllerId == replica.getLocalId()) {
+      return Confirmation.getParticipation(replica.confirmation().getStatus());
+    }
+    PeerProgress peer = replicator.getPeer(controllerId);
+    Ack ack = acks.getAck(controllerId);
+    return peer != null
+            && ack.hasStatus()
+            && replica.getNanos() - peer.getLastHeardNanos() < Timing.QUORUM_TIMEOUT_NANOS
+        ? Confirmation.getParticipation(ack.getStatus())
+        : Participation.ABSENT;
+  }
+
+  private long appendConfirmation(int controllerId, ReplicaStatus status) {
+    return appendEntry(
+        EntryPayload.newBuilder()
+            .setConfirmation(
+                Incarnation.newBuilder()
+                    .setControllerId(controllerId)
+                    .setIncarnation(status.getIncarnation())));
+  }
+
+  private void appendConfiguration(ConfigurationRecord.Builder configuration) {
+    appendEntry(EntryPayload.newBuilder().setConfiguration(configuration));
+    updateReplicas();
+  }
+
+  private long appendEntry(EntryPayload.Builder payload) {
+    batchPacer.requestRun();
+    return replica.log().appendAsLeader(List.of(payload.build()));
+  }
+}

@@ -1,0 +1,124 @@
+package org.netquorum.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.LeaseGrant;
+import org.netquorum.model.QuorumSize;
+import org.netquorum.quorum.QuorumRules;
+
+/**
+ * The leader's side of read leases. Every acknowledgement of a confirmed controller is a request,
+ * which is granted once a round that began after its arrival has confirmed the term. So a lease was
+ * requested before any later leader was elected, and expires within that leader's initial wait.
+ */
+final class LeaseGrantor {
+  private static final long RENEWAL_NANOS = 80 * Timing.MILLISECOND;
+  private static final int MAX_PENDING_REQUESTS = 8;
+
+  private record Request(Ack ack, long receivedNanos, long firstLaterRound) {}
+
+  private static final class Holder {
+    final ArrayDeque<Request> requests = new ArrayDeque<>();
+    long nextRequestNanos = Long.MIN_VALUE;
+    long incarnation;
+    long expiryNanos = Long.MIN_VALUE;
+  }
+
+  private final Replica replica;
+  private final AckTable acks;
+  private final Map<Integer, Holder> holders = new TreeMap<>();
+  private final long[] lastOfferedRounds = new long[StrongClasses.COUNT];
+
+  /** When the leases expire that cannot be returned: earlier leaders' and earlier incarnations'. */
+  private long untrackedExpiryNanos;
+
+  LeaseGrantor(Replica replica, AckTable acks) {
+    this.replica = replica;
+    this.acks = acks;
+    untrackedExpiryNanos = replica.getNanos() + Timing.LEASE_WITH_DRIFT_NANOS;
+  }
+
+  void recordRequest(Ack ack, long currentRound) {
+    Holder holder = holders.computeIfAbsent(ack.getControllerId(), _ -> new Holder());
+    long nowNanos = replica.getNanos();
+    if (ack.getStatus().getConfirmed() && nowNanos >= holder.nextRequestNanos) {
+      holder.nextRequestNanos = nowNanos + RENEWAL_NANOS;
+      holder.requests.add(new Request(ack, nowNanos, currentRound + 1));
+      if (holder.requests.size() > MAX_PENDING_REQUESTS) {
+        holder.requests.remove();
+      }
+    }
+  }
+
+  /** Adds the offers and grants of a new round; a class that is about to be lowered has none. */
+  void addLeases(Append.Builder header, IntPredicate lowering) {
+    boolean offered = false;
+    for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
+      int writeQuorum = lowering.test(stateClass) ? 0 : getLeasableWriteQuorum(stateClass);
+      header.addLeasedWriteQuorums(writeQuorum);
+      if (writeQuorum > 0) {
+        offered = true;
+        lastOfferedRounds[stateClass] = header.getRound();
+      }
+    }
+    if (offered) {
+      long confirmedRound = acks.getConfirmedRound(replica.configurations().getNewest().voters());
+      holders.values().forEach(holder -> grantNewestRequest(holder, confirmedRound, header));
+    }
+  }
+
+  /** Returns whether every lease of the class has expired or was returned. */
+  boolean areLeasesEnded(int stateClass) {
+    long nowNanos = replica.getNanos();
+    for (Map.Entry<Integer, Holder> entry : holders.entrySet()) {
+      Ack ack = acks.getAck(entry.getKey());
+      boolean returned =
+          ack.getStatus().getIncarnation() == entry.getValue().incarnation
+              && ack.getRound() > lastOfferedRounds[stateClass];
+      if (!returned && nowNanos < entry.getValue().expiryNanos) {
+        return false;
+      }
+    }
+    return nowNanos >= untrackedExpiryNanos;
+  }
+
+  /**
+   * Before a commit in its own term, the leader's log may lack a lowering that a later leader
+   * commits. Before the raise is visible, earlier entries may be on fewer than W replicas.
+   */
+  private int getLeasableWriteQuorum(int stateClass) {
+    Configuration configuration = replica.configurations().getNewest();
+    QuorumSize size = configuration.getSize(stateClass);
+    long raiseIndex = configuration.stored().getQuorums(stateClass).getIndex();
+    boolean needed =
+        size.read() < QuorumRules.getFallbackReadQuorum(configuration.getMemberCount());
+    boolean visible = replica.frontiers().getKnownVisibleIndex(stateClass) >= raiseIndex;
+    return needed && visible && replica.hasCommittedInTerm() ? size.write() : 0;
+  }
+
+  private void grantNewestRequest(Holder holder, long confirmedRound, Append.Builder header) {
+    Request request = null;
+    while (!holder.requests.isEmpty()
+        && holder.requests.element().firstLaterRound() <= confirmedRound) {
+      request = holder.requests.remove();
+    }
+    if (request == null) {
+      return;
+    }
+    long incarnation = request.ack().getStatus().getIncarnation();
+    if (incarnation != holder.incarnation) {
+      untrackedExpiryNanos = Math.max(untrackedExpiryNanos, holder.expiryNanos);
+      holder.incarnation = incarnation;
+    }
+    holder.expiryNanos = request.receivedNanos() + Timing.LEASE_WITH_DRIFT_NANOS;
+    header.addGrants(
+        LeaseGrant.newBuilder()
+            .setControllerId(request.ack().getControllerId())
+            .setIncarnation(incarnation)
+            .setRequestNanos(request.ack().getSentNanos()));
+  }
+}

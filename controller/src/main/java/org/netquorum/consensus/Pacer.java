@@ -1,0 +1,47 @@
+package org.netquorum.consensus;
+
+import java.util.function.LongSupplier;
+import org.netquorum.model.Scheduler;
+
+/** Coalesces requests to run an action: at once when idle, otherwise once per interval. */
+final class Pacer {
+  private final Scheduler scheduler;
+  private final LongSupplier intervalNanos;
+  private final Runnable action;
+  private long nextRunNanos;
+  private boolean scheduled;
+  private boolean closed;
+
+  Pacer(Scheduler scheduler, LongSupplier intervalNanos, Runnable action) {
+    this.scheduler = scheduler;
+    this.intervalNanos = intervalNanos;
+    this.action = action;
+    nextRunNanos = scheduler.getNanos();
+  }
+
+  /** Schedules the action, unless it is scheduled; it never runs inside this call. */
+  void requestRun() {
+    if (scheduled) {
+      return;
+    }
+    scheduled = true;
+    long delayNanos = nextRunNanos - scheduler.getNanos();
+    if (delayNanos > 0) {
+      scheduler.schedule(delayNanos, this::runAction);
+    } else {
+      scheduler.execute(this::runAction);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void runAction() {
+    if (!closed) {
+      scheduled = false;
+      nextRunNanos = scheduler.getNanos() + intervalNanos.getAsLong();
+      action.run();
+    }
+  }
+}

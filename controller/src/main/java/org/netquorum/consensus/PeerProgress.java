@@ -1,0 +1,112 @@
+package org.netquorum.consensus;
+
+import java.util.ArrayDeque;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.Rejection;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerHealth;
+
+/** What the leader has sent to one follower and heard from it. */
+final class PeerProgress {
+  private static final long UNREACHABLE_NANOS = 1000 * Timing.MILLISECOND;
+  private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND;
+  private static final long BYPASS_NANOS = 1000 * Timing.MILLISECOND;
+  private static final int MAX_CATCH_UP_BATCHES = 4;
+
+  final Member member;
+
+  /** The next entry to send. */
+  long nextIndex;
+
+  long matchIndex;
+
+  /** The entry that names the follower's incarnation, or 0. */
+  long confirmationIndex;
+
+  /** An entry that the leader failed to read from its disk, or 0. */
+  long unreadableIndex;
+
+  boolean readingDisk;
+
+  private final ArrayDeque<Long> catchUpEndIndexes = new ArrayDeque<>();
+  private long incarnation;
+  private long rewindRound;
+  private long lastSentNanos;
+  private long lastHeardNanos;
+  private long bypassUntilNanos;
+  private long unansweredSinceNanos;
+  private boolean unanswered;
+
+  PeerProgress(Member member, long nextIndex, long nowNanos) {
+    this.member = member;
+    this.nextIndex = nextIndex;
+    lastSentNanos = nowNanos - Timing.HEARTBEAT_NANOS;
+    lastHeardNanos = nowNanos;
+    bypassUntilNanos = nowNanos;
+  }
+
+  long getLastHeardNanos() {
+    return lastHeardNanos;
+  }
+
+  boolean isReachable(long nowNanos, PeerHealth health) {
+    return health.isAlive(member.id()) && nowNanos - lastHeardNanos < UNREACHABLE_NANOS;
+  }
+
+  boolean isHeartbeatDue(long nowNanos) {
+    return nowNanos - lastSentNanos >= Timing.TICK_NANOS;
+  }
+
+  /**
+   * Returns whether the follower may be, or be served by, a relay. An overdue answer may be the
+   * fault of either, so the leader then serves the follower directly for a while.
+   */
+  boolean canUseRelay(long nowNanos, PeerHealth health) {
+    long timeoutNanos = SILENCE_NANOS + 2 * health.getRoundTripNanos(member.id());
+    if (unanswered && nowNanos - unansweredSinceNanos > timeoutNanos) {
+      bypassUntilNanos = nowNanos + BYPASS_NANOS;
+    }
+    return incarnation != 0 && nowNanos >= bypassUntilNanos;
+  }
+
+  boolean canSendCatchUpBatch() {
+    return !readingDisk && catchUpEndIndexes.size() < MAX_CATCH_UP_BATCHES;
+  }
+
+  void recordSend(long nowNanos) {
+    lastSentNanos = nowNanos;
+    if (!unanswered) {
+      unanswered = true;
+      unansweredSinceNanos = nowNanos;
+    }
+  }
+
+  void recordCatchUpBatch(long endIndex) {
+    catchUpEndIndexes.add(endIndex);
+    nextIndex = endIndex + 1;
+  }
+
+  void recordAck(Ack ack, long nowNanos) {
+    lastHeardNanos = nowNanos;
+    unanswered = false;
+    if (ack.getStatus().getIncarnation() != incarnation) {
+      incarnation = ack.getStatus().getIncarnation();
+      matchIndex = 0;
+      confirmationIndex = 0;
+    }
+    matchIndex = Math.max(matchIndex, ack.getMatchIndex());
+    catchUpEndIndexes.removeIf(endIndex -> endIndex <= matchIndex);
+  }
+
+  /** Returns whether {@code rejection} concerns a message sent after the last rewind. */
+  boolean isCurrent(Rejection rejection) {
+    return rejection.getRound() > rewindRound;
+  }
+
+  /** Continues at {@code index}; messages through {@code round} are presumed lost. */
+  void rewindTo(long index, long round) {
+    nextIndex = index;
+    rewindRound = round;
+    catchUpEndIndexes.clear();
+  }
+}

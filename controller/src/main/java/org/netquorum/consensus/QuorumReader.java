@@ -1,0 +1,238 @@
+package org.netquorum.consensus;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.ReadReply;
+import org.netquorum.consensus.wire.ReadRequest;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.StateClass;
+import org.netquorum.quorum.QuorumRules;
+
+/**
+ * Linearizable reads without the leader. A read asks the R nearest replicas for their newest entry
+ * that may touch its key, then waits until each of those is visible here or can never be.
+ */
+final class QuorumReader {
+  private static final long TIMEOUT_NANOS = 1800 * Timing.MILLISECOND;
+  private static final long WIDEN_MARGIN_NANOS = 30 * Timing.MILLISECOND;
+  private static final long RETRY_NANOS = 200 * Timing.MILLISECOND;
+
+  /** A round costs two messages per replica, so wide rounds are spaced further apart. */
+  private static final long INTERVAL_PER_REPLICA_NANOS = 200_000;
+
+  private static final int MAX_PENDING_READS = 100_000;
+
+  private record WaitingRead(ReadRound.Read read, int stateClass, Map<Long, Long> indexByTerm) {}
+
+  private final Replica replica;
+  private final Supplier<BitSet> confirmedIds;
+  private final List<List<ReadRound.Read>> queuedReads = new ArrayList<>();
+  private final List<Pacer> pacers = new ArrayList<>();
+  private final Map<Long, ReadRound> roundsByNonce = new LinkedHashMap<>();
+  private final List<WaitingRead> waitingReads = new ArrayList<>();
+  private int pendingCount;
+
+  QuorumReader(Replica replica, Supplier<BitSet> confirmedIds) {
+    this.replica = replica;
+    this.confirmedIds = confirmedIds;
+    for (StateClass stateClass : StrongClasses.ALL) {
+      int ordinal = stateClass.ordinal();
+      queuedReads.add(new ArrayList<>());
+      pacers.add(
+          new Pacer(
+              replica.scheduler(), () -> getIntervalNanos(ordinal), () -> startRound(ordinal)));
+    }
+  }
+
+  void read(int stateClass, long key, ReplicatedLog.ReadCallback callback) {
+    if (pendingCount >= MAX_PENDING_READS) {
+      replica.scheduler().execute(() -> callback.onComplete(false));
+      return;
+    }
+    pendingCount++;
+    queuedReads
+        .get(stateClass)
+        .add(new ReadRound.Read(key, replica.getNanos() + TIMEOUT_NANOS, callback));
+    pacers.get(stateClass).requestRun();
+  }
+
+  /** Returns this replica's answer. The lease is checked after the state has been read. */
+  ReadReply createReply(ReadRequest request) {
+    ReadReply.Builder reply = ReadReply.newBuilder().setNonce(request.getNonce());
+    if (!replica.confirmation().isConfirmed()) {
+      return reply.build();
+    }
+    LocalLog log = replica.log();
+    for (int position = 0; position < request.getKeysCount(); position++) {
+      long newestIndex =
+          replica.keys().getNewestIndex(request.getStateClass(), request.getKeys(position));
+      long index = Math.clamp(newestIndex, log.getBaseIndex(), log.getLastIndex());
+      reply.addIndexes(index).addTerms(log.getTermAt(index));
+    }
+    return reply
+        .setConfirmed(true)
+        .setMembershipIndex(replica.configurations().getNewest().stored().getMembershipIndex())
+        .setLeasedWriteQuorum(replica.lease().getWriteQuorum(request.getStateClass()))
+        .build();
+  }
+
+  void receiveReply(int senderId, ReadReply reply) {
+    ReadRound round = roundsByNonce.get(reply.getNonce());
+    if (round == null) {
+      return;
+    }
+    boolean counted = round.addReply(senderId, reply);
+    if (!completeRound(round) && !counted && !round.widened) {
+      widenRound(round);
+    }
+  }
+
+  /**
+   * Completes the reads whose entries are visible, and fails those that are past their deadline.
+   */
+  void completeWaitingReads() {
+    if (waitingReads.isEmpty()) {
+      return;
+    }
+    long nowNanos = replica.getNanos();
+    List<WaitingRead> candidates = List.copyOf(waitingReads);
+    waitingReads.clear();
+    for (WaitingRead waiting : candidates) {
+      boolean satisfied = isSatisfied(waiting);
+      if (satisfied || nowNanos >= waiting.read().deadlineNanos()) {
+        finishRead(waiting.read(), satisfied);
+      } else {
+        waitingReads.add(waiting);
+      }
+    }
+  }
+
+  private long getIntervalNanos(int stateClass) {
+    int leased = replica.lease().getWriteQuorum(stateClass);
+    int readQuorum = ReadRound.getReadQuorum(replica.getAppliedConfiguration(), stateClass, leased);
+    return (readQuorum - 1) * INTERVAL_PER_REPLICA_NANOS;
+  }
+
+  private void startRound(int stateClass) {
+    List<ReadRound.Read> reads = queuedReads.set(stateClass, new ArrayList<>());
+    Configuration configuration = replica.getAppliedConfiguration();
+    ReadRound round =
+        new ReadRound(
+            replica.random().nextLong(),
+            stateClass,
+            reads,
+            configuration,
+            replica.lease().getWriteQuorum(stateClass));
+    roundsByNonce.put(round.request.getNonce(), round);
+    PeerHealth health = replica.health();
+    BitSet confirmed = confirmedIds.get();
+    long[] roundTripNanos = new long[Member.MAX_ID + 1];
+    List<Integer> candidateIds = new ArrayList<>();
+    for (int id : configuration.voterIds()) {
+      if (health.isAlive(id) && (confirmed.isEmpty() || confirmed.get(id))) {
+        candidateIds.add(id);
+        roundTripNanos[id] = health.getRoundTripNanos(id);
+      }
+    }
+    if (configuration.isJoint() || candidateIds.size() < round.getReadQuorum()) {
+      widenRound(round);
+      scheduleRetry(round, RETRY_NANOS);
+    } else {
+      candidateIds.sort(Comparator.comparingLong(id -> roundTripNanos[id]));
+      List<Integer> nearestIds = candidateIds.subList(0, round.getReadQuorum());
+      askReplicas(round, nearestIds);
+      scheduleRetry(round, roundTripNanos[nearestIds.getLast()] * 3 / 2 + WIDEN_MARGIN_NANOS);
+    }
+  }
+
+  private void scheduleRetry(ReadRound round, long delayNanos) {
+    replica.scheduler().schedule(Math.min(delayNanos, RETRY_NANOS), () -> retryRound(round));
+  }
+
+  private void retryRound(ReadRound round) {
+    long nonce = round.request.getNonce();
+    if (!roundsByNonce.containsKey(nonce)) {
+      return;
+    }
+    Configuration applied = replica.getAppliedConfiguration();
+    boolean expired = replica.getNanos() + RETRY_NANOS >= round.reads.getFirst().deadlineNanos();
+    boolean cutOff =
+        round.widened
+            && applied.getMemberCount() > 0
+            && !applied
+                .voters()
+                .hasCount(replica.health()::isAlive, QuorumRules::getFallbackReadQuorum);
+    if (expired || cutOff) {
+      roundsByNonce.remove(nonce);
+      round.reads.forEach(read -> finishRead(read, false));
+    } else if (applied.stored().getMembershipIndex()
+        != round.configuration.stored().getMembershipIndex()) {
+      roundsByNonce.remove(nonce);
+      queuedReads.get(round.request.getStateClass()).addAll(0, round.reads);
+      pacers.get(round.request.getStateClass()).requestRun();
+    } else {
+      widenRound(round);
+      scheduleRetry(round, RETRY_NANOS);
+    }
+  }
+
+  private void widenRound(ReadRound round) {
+    round.widened = true;
+    if (!completeRound(round)) {
+      askReplicas(
+          round,
+          round.configuration.voterIds().stream().filter(id -> !round.hasReply(id)).toList());
+    }
+  }
+
+  private void askReplicas(ReadRound round, List<Integer> controllerIds) {
+    replica.sendToAll(controllerIds, PeerMessage.newBuilder().setReadRequest(round.request));
+    if (controllerIds.contains(replica.getLocalId())) {
+      receiveReply(replica.getLocalId(), createReply(round.request));
+    }
+  }
+
+  private boolean completeRound(ReadRound round) {
+    int stateClass = round.request.getStateClass();
+    if (!round.isComplete(replica.lease().getWriteQuorum(stateClass))) {
+      return false;
+    }
+    roundsByNonce.remove(round.request.getNonce());
+    long visibleIndex = replica.frontiers().getVisibleIndex(stateClass);
+    for (int position = 0; position < round.reads.size(); position++) {
+      ReadRound.Read read = round.reads.get(position);
+      var waiting =
+          new WaitingRead(read, stateClass, round.getAwaitedEntries(position, visibleIndex));
+      if (isSatisfied(waiting)) {
+        finishRead(read, true);
+      } else {
+        waitingReads.add(waiting);
+      }
+    }
+    return true;
+  }
+
+  /** A visible entry of a higher term follows every entry of a lower term that ever commits. */
+  private boolean isSatisfied(WaitingRead waiting) {
+    long visibleIndex = replica.frontiers().getVisibleIndex(waiting.stateClass());
+    for (Map.Entry<Long, Long> entry : waiting.indexByTerm().entrySet()) {
+      if (entry.getValue() > visibleIndex
+          && replica.log().getTermAt(visibleIndex) <= entry.getKey()) {
+        return false;
+      }
+    }
+    return replica.confirmation().isConfirmed();
+  }
+
+  private void finishRead(ReadRound.Read read, boolean confirmed) {
+    pendingCount--;
+    read.callback().onComplete(confirmed);
+  }
+}

@@ -1,0 +1,150 @@
+package org.netquorum.consensus;
+
+import java.io.IOException;
+import java.util.List;
+import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.VoteReply;
+import org.netquorum.consensus.wire.VoteRequest;
+import org.netquorum.model.Member;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the current role, moves between terms, and answers vote requests. */
+final class RoleManager implements Role.Transitions {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleManager.class);
+
+  private final Replica replica;
+  private final SnapshotManager snapshots;
+  private final SnapshotReceiver snapshotReceiver;
+  private final Runnable leaderListener;
+  private Role role;
+  private long announcedTerm;
+
+  /** {@code leaderListener} runs, as a task of its own, once per term that has a known leader. */
+  RoleManager(
+      Replica replica,
+      SnapshotManager snapshots,
+      SnapshotReceiver snapshotReceiver,
+      Runnable leaderListener) {
+    this.replica = replica;
+    this.snapshots = snapshots;
+    this.snapshotReceiver = snapshotReceiver;
+    this.leaderListener = leaderListener;
+    role = new CandidateRole(replica, this, snapshotReceiver::isInstalling);
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  /** Handles a message that belongs to a term; {@code encoded} is its serialized form. */
+  void receive(int senderId, PeerMessage message, byte[] encoded) throws IOException {
+    List<EntryPayload> payloads = WireCodec.parsePayloads(message.getAppend());
+    if (message.getVoteRequest().getPreVote()) {
+      answerPreVote(senderId, message.getTerm(), message.getVoteRequest());
+      return;
+    }
+    LocalLog log = replica.log();
+    if (message.getTerm() > log.getCurrentTerm()) {
+      becomeCandidate(2 * CandidateRole.RETRY_NANOS);
+      log.saveVote(new Vote(message.getTerm(), 0, 0));
+    }
+    if (message.hasVoteReply() && role instanceof CandidateRole candidate) {
+      candidate.countReply(senderId, message.getVoteReply());
+    } else if (message.getTerm() < log.getCurrentTerm()) {
+      if (message.hasAppend()) {
+        // An empty message of the current term deposes the sender.
+        replica.sendToAll(List.of(message.getAppend().getLeaderId()), replica.createMessage());
+      }
+    } else if (message.hasVoteRequest()) {
+      answerVote(senderId, message.getVoteRequest());
+    } else if (message.hasAppend()) {
+      receiveAppend(message.getAppend(), payloads, encoded);
+    } else {
+      role.receive(senderId, message);
+    }
+  }
+
+  @Override
+  public CandidateRole becomeCandidate(long delayNanos) {
+    CandidateRole candidate = new CandidateRole(replica, this, snapshotReceiver::isInstalling);
+    setRole(candidate);
+    candidate.postpone(delayNanos);
+    return candidate;
+  }
+
+  @Override
+  public void becomeLeader(int toleratedRollbacks) {
+    LeaderRole leader = new LeaderRole(replica, this, snapshots, toleratedRollbacks);
+    setRole(leader);
+    leader.start();
+  }
+
+  private void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
+    int leaderId = append.getLeaderId();
+    if (role instanceof CandidateRole && leaderId != replica.getLocalId()) {
+      setRole(new FollowerRole(replica, this, snapshotReceiver, leaderId));
+    }
+    if (role instanceof FollowerRole follower && follower.getLeaderId() == leaderId) {
+      follower.receiveAppend(append, payloads, encoded);
+    }
+  }
+
+  private void setRole(Role newRole) {
+    role.close();
+    role = newRole;
+    long term = replica.log().getCurrentTerm();
+    if (newRole.getLeaderId() != 0 && term != announcedTerm) {
+      announcedTerm = term;
+      replica.confirmation().endDiskAcceptance();
+      LOGGER.info("{} leads term {}", Member.formatId(newRole.getLeaderId()), term);
+      replica.scheduler().execute(leaderListener);
+    }
+  }
+
+  private void answerPreVote(int candidateId, long candidateTerm, VoteRequest request) {
+    int logOrder = compareWithLocalLog(request);
+    boolean granted =
+        candidateTerm >= replica.log().getCurrentTerm()
+            && logOrder >= 0
+            && !role.hasWorkingLeader();
+    if (granted) {
+      CandidateRole candidate =
+          role instanceof CandidateRole current ? current : becomeCandidate(0);
+      granted = candidate.yieldTo(candidateId, logOrder > 0);
+    }
+    replica.send(candidateId, createVoteReply(request, granted));
+  }
+
+  private void answerVote(int candidateId, VoteRequest request) {
+    LocalLog log = replica.log();
+    // A candidate that lost its disk may ask twice in one term, as two incarnations.
+    Vote vote = new Vote(log.getCurrentTerm(), candidateId, request.getIncarnation());
+    boolean available = log.getVote().candidateId() == 0 || log.getVote().equals(vote);
+    if (available && compareWithLocalLog(request) >= 0 && role instanceof CandidateRole candidate) {
+      log.saveVote(vote);
+      candidate.postpone(2 * CandidateRole.RETRY_NANOS);
+      PeerMessage.Builder reply = createVoteReply(request, true);
+      log.runWhenDurable(() -> replica.send(candidateId, reply));
+    }
+  }
+
+  private int compareWithLocalLog(VoteRequest request) {
+    int termOrder = Long.compare(request.getLastTerm(), replica.log().getLastTerm());
+    return termOrder != 0
+        ? termOrder
+        : Long.compare(request.getLastIndex(), replica.log().getLastIndex());
+  }
+
+  private PeerMessage.Builder createVoteReply(VoteRequest request, boolean granted) {
+    return replica
+        .createMessage()
+        .setVoteReply(
+            VoteReply.newBuilder()
+                .setNonce(request.getNonce())
+                .setGranted(granted)
+                .setStatus(replica.confirmation().getStatus()));
+  }
+}

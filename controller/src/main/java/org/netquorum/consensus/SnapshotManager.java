@@ -1,0 +1,159 @@
+package org.netquorum.consensus;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.wire.ChunkReply;
+import org.netquorum.consensus.wire.ChunkRequest;
+import org.netquorum.consensus.wire.ConfigurationRecord;
+import org.netquorum.consensus.wire.PeerMessage;
+
+/** Takes, loads and serves this controller's snapshots, and compacts the log behind them. */
+final class SnapshotManager {
+  private static final int STAGGER_STEPS = 16;
+
+  private final Replica replica;
+  private final LogStorage storage;
+  private @Nullable SnapshotInfo newest;
+  private long appliedBytesAtSnapshot;
+  private boolean busy;
+
+  SnapshotManager(Replica replica, LogStorage storage) {
+    this.replica = replica;
+    this.storage = storage;
+  }
+
+  long getSnapshotIndex() {
+    return newest == null ? 0 : newest.index();
+  }
+
+  /** Returns whether a snapshot is being written or loaded. */
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Restores the recovered state and then runs {@code onRestored}. */
+  void restore(LogStorage.Recovery recovery, Runnable onRestored) {
+    Runnable restoreEntries =
+        () -> {
+          replica.log().restore(recovery);
+          onRestored.run();
+        };
+    SnapshotInfo snapshot = recovery.snapshot();
+    if (snapshot == null) {
+      restoreEntries.run();
+    } else {
+      loadSnapshot(snapshot, replica.log()::startAfter, restoreEntries);
+    }
+  }
+
+  /** Replaces the state with a fully received snapshot; reports false if it fails its checksum. */
+  void installReceived(SnapshotInfo snapshot, Consumer<Boolean> callback) {
+    busy = true;
+    replica.frontiers().suspend();
+    storage.finishReceivedSnapshot(
+        snapshot,
+        valid -> {
+          if (valid) {
+            loadSnapshot(snapshot, replica.log()::installSnapshot, () -> callback.accept(true));
+          } else {
+            busy = false;
+            replica.frontiers().resumeAfter(0);
+            callback.accept(false);
+          }
+        });
+  }
+
+  /**
+   * Takes a snapshot once the log has grown by twice its size, which bounds both the write
+   * amplification and the replay after a restart. The threshold varies by controller id, so that
+   * controllers take theirs at different times.
+   */
+  void takeSnapshotIfDue() {
+    long intervalBytes =
+        Math.max(
+            replica.options().limits().minSnapshotIntervalBytes(),
+            newest == null ? 0 : 2 * newest.sizeBytes());
+    int step = replica.getLocalId() * 7 % STAGGER_STEPS;
+    intervalBytes += intervalBytes * step / (2 * STAGGER_STEPS);
+    if (replica.frontiers().getAppliedBytes() - appliedBytesAtSnapshot >= intervalBytes) {
+      takeSnapshot();
+    }
+  }
+
+  /** Returns a snapshot that covers {@code index}, or starts one and returns null. */
+  @Nullable SnapshotInfo requireSnapshot(long index) {
+    if (getSnapshotIndex() >= index) {
+      return newest;
+    }
+    takeSnapshot();
+    return null;
+  }
+
+  void serveChunk(int requesterId, ChunkRequest request) {
+    SnapshotInfo snapshot = WireCodec.decodeSnapshot(request.getSnapshot());
+    if (!snapshot.equals(newest)) {
+      return;
+    }
+    if (request.getDamaged()) {
+      takeSnapshot();
+      return;
+    }
+    storage.readSnapshotChunk(
+        snapshot,
+        request.getOffset(),
+        replica.options().limits().getChunkBytes(),
+        content ->
+            replica.send(
+                requesterId,
+                PeerMessage.newBuilder()
+                    .setChunkReply(
+                        ChunkReply.newBuilder()
+                            .setSnapshot(request.getSnapshot())
+                            .setOffset(request.getOffset())
+                            .setContent(content))));
+  }
+
+  private void takeSnapshot() {
+    if (busy) {
+      return;
+    }
+    busy = true;
+    Frontiers frontiers = replica.frontiers();
+    appliedBytesAtSnapshot = frontiers.getAppliedBytes();
+    long index = frontiers.getAppliedIndex();
+    ConfigurationRecord configuration = replica.getAppliedConfiguration().stored();
+    List<StateMachine.Snapshot> states =
+        frontiers.getMachines().stream().map(StateMachine::captureSnapshot).toList();
+    storage.writeSnapshot(
+        index,
+        replica.log().getTermAt(index),
+        output -> SnapshotCodec.write(configuration, states, output),
+        snapshot -> {
+          // The entries since the previous snapshot stay, for followers that lag or installed it.
+          replica.log().compactThrough(getSnapshotIndex());
+          replica.configurations().compactThrough(getSnapshotIndex());
+          newest = snapshot;
+          busy = false;
+        });
+  }
+
+  private void loadSnapshot(
+      SnapshotInfo snapshot, Consumer<SnapshotInfo> logUpdate, Runnable onLoaded) {
+    busy = true;
+    List<StateMachine> machines = replica.frontiers().getMachines();
+    storage.loadSnapshot(input -> {
+      SnapshotCodec.Content content = SnapshotCodec.read(input, machines);
+      return () -> {
+        logUpdate.accept(snapshot);
+        replica.configurations().restore(snapshot.index(), content.configuration());
+        replica.frontiers().resumeAfter(snapshot.index());
+        content.restorers().forEach(Runnable::run);
+        appliedBytesAtSnapshot = replica.frontiers().getAppliedBytes();
+        newest = snapshot;
+        busy = false;
+        onLoaded.run();
+      };
+    });
+  }
+}

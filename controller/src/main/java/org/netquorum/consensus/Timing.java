@@ -1,0 +1,34 @@
+package org.netquorum.consensus;
+
+/** The protocol's durations. Only the two lease durations matter for safety. */
+final class Timing {
+  static final long MILLISECOND = 1_000_000;
+  static final long TICK_NANOS = 50 * MILLISECOND;
+
+  /** Just under two ticks, so that an idle leader broadcasts on every second tick. */
+  static final long HEARTBEAT_NANOS = 90 * MILLISECOND;
+
+  /** A heartbeat interval, a 200 ms pause of the leader and the bypass of a relay fit in it. */
+  static final long ELECTION_TIMEOUT_NANOS = 500 * MILLISECOND;
+
+  /** Replaces the election timeout while the failure detector reports the leader as dead. */
+  static final long DEAD_LEADER_TIMEOUT_NANOS = 150 * MILLISECOND;
+
+  /** A leader that has not heard from a quorum for this long steps down. */
+  static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
+
+  static final long LEASE_NANOS = 600 * MILLISECOND;
+
+  /** How long the leader assumes that a lease lasts; clock rates may differ by up to 10%. */
+  static final long LEASE_WITH_DRIFT_NANOS = LEASE_NANOS * 11 / 10;
+
+  private Timing() {}
+
+  /**
+   * Returns the minimum time between batches: 3 ms for 48 members. Every batch costs each member an
+   * fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second.
+   */
+  static long getBatchIntervalNanos(int memberCount) {
+    return memberCount * 62_500L;
+  }
+}

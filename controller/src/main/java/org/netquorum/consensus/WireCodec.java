@@ -1,0 +1,151 @@
+package org.netquorum.consensus;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.ChunkRequest;
+import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.RelayGroup;
+import org.netquorum.consensus.wire.SnapshotRecord;
+import org.netquorum.model.Member;
+
+/** Parses peer messages and entry payloads, and refuses those that could corrupt state. */
+final class WireCodec {
+  private WireCodec() {}
+
+  /** The result shares memory with {@code bytes}. */
+  static PeerMessage parseMessage(byte[] bytes) throws IOException {
+    PeerMessage message =
+        PeerMessage.parseFrom(openAliased(UnsafeByteOperations.unsafeWrap(bytes)));
+    require(message.getTerm() >= 0, "term", message.getTerm());
+    switch (message.getBodyCase()) {
+      case APPEND -> validateAppend(message.getTerm(), message.getAppend());
+      case ACKS -> {
+        for (Ack ack : message.getAcks().getAcksList()) {
+          validateId(ack.getControllerId());
+          long hintIndex = ack.getRejection().getHintIndex();
+          require(hintIndex >= 0, "hint_index", hintIndex);
+          require(ack.getMatchIndex() >= 0, "match_index", ack.getMatchIndex());
+        }
+      }
+      case NOTICE -> validateClassCount(message.getNotice().getVisibleIndexesCount());
+      case PROPOSALS -> {
+        for (Command command : message.getProposals().getCommandsList()) {
+          validateCommand(command);
+        }
+      }
+      case READ_REQUEST -> validateClass(message.getReadRequest().getStateClass());
+      case CHUNK_REQUEST -> {
+        ChunkRequest request = message.getChunkRequest();
+        long offset = request.getOffset();
+        require(offset >= 0 && offset < request.getSnapshot().getSizeBytes(), "offset", offset);
+      }
+      case ADMIN_REQUEST -> validateClass(message.getAdminRequest().getResize().getStateClass());
+      default -> {}
+    }
+    return message;
+  }
+
+  /** Parses every payload of {@code append}, so that a malformed one changes nothing. */
+  static List<EntryPayload> parsePayloads(Append append) throws IOException {
+    List<EntryPayload> payloads = new ArrayList<>(append.getPayloadsCount());
+    for (ByteString payload : append.getPayloadsList()) {
+      payloads.add(parsePayload(payload));
+    }
+    return payloads;
+  }
+
+  static EntryPayload parseStoredPayload(LogEntry entry) {
+    try {
+      return parsePayload(entry.payload());
+    } catch (IOException exception) {
+      throw new UncheckedIOException("log entry " + entry.index() + " is malformed", exception);
+    }
+  }
+
+  static SnapshotRecord encodeSnapshot(SnapshotInfo snapshot) {
+    return SnapshotRecord.newBuilder()
+        .setIndex(snapshot.index())
+        .setTerm(snapshot.term())
+        .setSizeBytes(snapshot.sizeBytes())
+        .setChecksum(snapshot.checksum())
+        .build();
+  }
+
+  static SnapshotInfo decodeSnapshot(SnapshotRecord snapshot) {
+    return new SnapshotInfo(
+        snapshot.getIndex(), snapshot.getTerm(), snapshot.getSizeBytes(), snapshot.getChecksum());
+  }
+
+  private static EntryPayload parsePayload(ByteString bytes) throws IOException {
+    require(bytes.size() <= LogEntry.MAX_PAYLOAD_BYTES, "payload size", bytes.size());
+    EntryPayload payload = EntryPayload.parseFrom(openAliased(bytes));
+    if (payload.hasCommand()) {
+      validateClass(payload.getCommand().getStateClass());
+    } else if (payload.hasConfiguration()) {
+      validateClassCount(payload.getConfiguration().getQuorumsCount());
+      for (Member member : Configuration.decode(0, payload.getConfiguration()).replicas()) {
+        validateId(member.id());
+      }
+    }
+    return payload;
+  }
+
+  private static CodedInputStream openAliased(ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    return input;
+  }
+
+  private static void validateAppend(long term, Append append) throws IOException {
+    validateId(append.getLeaderId());
+    validateClassCount(append.getFrontiers().getVisibleIndexesCount());
+    validateClassCount(append.getLeasedWriteQuorumsCount());
+    require(append.getPreviousIndex() >= 0, "previous_index", append.getPreviousIndex());
+    require(append.getPreviousTerm() >= 0, "previous_term", append.getPreviousTerm());
+    require(append.getTermsCount() == append.getPayloadsCount(), "terms", append.getTermsCount());
+    long previousTerm = append.getPreviousTerm();
+    for (int position = 0; position < append.getTermsCount(); position++) {
+      long entryTerm = append.getTerms(position);
+      require(entryTerm >= previousTerm && entryTerm <= term, "entry term", entryTerm);
+      previousTerm = entryTerm;
+    }
+    for (RelayGroup group : append.getPlan().getGroupsList()) {
+      validateId(group.getRelayId());
+      for (int memberId : group.getMemberIdsList()) {
+        validateId(memberId);
+      }
+    }
+  }
+
+  private static void validateCommand(Command command) throws IOException {
+    validateClass(command.getStateClass());
+    require(ProposalQueue.fitsInEntry(command), "command size", command.getSerializedSize());
+  }
+
+  private static void validateId(int id) throws IOException {
+    require(id >= 1 && id <= Member.MAX_ID, "controller id", id);
+  }
+
+  private static void validateClass(int stateClass) throws IOException {
+    require(stateClass >= 0 && stateClass < StrongClasses.COUNT, "state_class", stateClass);
+  }
+
+  private static void validateClassCount(int count) throws IOException {
+    require(count == StrongClasses.COUNT, "class count", count);
+  }
+
+  private static void require(boolean valid, String field, long value) throws IOException {
+    if (!valid) {
+      throw new IOException("consensus message has invalid " + field + " " + value);
+    }
+  }
+}

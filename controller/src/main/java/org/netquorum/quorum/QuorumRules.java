@@ -1,0 +1,73 @@
+package org.netquorum.quorum;
+
+import java.util.Optional;
+import org.netquorum.model.QuorumSize;
+
+/** The sizes that make quorums of N members intersect. */
+public final class QuorumRules {
+  /** As a number of tolerated rollbacks: any minority, whatever N is. */
+  public static final int ANY_MINORITY = Integer.MAX_VALUE;
+
+  /** As a number of tolerated rollbacks: every disk is trusted, even one known to be damaged. */
+  public static final int TRUST_ALL_DISKS = -1;
+
+  private QuorumRules() {}
+
+  /** Returns M, the smallest size of which any two sets intersect. */
+  public static int getMajority(int memberCount) {
+    return memberCount / 2 + 1;
+  }
+
+  /** Returns N - M + 1, the smallest size that intersects every majority. */
+  public static int getFallbackReadQuorum(int memberCount) {
+    return memberCount - getMajority(memberCount) + 1;
+  }
+
+  /** Returns (M, N - M + 1), which needs no lease. */
+  public static QuorumSize getMajoritySize(int memberCount) {
+    return new QuorumSize(getMajority(memberCount), getFallbackReadQuorum(memberCount));
+  }
+
+  /** Returns the inequality that {@code size} violates for a strong class, if any. */
+  public static Optional<String> findViolation(int memberCount, QuorumSize size) {
+    int majority = getMajority(memberCount);
+    String inequality;
+    if (size.write() > memberCount) {
+      inequality = "W <= N";
+    } else if (size.read() > memberCount) {
+      inequality = "R <= N";
+    } else if (size.write() < majority) {
+      inequality = "W >= M";
+    } else if ((long) size.write() + size.read() <= memberCount) {
+      inequality = "W + R > N";
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "write_quorum %d and read_quorum %d violate %s (N = %d, M = %d)"
+            .formatted(size.write(), size.read(), inequality, memberCount, majority));
+  }
+
+  /**
+   * Returns whether {@code presentCount} members may elect a leader or commit an entry.
+   *
+   * <p>They must be a majority, and must share with every other majority a member that has lost
+   * nothing. N - M + 1 confirmed members do. So do N - M + 1 + s members of which at most s were
+   * rolled back; a disk that is known to be damaged counts toward s even beyond the setting.
+   */
+  public static boolean isQuorum(
+      int memberCount,
+      int presentCount,
+      int confirmedCount,
+      int damagedCount,
+      int toleratedRollbacks) {
+    int majority = getMajority(memberCount);
+    int intersecting = getFallbackReadQuorum(memberCount);
+    int rollbackCount =
+        toleratedRollbacks == TRUST_ALL_DISKS
+            ? 0
+            : Math.max(damagedCount, Math.min(toleratedRollbacks, memberCount - majority));
+    return presentCount >= majority
+        && (confirmedCount >= intersecting || presentCount >= intersecting + rollbackCount);
+  }
+}
