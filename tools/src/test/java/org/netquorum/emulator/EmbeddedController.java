@@ -1,29 +1,32 @@
 package org.netquorum.emulator;
 
+import static org.junit.jupiter.api.Assertions.*;
+import static org.netquorum.emulator.Messages.*;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
-import static org.junit.jupiter.api.Assertions.*;
-import static org.netquorum.emulator.Messages.*;
 import org.projectfloodlight.openflow.protocol.*;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
-import io.netty.channel.embedded.EmbeddedChannel;
 
 /** The controller's end of a connection without a socket. */
 final class EmbeddedController {
   final EmbeddedChannel channel = new EmbeddedChannel();
 
   EmbeddedController(EmulatedNetwork network, int switchIndex, int controllerIndex) {
-    ControllerConnection connection = new ControllerConnection(network.getHostedSwitch(switchIndex), controllerIndex, channel);
+    ControllerConnection connection =
+        new ControllerConnection(network.getHostedSwitch(switchIndex), controllerIndex, channel);
     channel.pipeline().addLast(connection).fireChannelActive();
     assertInstanceOf(OFHello.class, sendRequest(FACTORY.buildHello().build()));
   }
 
   static EmulatedNetwork createNetwork(int switchCount) {
-    return new EmulatedNetwork(NetworkLayout.createInventory(createRing(switchCount)), _ -> true, List.of("c1", "c2"));
+    return new EmulatedNetwork(
+        NetworkLayout.createInventory(createRing(switchCount)), _ -> true, List.of("c1", "c2"));
   }
 
   void writeBytes(byte[] bytes) {
@@ -56,7 +59,9 @@ final class EmbeddedController {
     ByteBuf error = Unpooled.wrappedBuffer(frames.getFirst());
     assertEquals(OFType.ERROR, parseMessage(frames.getFirst()).getType());
     assertEquals(Unpooled.wrappedBuffer(request).getInt(4), error.getInt(4), "xid");
-    assertEquals(List.of(expectedType, expectedCode), List.of(error.getUnsignedShort(8), error.getUnsignedShort(10)));
+    assertEquals(
+        List.of(expectedType, expectedCode),
+        List.of(error.getUnsignedShort(8), error.getUnsignedShort(10)));
   }
 
   List<OFMessage> readMessages() {
@@ -67,7 +72,9 @@ final class EmbeddedController {
     List<byte[]> frames = new ArrayList<>();
     for (ByteBuf buffer = channel.readOutbound(); buffer != null; buffer = channel.readOutbound()) {
       while (buffer.isReadable()) {
-        frames.add(ByteBufUtil.getBytes(buffer.readSlice(buffer.getUnsignedShort(buffer.readerIndex() + 2))));
+        frames.add(
+            ByteBufUtil.getBytes(
+                buffer.readSlice(buffer.getUnsignedShort(buffer.readerIndex() + 2))));
       }
       buffer.release();
     }

@@ -1,8 +1,15 @@
 package org.netquorum.emulator;
 
+import static org.junit.jupiter.api.Assertions.*;
+import static org.netquorum.emulator.Messages.*;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,28 +19,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
-import static org.junit.jupiter.api.Assertions.*;
-import static org.netquorum.emulator.Messages.*;
 import org.projectfloodlight.openflow.protocol.*;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
-import java.io.DataInputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.emulator.ClusterFile.ControllerEntry;
-import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 
 /**
  * Three emulators with one switch each, and four controllers that the test plays. The regular
@@ -49,15 +50,29 @@ class EmulatorSocketTest {
   @BeforeEach
   void startEmulators(@TempDir Path directory) throws IOException {
     Path topologyFile = directory.resolve("topology.json");
-    TopologyFiles.write(new TopologyFile(createRing(3), Map.of(), List.of()), topologyFile);
+    TopologyFiles.write(
+        new TopologyFile(createRing(3), Map.of(), Map.of(), List.of()), topologyFile);
     List<ControllerEntry> controllers = new ArrayList<>();
     for (int number = 1; number <= 4; number++) {
       listeners.add(openListener());
-      controllers.add(new ControllerEntry("c" + number, "region" + number, "unused", "127.0.0.1:" + listeners.getLast().getLocalPort(), 0, null));
+      controllers.add(
+          new ControllerEntry(
+              "c" + number,
+              "region" + number,
+              "unused",
+              "127.0.0.1:" + listeners.getLast().getLocalPort(),
+              0,
+              null));
     }
     List<ServerSocket> reservedPorts = List.of(openListener(), openListener(), openListener());
-    List<EmulatorEntry> emulators = IntStream.range(0, 3).mapToObj(index -> new EmulatorEntry("e" + index, "127.0.0.1:" + reservedPorts.get(index).getLocalPort(), null, 0)).toList();
-    cluster = new ClusterFile(controllers, emulators, topologyFile.toString(), null, null, null, null);
+    List<EmulatorEntry> emulators =
+        IntStream.range(0, 3)
+            .mapToObj(index ->
+                new EmulatorEntry(
+                    "e" + index, "127.0.0.1:" + reservedPorts.get(index).getLocalPort(), null, 0))
+            .toList();
+    cluster =
+        new ClusterFile(controllers, emulators, topologyFile.toString(), null, null, null, null);
     for (int index = 0; index < 3; index++) {
       reservedPorts.get(index).close();
       resources.add(new Emulator(cluster, "e" + index, 0, false));
@@ -76,25 +91,36 @@ class EmulatorSocketTest {
   @Test
   void tracesCountersAndFailuresCrossProcesses() throws Exception {
     List<Socket> switches = acceptAllSwitches();
-    applyCommands(switches.get(0), createMeterMod(OFMeterModCommand.ADD, 1, 8000), createIngressRule(16));
+    applyCommands(
+        switches.get(0), createMeterMod(OFMeterModCommand.ADD, 1, 8000), createIngressRule(16));
     applyCommands(switches.get(1), createTransitRule(16, 17));
     applyCommands(switches.get(2), createEgressRule(17));
     List<Trace> traces = client.tracePackets(Collections.nCopies(2500, createIngressPacket()));
     assertEquals(Collections.nCopies(2500, traces.getFirst()), traces);
     assertEquals(Trace.Outcome.DELIVERED, traces.getFirst().getOutcome());
-    assertEquals(List.of("s0", "s1", "s2"), traces.getFirst().getHopsList().stream().map(TraceHop::getSwitch).toList());
+    assertEquals(
+        List.of("s0", "s1", "s2"),
+        traces.getFirst().getHopsList().stream().map(TraceHop::getSwitch).toList());
     OFMessage request = FACTORY.buildPortStatsRequest().setPortNo(OFPort.of(1)).build();
-    while (sendRequest(switches.get(2), OFPortStatsReply.class, request).getEntries().getFirst().getRxBytes().equals(U64.ZERO)) {
+    while (sendRequest(switches.get(2), OFPortStatsReply.class, request)
+        .getEntries()
+        .getFirst()
+        .getRxBytes()
+        .equals(U64.ZERO)) {
       Thread.sleep(20);
     }
 
     applyCommands(switches.get(2), createTransitRule(17, 18));
     applyCommands(switches.get(0), createTransitRule(18, 16));
-    assertEquals(Trace.Outcome.LOOP, client.tracePackets(List.of(createIngressPacket())).getFirst().getOutcome());
+    assertEquals(
+        Trace.Outcome.LOOP,
+        client.tracePackets(List.of(createIngressPacket())).getFirst().getOutcome());
 
     client.setSwitchUp("s1", false).join();
-    assertEquals(OFPort.of(2), readMessage(switches.get(0), OFPortStatus.class).getDesc().getPortNo());
-    assertEquals(OFPort.of(1), readMessage(switches.get(2), OFPortStatus.class).getDesc().getPortNo());
+    assertEquals(
+        OFPort.of(2), readMessage(switches.get(0), OFPortStatus.class).getDesc().getPortNo());
+    assertEquals(
+        OFPort.of(1), readMessage(switches.get(2), OFPortStatus.class).getDesc().getPortNo());
     client.setSwitchUp("s1", true).join();
     assertEquals(1, readSwitchIndex(acceptSwitch(listeners.get(2))));
     List<Integer> ruleCounts = new ArrayList<>();
@@ -110,8 +136,16 @@ class EmulatorSocketTest {
     while (client.getStatus().getPortEventCount() < 204) {
       Thread.sleep(20);
     }
-    assertEquals(0, cursor.readEvents(event -> eventsByPort.computeIfAbsent(event.getSwitch() + ":" + event.getPort(), _ -> new ArrayList<>()).add(event.getType())));
-    List<Event.Type> expected = IntStream.range(0, 102).mapToObj(index -> index % 2 == 0 ? Event.Type.PORT_DOWN : Event.Type.PORT_UP).toList();
+    assertEquals(
+        0,
+        cursor.readEvents(event ->
+            eventsByPort
+                .computeIfAbsent(event.getSwitch() + ":" + event.getPort(), _ -> new ArrayList<>())
+                .add(event.getType())));
+    List<Event.Type> expected =
+        IntStream.range(0, 102)
+            .mapToObj(index -> index % 2 == 0 ? Event.Type.PORT_DOWN : Event.Type.PORT_UP)
+            .toList();
     assertEquals(Map.of("s0:2", expected, "s1:1", expected), eventsByPort);
   }
 
@@ -127,8 +161,19 @@ class EmulatorSocketTest {
 
   @Test
   void controlServiceRefusesAnAddressBeyondLoopback() {
-    ClusterFile exposed = new ClusterFile(cluster.controllers(), List.of(new EmulatorEntry("e1", "0.0.0.0:7600", null, 0)), cluster.topologyFile(), null, null, null, null);
-    assertTrue(assertThrows(IllegalArgumentException.class, () -> new Emulator(exposed, "e1", 0, false)).getMessage().contains("--insecure-control"));
+    ClusterFile exposed =
+        new ClusterFile(
+            cluster.controllers(),
+            List.of(new EmulatorEntry("e1", "0.0.0.0:7600", null, 0)),
+            cluster.topologyFile(),
+            null,
+            null,
+            null,
+            null);
+    assertTrue(
+        assertThrows(IllegalArgumentException.class, () -> new Emulator(exposed, "e1", 0, false))
+            .getMessage()
+            .contains("--insecure-control"));
   }
 
   /** The third controller is a regular target of all three switches. */
@@ -157,7 +202,11 @@ class EmulatorSocketTest {
   }
 
   private static int readSwitchIndex(Socket socket) throws IOException {
-    return (int) sendRequest(socket, OFFeaturesReply.class, FACTORY.buildFeaturesRequest().build()).getDatapathId().getLong() - 1;
+    return (int)
+            sendRequest(socket, OFFeaturesReply.class, FACTORY.buildFeaturesRequest().build())
+                .getDatapathId()
+                .getLong()
+        - 1;
   }
 
   private static void applyCommands(Socket socket, OFMessage... commands) throws IOException {
@@ -165,7 +214,8 @@ class EmulatorSocketTest {
     sendRequest(socket, OFBarrierReply.class, FACTORY.buildBarrierRequest().build());
   }
 
-  private static <T> T sendRequest(Socket socket, Class<T> replyType, OFMessage request) throws IOException {
+  private static <T> T sendRequest(Socket socket, Class<T> replyType, OFMessage request)
+      throws IOException {
     socket.getOutputStream().write(encodeMessages(request));
     return readMessage(socket, replyType);
   }
@@ -174,7 +224,14 @@ class EmulatorSocketTest {
   private static <T> T readMessage(Socket socket, Class<T> expectedType) throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     int header = input.readInt();
-    OFMessage message = parseMessage(ByteBufUtil.getBytes(Unpooled.buffer().writeInt(header).writeBytes(input.readNBytes((header & 0xffff) - 4))));
-    return message instanceof OFEchoRequest ? readMessage(socket, expectedType) : assertInstanceOf(expectedType, message);
+    OFMessage message =
+        parseMessage(
+            ByteBufUtil.getBytes(
+                Unpooled.buffer()
+                    .writeInt(header)
+                    .writeBytes(input.readNBytes((header & 0xffff) - 4))));
+    return message instanceof OFEchoRequest
+        ? readMessage(socket, expectedType)
+        : assertInstanceOf(expectedType, message);
   }
 }

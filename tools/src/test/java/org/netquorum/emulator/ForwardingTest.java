@@ -1,5 +1,8 @@
 package org.netquorum.emulator;
 
+import static org.junit.jupiter.api.Assertions.*;
+import static org.netquorum.emulator.Messages.*;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -9,8 +12,6 @@ import org.netquorum.emulator.wire.Failure;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
-import static org.junit.jupiter.api.Assertions.*;
-import static org.netquorum.emulator.Messages.*;
 import org.projectfloodlight.openflow.protocol.*;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
@@ -18,11 +19,14 @@ import org.projectfloodlight.openflow.types.*;
 /** Traces and traffic on the path s0, s1, s2 of a three-switch ring. */
 class ForwardingTest {
   private final EmulatedNetwork network = EmbeddedController.createNetwork(3);
-  private final List<EmbeddedController> controllers = IntStream.range(0, 3).mapToObj(index -> new EmbeddedController(network, index, 0)).toList();
+  private final List<EmbeddedController> controllers =
+      IntStream.range(0, 3).mapToObj(index -> new EmbeddedController(network, index, 0)).toList();
 
   @BeforeEach
   void installPath() {
-    controllers.get(0).assertAccepted(createMeterMod(OFMeterModCommand.ADD, 1, 8000), createIngressRule(16));
+    controllers
+        .get(0)
+        .assertAccepted(createMeterMod(OFMeterModCommand.ADD, 1, 8000), createIngressRule(16));
     controllers.get(1).assertAccepted(createTransitRule(16, 17));
     controllers.get(2).assertAccepted(createEgressRule(17));
   }
@@ -31,25 +35,54 @@ class ForwardingTest {
   void packetFollowsTheLabels() {
     Trace trace = PacketTracer.tracePacket(network, createIngressPacket());
     assertEquals(Trace.Outcome.DELIVERED, trace.getOutcome());
-    assertEquals(List.of(16, 17, 0), trace.getHopsList().stream().map(TraceHop::getOutLabel).toList());
+    assertEquals(
+        List.of(16, 17, 0), trace.getHopsList().stream().map(TraceHop::getOutLabel).toList());
     assertEquals(8000, trace.getHops(0).getMeterKbps());
   }
 
   @Test
   void higherPriorityWinsAndPlainOutputNeverReturnsOnTheInPort() {
-    controllers.get(1).assertAccepted(buildRule(createLabelMatch(0, 16), 0, createOutput(OFPort.of(1))).setPriority(101).build());
+    controllers
+        .get(1)
+        .assertAccepted(
+            buildRule(createLabelMatch(0, 16), 0, createOutput(OFPort.of(1)))
+                .setPriority(101)
+                .build());
     assertEquals("NO_RULE at s1", describeTrace(createIngressPacket()));
-    controllers.get(1).assertAccepted(buildRule(createLabelMatch(0, 16), 0, createOutput(OFPort.IN_PORT)).setPriority(101).build());
+    controllers
+        .get(1)
+        .assertAccepted(
+            buildRule(createLabelMatch(0, 16), 0, createOutput(OFPort.IN_PORT))
+                .setPriority(101)
+                .build());
     assertEquals("NO_RULE at s0", describeTrace(createIngressPacket()));
   }
 
   @Test
   void ipv4RuleMatchesOnlyItsPrefix() {
-    Match match = FACTORY.buildMatch().setExact(MatchField.ETH_TYPE, EthType.IPv4).setMasked(MatchField.IPV4_DST, IPv4AddressWithMask.of("10.2.0.0/16")).build();
-    controllers.get(0).assertAccepted(buildRule(match, 1, FACTORY.actions().pushMpls(EthType.MPLS_UNICAST), createSetLabel(16), createOutput(OFPort.of(2))).build());
+    Match match =
+        FACTORY
+            .buildMatch()
+            .setExact(MatchField.ETH_TYPE, EthType.IPv4)
+            .setMasked(MatchField.IPV4_DST, IPv4AddressWithMask.of("10.2.0.0/16"))
+            .build();
+    controllers
+        .get(0)
+        .assertAccepted(
+            buildRule(
+                    match,
+                    1,
+                    FACTORY.actions().pushMpls(EthType.MPLS_UNICAST),
+                    createSetLabel(16),
+                    createOutput(OFPort.of(2)))
+                .build());
     Packet.Builder packet = Packet.newBuilder().setSwitch("s0").setInPort(9);
-    assertEquals("DELIVERED at s2", describeTrace(packet.setIpv4Destination(EmulatorClient.parseIpv4("10.2.255.1")).build()));
-    assertEquals("NO_RULE at s0", describeTrace(packet.setIpv4Destination(EmulatorClient.parseIpv4("10.3.0.1")).build()));
+    assertEquals(
+        "DELIVERED at s2",
+        describeTrace(packet.setIpv4Destination(EmulatorClient.parseIpv4("10.2.255.1")).build()));
+    assertEquals(
+        "NO_RULE at s0",
+        describeTrace(packet.setIpv4Destination(EmulatorClient.parseIpv4("10.3.0.1")).build()));
   }
 
   @Test
@@ -73,8 +106,14 @@ class ForwardingTest {
     long nowNanos = System.nanoTime();
     PortCounters counters = network.traffic.counters;
     long startBytes = counters.getTransmittedBytes(2, nowNanos);
-    assertEquals(startBytes + 1_000_000.0, (double) counters.getTransmittedBytes(2, nowNanos + 1_000_000_000), 1);
-    assertEquals(startBytes + 1_000_000.0, (double) counters.getReceivedBytes(3, nowNanos + 1_000_000_000), 1);
+    assertEquals(
+        startBytes + 1_000_000.0,
+        (double) counters.getTransmittedBytes(2, nowNanos + 1_000_000_000),
+        1);
+    assertEquals(
+        startBytes + 1_000_000.0,
+        (double) counters.getReceivedBytes(3, nowNanos + 1_000_000_000),
+        1);
   }
 
   @Test
@@ -88,8 +127,14 @@ class ForwardingTest {
 
   @Test
   void invalidFailureInABatchChangesNothing() {
-    List<Failure> failures = List.of(Failure.newBuilder().setSwitch("s1").build(), Failure.newBuilder().setSwitch("s1").setPort(9).build());
-    assertEquals("port 9 of switch \"s1\" has no link", assertThrows(IllegalArgumentException.class, () -> network.applyFailures(failures)).getMessage());
+    List<Failure> failures =
+        List.of(
+            Failure.newBuilder().setSwitch("s1").build(),
+            Failure.newBuilder().setSwitch("s1").setPort(9).build());
+    assertEquals(
+        "port 9 of switch \"s1\" has no link",
+        assertThrows(IllegalArgumentException.class, () -> network.applyFailures(failures))
+            .getMessage());
     assertEquals("DELIVERED at s2", describeTrace(createIngressPacket()));
   }
 

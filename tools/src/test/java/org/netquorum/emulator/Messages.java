@@ -6,6 +6,8 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.emulator.wire.Packet;
 import org.projectfloodlight.openflow.exceptions.OFParseError;
@@ -14,8 +16,6 @@ import org.projectfloodlight.openflow.protocol.action.OFAction;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
-import org.netquorum.api.Link;
-import org.netquorum.api.Node;
 
 /** Builds and parses messages with openflowj, which is independent of the emulator's codec. */
 final class Messages {
@@ -29,13 +29,24 @@ final class Messages {
     Topology.Builder topology = Topology.newBuilder();
     for (int index = 0; index < switchCount; index++) {
       topology.addNodes(Node.newBuilder().setId("s" + index).setDpid(index + 1).setRegion("west"));
-      topology.addLinks(Link.newBuilder().setSource("s" + index).setSourcePort(2).setTarget("s" + (index + 1) % switchCount).setTargetPort(1).setCapacityMbps(1000).setDelayUs(10));
+      topology.addLinks(
+          Link.newBuilder()
+              .setSource("s" + index)
+              .setSourcePort(2)
+              .setTarget("s" + (index + 1) % switchCount)
+              .setTargetPort(1)
+              .setCapacityMbps(1000)
+              .setDelayUs(10));
     }
     return topology.build();
   }
 
   static Match createLabelMatch(int inPort, int label) {
-    Match.Builder match = FACTORY.buildMatch().setExact(MatchField.ETH_TYPE, EthType.MPLS_UNICAST).setExact(MatchField.MPLS_LABEL, U32.of(label));
+    Match.Builder match =
+        FACTORY
+            .buildMatch()
+            .setExact(MatchField.ETH_TYPE, EthType.MPLS_UNICAST)
+            .setExact(MatchField.MPLS_LABEL, U32.of(label));
     return (inPort == 0 ? match : match.setExact(MatchField.IN_PORT, OFPort.of(inPort))).build();
   }
 
@@ -49,25 +60,48 @@ final class Messages {
 
   static OFFlowAdd.Builder buildRule(Match match, int meterId, OFAction... actions) {
     OFInstruction apply = FACTORY.instructions().applyActions(List.of(actions));
-    return FACTORY.buildFlowAdd().setPriority(100).setMatch(match).setBufferId(OFBufferId.NO_BUFFER)
-        .setInstructions(meterId == 0 ? List.of(apply) : List.of(FACTORY.instructions().meter(meterId), apply));
+    return FACTORY
+        .buildFlowAdd()
+        .setPriority(100)
+        .setMatch(match)
+        .setBufferId(OFBufferId.NO_BUFFER)
+        .setInstructions(
+            meterId == 0 ? List.of(apply) : List.of(FACTORY.instructions().meter(meterId), apply));
   }
 
   static OFFlowAdd createIngressRule(int outLabel) {
-    return buildRule(createLabelMatch(0, BINDING_LABEL), 1, createSetLabel(outLabel), createOutput(OFPort.of(2))).build();
+    return buildRule(
+            createLabelMatch(0, BINDING_LABEL),
+            1,
+            createSetLabel(outLabel),
+            createOutput(OFPort.of(2)))
+        .build();
   }
 
   static OFFlowAdd createTransitRule(int inLabel, int outLabel) {
-    return buildRule(createLabelMatch(1, inLabel), 0, createSetLabel(outLabel), createOutput(OFPort.of(2))).setCookie(U64.of(inLabel)).build();
+    return buildRule(
+            createLabelMatch(1, inLabel), 0, createSetLabel(outLabel), createOutput(OFPort.of(2)))
+        .setCookie(U64.of(inLabel))
+        .build();
   }
 
   static OFFlowAdd createEgressRule(int inLabel) {
-    return buildRule(createLabelMatch(1, inLabel), 0, FACTORY.actions().popMpls(EthType.IPv4), createOutput(OFPort.LOCAL)).build();
+    return buildRule(
+            createLabelMatch(1, inLabel),
+            0,
+            FACTORY.actions().popMpls(EthType.IPv4),
+            createOutput(OFPort.LOCAL))
+        .build();
   }
 
   static OFMeterMod createMeterMod(OFMeterModCommand command, int meterId, long rateKbps) {
-    return FACTORY.buildMeterMod().setCommand(command).setMeterId(meterId).setFlags(Set.of(OFMeterFlags.KBPS))
-        .setMeters(List.of(FACTORY.meterBands().drop(rateKbps, 0))).build();
+    return FACTORY
+        .buildMeterMod()
+        .setCommand(command)
+        .setMeterId(meterId)
+        .setFlags(Set.of(OFMeterFlags.KBPS))
+        .setMeters(List.of(FACTORY.meterBands().drop(rateKbps, 0)))
+        .build();
   }
 
   static OFRoleRequest createRoleRequest(OFControllerRole role, long generation) {

@@ -1,5 +1,9 @@
 package org.netquorum.emulator;
 
+import static org.junit.jupiter.api.Assertions.*;
+import static org.netquorum.emulator.Messages.*;
+import static org.projectfloodlight.openflow.protocol.OFControllerRole.*;
+
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Set;
@@ -9,12 +13,9 @@ import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.EventPage;
 import org.netquorum.emulator.wire.Failure;
-import static org.junit.jupiter.api.Assertions.*;
-import static org.netquorum.emulator.Messages.*;
 import org.projectfloodlight.openflow.protocol.*;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
-import static org.projectfloodlight.openflow.protocol.OFControllerRole.*;
 
 /** The role behavior of Open vSwitch, which the emulator must share. */
 class RoleTest {
@@ -39,7 +40,9 @@ class RoleTest {
   @Test
   void equalGenerationDemotesTheMasterWithARoleStatus() {
     assertRole(ROLE_MASTER, 5, other.sendRequest(createRoleRequest(ROLE_MASTER, 5)));
-    assertEquals("0404002000000000" + "4f4e460000000777" + "0000000300000000" + "0000000000000005", ByteBufUtil.hexDump(master.readFrames().getFirst()));
+    assertEquals(
+        "0404002000000000" + "4f4e460000000777" + "0000000300000000" + "0000000000000005",
+        ByteBufUtil.hexDump(master.readFrames().getFirst()));
     master.assertRejected(1, 10, createTransitRule(16, 17));
     master.assertRejected(1, 10, createMeterMod(OFMeterModCommand.ADD, 1, 1000));
     assertEquals(0, network.getStatus().getRuleCount());
@@ -50,7 +53,10 @@ class RoleTest {
   void newConnectionWritesWithoutAGenerationAndIsRecorded() {
     master.assertAccepted(createTransitRule(16, 17), createTransitRule(17, 18));
     other.assertAccepted(createTransitRule(18, 19));
-    assertEquals(List.of("ROLE_CHANGED c1 MASTER 5 5", "RULE_ADDED c1 MASTER 5 5", "RULE_ADDED c2 EQUAL -1 5"), describeEvents(EventLog.ROLES));
+    assertEquals(
+        List.of(
+            "ROLE_CHANGED c1 MASTER 5 5", "RULE_ADDED c1 MASTER 5 5", "RULE_ADDED c2 EQUAL -1 5"),
+        describeEvents(EventLog.ROLES));
     assertEquals(3, describeEvents(EventLog.COMMANDS).size());
   }
 
@@ -80,7 +86,10 @@ class RoleTest {
     network.applyFailures(List.of(failure.build(), failure.setUp(true).build()));
     assertFalse(master.channel.isOpen());
     assertEquals(0, network.getStatus().getRuleCount());
-    assertRole(ROLE_MASTER, 1, new EmbeddedController(network, 0, 1).sendRequest(createRoleRequest(ROLE_MASTER, 1)));
+    assertRole(
+        ROLE_MASTER,
+        1,
+        new EmbeddedController(network, 0, 1).sendRequest(createRoleRequest(ROLE_MASTER, 1)));
   }
 
   @Test
@@ -108,11 +117,25 @@ class RoleTest {
   }
 
   private List<String> describeEvents(EventLog log) {
-    return network.recorder.getLog(log).readPage(0, network.inventory, network.controllerIds).getEventsList().stream()
-        .map(event -> "%s %s %s %d %d".formatted(event.getType(), event.getController(), event.getRole(), event.getGeneration(), event.getSwitchGeneration())).toList();
+    return network
+        .recorder
+        .getLog(log)
+        .readPage(0, network.inventory, network.controllerIds)
+        .getEventsList()
+        .stream()
+        .map(event ->
+            "%s %s %s %d %d"
+                .formatted(
+                    event.getType(),
+                    event.getController(),
+                    event.getRole(),
+                    event.getGeneration(),
+                    event.getSwitchGeneration()))
+        .toList();
   }
 
-  private static void assertRole(OFControllerRole expectedRole, long expectedGeneration, OFMessage message) {
+  private static void assertRole(
+      OFControllerRole expectedRole, long expectedGeneration, OFMessage message) {
     OFRoleReply reply = assertInstanceOf(OFRoleReply.class, message);
     assertEquals(expectedRole, reply.getRole());
     assertEquals(expectedGeneration, reply.getGenerationId().getValue());

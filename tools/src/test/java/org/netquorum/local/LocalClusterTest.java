@@ -1,27 +1,28 @@
 package org.netquorum.local;
 
+import static org.junit.jupiter.api.Assertions.*;
+
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
+import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
-import static org.junit.jupiter.api.Assertions.*;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.api.ReserveRequest;
-import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyGenerator;
 
 @Tag("cluster")
@@ -38,28 +39,45 @@ class LocalClusterTest {
   void demoRecoversFromALinkFailureAndAControllerFailure() throws IOException {
     StringWriter output = new StringWriter();
     Demo.run(new PrintWriter(output, true));
-    assertEquals(3, output.toString().lines().filter(line -> line.contains("DELIVERED at")).count(), output::toString);
+    assertEquals(
+        3,
+        output.toString().lines().filter(line -> line.contains("DELIVERED at")).count(),
+        output::toString);
   }
 
   @Test
   void tlsClusterRestoresItsRulesAfterDownAndUp() throws IOException, InterruptedException {
     Topology topology = writeTopology();
-    LocalCluster.Options options = new LocalCluster.Options(directory.resolve("topology.json"), 3, null, 2, true);
+    LocalCluster.Options options =
+        new LocalCluster.Options(directory.resolve("topology.json"), 3, null, 2, true);
     ClusterFile cluster = LocalCluster.start(directory, options, _ -> {});
     Reservation reservation;
     try (NetquorumClient client = cluster.createClientBuilder().build()) {
-      reservation = client.reserve(ReserveRequest.newBuilder().setId("r1").setSource(topology.getNodes(0).getId())
-          .setDestination(topology.getNodesList().getLast().getId()).setBandwidthMbps(10).setMaxDelayUs(1_000_000).build());
+      reservation =
+          client.reserve(
+              ReserveRequest.newBuilder()
+                  .setId("r1")
+                  .setSource(topology.getNodes(0).getId())
+                  .setDestination(topology.getNodesList().getLast().getId())
+                  .setBandwidthMbps(10)
+                  .setMaxDelayUs(1_000_000)
+                  .build());
     }
-    assertTrue(assertThrows(IOException.class, () -> LocalCluster.start(directory, options, _ -> {})).getMessage().contains("is running"));
+    assertTrue(
+        assertThrows(IOException.class, () -> LocalCluster.start(directory, options, _ -> {}))
+            .getMessage()
+            .contains("is running"));
     assertEquals(5, LocalCluster.stop(directory));
 
-    try (EmulatorClient emulators = EmulatorClient.connect(LocalCluster.start(directory, options, _ -> {}))) {
+    try (EmulatorClient emulators =
+        EmulatorClient.connect(LocalCluster.start(directory, options, _ -> {}))) {
       List<Packet> packets = List.of(EmulatorClient.createPacket(reservation));
-      while (emulators.tracePackets(packets).getFirst().getOutcome() != Trace.Outcome.DELIVERED ) {
+      while (emulators.tracePackets(packets).getFirst().getOutcome() != Trace.Outcome.DELIVERED) {
         Thread.sleep(20);
       }
-      assertEquals(reservation.getDestination(), emulators.tracePackets(packets).getFirst().getHopsList().getLast().getSwitch());
+      assertEquals(
+          reservation.getDestination(),
+          emulators.tracePackets(packets).getFirst().getHopsList().getLast().getSwitch());
     }
   }
 
@@ -67,11 +85,20 @@ class LocalClusterTest {
   void controllerThatCannotStartStopsTheOthers() throws IOException {
     writeTopology();
     Path topologyFile = directory.resolve("topology.json");
-    IOException failure = assertThrows(IOException.class, () -> LocalCluster.start(directory, topologyFile, 3, null, line -> {
-      if (line.startsWith("starting")) {
-        assertTrue(directory.resolve("c2/config.json").toFile().delete());
-      }
-    }));
+    IOException failure =
+        assertThrows(
+            IOException.class,
+            () ->
+                LocalCluster.start(
+                    directory,
+                    topologyFile,
+                    3,
+                    null,
+                    line -> {
+                      if (line.startsWith("starting")) {
+                        assertTrue(directory.resolve("c2/config.json").toFile().delete());
+                      }
+                    }));
     assertTrue(failure.getMessage().matches("c2 exited.*config.json.*"), failure::getMessage);
     assertEquals(0, LocalCluster.stop(directory));
   }

@@ -1,5 +1,7 @@
 package org.netquorum.local;
 
+import static org.junit.jupiter.api.Assertions.*;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,22 +9,28 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.emulator.WanFile;
-import static org.junit.jupiter.api.Assertions.*;
-import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.api.Node;
 
 class LocalSetupTest {
-  private static final WanFile WAN = new WanFile(List.of("a", "b", "c"), new double[][] {{1, 10, 20}, {10, 1, 30}, {20, 30, 1}});
+  private static final WanFile WAN =
+      new WanFile(List.of("a", "b", "c"), new double[][] {{1, 10, 20}, {10, 1, 30}, {20, 30, 1}});
 
   @TempDir Path directory;
 
   @Test
   void concurrentClustersGetDisjointPorts() throws IOException {
-    try (PortBlock first = new PortBlock(5000); PortBlock second = new PortBlock(5000)) {
-      assertEquals(10_000, Stream.of(first, second).flatMap(block -> Stream.generate(block::takePort).limit(5000)).distinct().count());
+    try (PortBlock first = new PortBlock(5000);
+        PortBlock second = new PortBlock(5000)) {
+      assertEquals(
+          10_000,
+          Stream.of(first, second)
+              .flatMap(block -> Stream.generate(block::takePort).limit(5000))
+              .distinct()
+              .count());
     }
   }
 
@@ -40,9 +48,16 @@ class LocalSetupTest {
     PartitionFile writer = new PartitionFile(directory);
     writer.isolateControllers(List.of("c1", "c2"));
     writer.isolateControllers(List.of("c3"));
-    assertEquals(List.of(false, true, true, true), List.of(reader.areSeparated(1, 2), reader.areSeparated(1, 3), reader.areSeparated(1, 4), reader.areSeparated(3, 4)));
+    assertEquals(
+        List.of(false, true, true, true),
+        List.of(
+            reader.areSeparated(1, 2),
+            reader.areSeparated(1, 3),
+            reader.areSeparated(1, 4),
+            reader.areSeparated(3, 4)));
     writer.rejoinControllers(List.of("c3"));
-    assertEquals(List.of(true, false), List.of(reader.areSeparated(1, 3), reader.areSeparated(3, 4)));
+    assertEquals(
+        List.of(true, false), List.of(reader.areSeparated(1, 3), reader.areSeparated(3, 4)));
   }
 
   @Test
@@ -62,6 +77,11 @@ class LocalSetupTest {
   }
 
   private static Topology createTopology(String... regions) {
-    return Topology.newBuilder().addAllNodes(Arrays.stream(regions).map(region -> Node.newBuilder().setRegion(region).build()).toList()).build();
+    return Topology.newBuilder()
+        .addAllNodes(
+            Arrays.stream(regions)
+                .map(region -> Node.newBuilder().setRegion(region).build())
+                .toList())
+        .build();
   }
 }
