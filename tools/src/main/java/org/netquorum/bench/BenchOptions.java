@@ -46,6 +46,11 @@ public final class BenchOptions {
   int ruleChangesPerSecond;
 
   @Option(
+      names = "--watch-events",
+      description = "Toggles one link, and measures the time until every controller shows it.")
+  boolean watchEvents;
+
+  @Option(
       names = "--committed-share",
       paramLabel = "SHARE",
       description = "Share of writes that wait for COMMITTED only. Default: ${DEFAULT-VALUE}.")

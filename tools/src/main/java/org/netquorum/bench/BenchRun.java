@@ -181,7 +181,23 @@ public final class BenchRun {
       }
       scheduleNetworkEvents(workload, failures, networkEvents, faultThread);
 
-      dispatcher.runTimed(originMicros);
+      if (options.watchEvents) {
+        int direction = networkEvents.selectCalmDirection(workloadOptions.seed);
+        try (VisibilityProbe probe =
+                new VisibilityProbe(
+                    clients,
+                    emulators,
+                    measurements,
+                    network.getSwitchId(network.getSource(direction)),
+                    network.getSourcePort(direction));
+            EventScheduler toggleThread = new EventScheduler("bench-visibility")) {
+          toggleThread.scheduleEvery(POLL_INTERVAL_MILLIS, probe::toggleLink);
+          dispatcher.runTimed(originMicros);
+          toggleThread.finish();
+        }
+      } else {
+        dispatcher.runTimed(originMicros);
+      }
       faultThread.finish();
       networkEvents.awaitChanges();
       probeThread.finish();

@@ -124,12 +124,22 @@ final class NetworkEvents {
 
   /** Flaps {@code linkCount} random links, or 5% of them if it is 0. */
   void startFlaps(Phase phase, int linkCount, long seed) {
-    List<Integer> links =
-        new ArrayList<>(IntStream.range(0, network.getDirectionCount() / 2).boxed().toList());
-    Collections.shuffle(links, new SplittableRandom(seed));
+    List<Integer> links = shuffleLinks(seed);
     int count = Math.clamp(linkCount == 0 ? links.size() / 20 : linkCount, 1, links.size());
     emulators.startFlapStorm(
         links.subList(0, count), phase.flapsPerSecond(), phase.getDurationMicros() / 1000);
+  }
+
+  /** Returns a direction of the link that would be the last to join a storm. */
+  int selectCalmDirection(long seed) {
+    return 2 * shuffleLinks(seed).getLast();
+  }
+
+  private List<Integer> shuffleLinks(long seed) {
+    List<Integer> links =
+        new ArrayList<>(IntStream.range(0, network.getDirectionCount() / 2).boxed().toList());
+    Collections.shuffle(links, new SplittableRandom(seed));
+    return links;
   }
 
   /** Waits for every change, and throws if one failed. */

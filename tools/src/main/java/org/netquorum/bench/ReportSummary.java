@@ -14,6 +14,7 @@ public final class ReportSummary {
           "failure_ms",
           "restore_ms",
           "view_age_ms",
+          "event_visible_ms",
           "schedule_lag_ms");
 
   private ReportSummary() {}

@@ -17,6 +17,8 @@ final class Statistics {
     RESTORE,
     VIEW_AGE,
     VIEW_READ,
+    /** From a link change until every controller has shown it. */
+    EVENT_VISIBLE,
     /** Writes with any outcome. */
     WRITE,
     /** Writes that the cluster refused with a definite answer, such as NO_CAPACITY. */
