@@ -7,7 +7,7 @@ import java.io.OutputStream;
 
 /** The deterministic state of one class. Called on the log thread, unless stated. */
 public interface StateMachine {
-  /** Applies a committed command, which may be a duplicate. Must not throw for any command. */
+  /** Applies a committed command, which may be a duplicate. An exception stops the process. */
   void apply(long index, ByteString command);
 
   /** Captures the current state without serializing it. */

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -17,10 +18,14 @@ final class ReservationLog {
    */
   private static final long LEADER_TIMEOUT_NANOS = 1_500_000_000L;
 
+  private static final long READ_TIMEOUT_NANOS = 3_000_000_000L;
   private static final int MAX_HELD_REPLIES = 50_000;
+
+  private record PendingRead(CompletableFuture<?> reply, long deadlineNanos) {}
 
   private final ReplicatedLog log;
   private final Scheduler scheduler;
+  private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private long lastReadyNanos;
   private int heldReplyCount;
 
@@ -28,7 +33,10 @@ final class ReservationLog {
     this.log = log;
     this.scheduler = scheduler;
     lastReadyNanos = scheduler.getNanos() - LEADER_TIMEOUT_NANOS;
-    scheduler.repeat(100_000_000L, this::expectsLeader);
+    scheduler.repeat(100_000_000L, () -> {
+      expectsLeader();
+      expireReads();
+    });
   }
 
   static NetquorumException createNoQuorumError() {
@@ -74,6 +82,7 @@ final class ReservationLog {
       return;
     }
     heldReplyCount++;
+    reads.add(new PendingRead(reply, scheduler.getNanos() + READ_TIMEOUT_NANOS));
     log.read(
         StateClass.RESERVATION,
         key,
@@ -85,6 +94,16 @@ final class ReservationLog {
             reply.completeExceptionally(createNoQuorumError());
           }
         });
+  }
+
+  /** Fails the reads whose state the write quorum has not acknowledged in time. */
+  private void expireReads() {
+    while (!reads.isEmpty() && (reads.peek().reply().isDone() || reads.peek().deadlineNanos() <= scheduler.getNanos())) {
+      CompletableFuture<?> reply = reads.remove().reply();
+      if (!reply.isDone()) {
+        reply.completeExceptionally(createNoQuorumError());
+      }
+    }
   }
 
   /** Runs {@code action} once the write quorum holds {@code index}. */

@@ -1,0 +1,41 @@
+package org.netquorum.server.service;
+
+import io.grpc.stub.StreamObserver;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.netquorum.client.NetquorumException;
+import io.grpc.Context;
+
+/** Connects a gRPC call to the work that a state thread does for it. */
+final class Replies {
+  private Replies() {}
+
+  /** Runs {@code handler}, which validates the request and starts the work, and sends its result or error. */
+  static <T> void reply(StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
+    CompletableFuture<T> result;
+    try {
+      result = handler.get();
+    } catch (NetquorumException error) {
+      result = CompletableFuture.failedFuture(error);
+    }
+    result.whenComplete((value, failure) -> {
+      if (failure == null) {
+        observer.onNext(value);
+        observer.onCompleted();
+      } else {
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        observer.onError(cause instanceof NetquorumException error ? error.toStatusException() : cause);
+      }
+    });
+  }
+
+  /** Runs {@code work} on {@code thread}, and returns the future that it is to complete. */
+  static <T> CompletableFuture<T> submit(Executor thread, Consumer<CompletableFuture<T>> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    thread.execute(() -> work.accept(result));
+    return result;
+  }
+}

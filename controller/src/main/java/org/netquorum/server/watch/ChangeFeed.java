@@ -1,0 +1,140 @@
+package org.netquorum.server.watch;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.time.Duration;
+
+/**
+ * Streams the visible changes of one class. Each watcher has a virtual thread that waits for the
+ * transport's flow control; a watcher that falls behind the buffer gets the full state again.
+ *
+ * @param <T> an immutable change
+ * @param <M> a message of the stream
+ */
+abstract class ChangeFeed<T, M> {
+  private static final int BUFFER_CAPACITY = 1 << 16;
+  private static final int MAX_WATCHERS = 64;
+  private static final int MESSAGE_CHANGE_COUNT = 2000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final long HEARTBEAT_NANOS = 1_000_000_000L;
+  private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
+
+  private final Scheduler logThread;
+  private final ReplicatedLog log;
+  private final StateClass stateClass;
+  private final ChangeBuffer<T> buffer = new ChangeBuffer<>(BUFFER_CAPACITY);
+  private final Semaphore permits = new Semaphore(MAX_WATCHERS);
+  private boolean hasGap;
+
+  ChangeFeed(Scheduler logThread, ReplicatedLog log, StateClass stateClass) {
+    this.logThread = logThread;
+    this.log = log;
+    this.stateClass = stateClass;
+  }
+
+  /** Captures the full state on the log thread; the supplier runs on the watcher's thread. */
+  abstract Supplier<List<T>> captureState();
+
+  abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
+
+  final void addChange(long index, T change) { buffer.add(index, change); }
+
+  /** Makes all watchers start again from the full state, after the change that is being applied. */
+  final void resetWatchers() {
+    hasGap = true;
+    logThread.execute(() -> {
+      hasGap = false;
+      buffer.discardThrough(log.getAppliedIndex());
+    });
+  }
+
+  public final void startWatch(long resumeIndex, StreamObserver<M> observer) {
+    if (!permits.tryAcquire()) {
+      observer.onError(new NetquorumException(Reason.OVERLOADED, "this controller already serves " + MAX_WATCHERS + " watches of the class").toStatusException());
+      return;
+    }
+    ServerCallStreamObserver<M> stream = (ServerCallStreamObserver<M>) observer;
+    // Without a handler, sending to a cancelled stream throws.
+    stream.setOnCancelHandler(() -> {});
+    Thread.ofVirtual().name("watch").start(() -> {
+      try {
+        sendChanges(resumeIndex, stream);
+        stream.onError(new NetquorumException(Reason.NO_QUORUM, "this controller has no quorum; resume the watch on another one").toStatusException());
+      } catch (InterruptedException e) {
+        stream.onError(e);
+      } finally {
+        permits.release();
+      }
+    });
+  }
+
+  /** Returns when the stream is cancelled or the log has been unavailable for too long. */
+  private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream) throws InterruptedException {
+    long index = resumeIndex;
+    long progressNanos = logThread.getNanos();
+    long sendNanos = progressNanos - HEARTBEAT_NANOS;
+    while (!stream.isCancelled() && logThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
+      long afterIndex = index;
+      CompletableFuture<Update<T>> pending = new CompletableFuture<>();
+      logThread.execute(() -> readUpdate(afterIndex, pending));
+      Update<T> update = pending.completeOnTimeout(Update.createUnavailable(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS).join();
+      List<T> changes = update.changes().get();
+      if (update.throughIndex() > 0) {
+        if (update.reset() || !changes.isEmpty() || logThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
+          sendUpdate(update, changes, stream);
+          sendNanos = logThread.getNanos();
+        }
+        index = update.throughIndex();
+        progressNanos = logThread.getNanos();
+      }
+      if (changes.size() < MESSAGE_CHANGE_COUNT) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private void sendUpdate(Update<T> update, List<T> changes, ServerCallStreamObserver<M> stream) throws InterruptedException {
+    int offset = 0;
+    do {
+      while (!stream.isReady() && !stream.isCancelled()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+      int end = update.reset() ? Math.min(changes.size(), offset + MESSAGE_CHANGE_COUNT) : changes.size();
+      stream.onNext(encodeMessage(changes.subList(offset, end), update.reset() && offset == 0, end == changes.size() ? update.throughIndex() : 0));
+      offset = end;
+    } while (offset < changes.size() && !stream.isCancelled());
+  }
+
+  private void readUpdate(long afterIndex, CompletableFuture<Update<T>> result) {
+    if (!log.isReady() || hasGap) {
+      result.complete(Update.createUnavailable());
+      return;
+    }
+    ChangeBuffer.Batch<T> batch = afterIndex <= 0 ? null : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
+    if (batch != null) {
+      result.complete(new Update<>(false, batch::changes, batch.throughIndex()));
+      return;
+    }
+    // The read keeps a watcher that comes from another controller from going back in time.
+    log.read(stateClass, ReplicatedLog.ALL_KEYS, confirmed -> {
+      Update<T> update = confirmed ? new Update<>(true, captureState(), log.getAppliedIndex()) : Update.createUnavailable();
+      log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
+    });
+  }
+
+  /** The next changes of a watcher, or the full state if {@code reset}; {@code throughIndex} is 0 without a quorum. */
+  private record Update<T>(boolean reset, Supplier<List<T>> changes, long throughIndex) {
+    static <T> Update<T> createUnavailable() { return new Update<>(false, List::of, 0); }
+  }
+}

@@ -1,0 +1,65 @@
+package org.netquorum.server.watch;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.netquorum.reservation.ReservationView;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.model.ReservationRecord.Phase;
+
+/** The watch stream of reservations. Construct it on the log thread. */
+public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
+  private final ReservationTable table;
+  private final Function<ReservationView, Reservation> encoder;
+
+  public ReservationFeed(Scheduler logThread, ReplicatedLog log, ReservationTable table, Function<ReservationView, Reservation> encoder) {
+    super(logThread, log, StateClass.RESERVATION);
+    this.table = table;
+    this.encoder = encoder;
+    table.addListener(new ReservationTable.Listener() {
+      @Override
+      public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+        if (after != null && (before == null || after.revision() != before.revision() || (after.phase() == Phase.ACTIVE && after.isSettled()))) {
+          addChange(after.modifiedIndex(), after);
+        }
+      }
+
+      @Override
+      public void onSnapshotLoaded() { resetWatchers(); }
+    });
+  }
+
+  @Override
+  Supplier<List<ReservationRecord>> captureState() {
+    @Nullable ReservationRecord[] records = table.copyRecords();
+    return () -> Arrays.stream(records).filter(Objects::nonNull).filter(record -> record.phase() != Phase.RELEASED).toList();
+  }
+
+  @Override
+  ReservationEvents encodeMessage(List<ReservationRecord> changes, boolean reset, long resumeIndex) {
+    ReservationEvents.Builder events = ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
+    // A message has the newest state of each id; watchers apply its releases first.
+    Map<String, ReservationRecord> latest = new LinkedHashMap<>();
+    for (ReservationRecord record : changes) {
+      if (record.phase() == Phase.RELEASED) {
+        latest.remove(record.id());
+        events.addReleasedIds(record.id());
+      } else {
+        latest.put(record.id(), record);
+      }
+    }
+    latest.values().forEach(record -> events.addChanged(encoder.apply(new ReservationView(record, table.getInventory(), record.isSettled()))));
+    return events.build();
+  }
+}
