@@ -1,0 +1,224 @@
+package org.netquorum.reservation;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.state.ReservationCounts;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import org.netquorum.reservation.wire.Request;
+
+class WriteScenariosTest {
+  private static final WriteRequest.Endpoints A_TO_B = new WriteRequest.Endpoints("a", "b", 1000, null);
+
+  // Link 0 is the direct path from a to b; links 1 and 2 are a smaller detour.
+  private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10", "a c 300 20", "c b 300 20");
+
+  private NetquorumException assertRefused(Reason expected, CompletableFuture<?> reply) {
+    NetquorumException error = assertThrows(NetquorumException.class, () -> cluster.await(reply));
+    assertEquals(expected, error.getReason(), error.getMessage());
+    return error;
+  }
+
+  @Test
+  void concurrentRequestsAdmitExactlyAsManyAsFit() {
+    var replies = IntStream.range(0, 30).mapToObj(index -> cluster.reserve(1 + index % 3, "r" + index, "a", "b", 100)).toList();
+    cluster.advanceMillis(1000);
+    assertEquals(13, replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count());
+    replies.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(reply -> assertRefused(Reason.NO_CAPACITY, reply));
+    assertEquals(1000, cluster.getBookedMbps(0));
+    assertEquals(300, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void delayBoundIsInclusive() {
+    assertRefused(Reason.NO_PATH, cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, new WriteRequest.Endpoints("a", "b", 9, null)));
+    assertTrue(cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, new WriteRequest.Endpoints("a", "b", 10, null))).orElseThrow().installed());
+  }
+
+  @Test
+  void repeatedReserveReturnsTheSameRecordAndAnotherBodyIsRefused() {
+    long revision = cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
+    assertEquals(revision, cluster.await(cluster.reserve(2, "r", "a", "b", 100)).orElseThrow().record().revision());
+    assertRefused(Reason.ALREADY_EXISTS, cluster.reserve(3, "r", "a", "b", 101));
+    assertEquals(100, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void identicalMatchOnOneSourceIsRefusedUntilItIsReleased() {
+    var endpoints = new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8));
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "first", 0, 1, endpoints));
+    assertTrue(assertRefused(Reason.ALREADY_EXISTS, cluster.submit(1, Request.Kind.RESERVE, "second", 0, 1, endpoints)).getMessage().contains("\"first\""));
+    cluster.await(cluster.release("first"));
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "second", 0, 1, endpoints));
+  }
+
+  @Test
+  void refusedGrowthKeepsTheReservation() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 900));
+    assertRefused(Reason.NO_CAPACITY, cluster.resize("r", 1100));
+    assertEquals(900, cluster.getBookedMbps(0));
+    assertEquals(1000, cluster.await(cluster.resize("r", 1000)).orElseThrow().record().bandwidthMbps());
+  }
+
+  @Test
+  void resizeThatMovesKeepsBothPathsBookedUntilTheIngressConfirms() {
+    cluster.await(cluster.reserve(1, "large", "a", "b", 900));
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.confirmsIngress = false;
+    var reply = cluster.resize("r", 200);
+    cluster.advanceMillis(500);
+    assertEquals(List.of(1000L, 200L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+    cluster.confirmsIngress = true;
+    cluster.await(reply);
+    assertEquals(List.of(900L, 200L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+  }
+
+  @Test
+  void delayedAttemptDoesNotBookWhatItsRetryWasRefused() {
+    cluster.replicas.getFirst().withholdsProposals = true;
+    assertRefused(Reason.OUTCOME_UNKNOWN, cluster.reserve(1, "r", "a", "b", 800));
+    cluster.await(cluster.reserve(2, "other", "a", "b", 800));
+    assertRefused(Reason.NO_CAPACITY, cluster.reserve(2, "r", "a", "b", 800));
+    cluster.await(cluster.release("other"));
+    cluster.withheldProposals.forEach(cluster::commit);
+    assertNull(cluster.getState().findRecord("r"));
+  }
+
+  @Test
+  void delayedAttemptDoesNotRecreateAReleasedReservation() {
+    cluster.replicas.getFirst().withholdsProposals = true;
+    cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(2000);
+    cluster.await(cluster.reserve(2, "r", "a", "b", 100));
+    cluster.await(cluster.release("r"));
+    cluster.replicas.getFirst().withholdsProposals = false;
+    cluster.withheldProposals.forEach(cluster::commit);
+    cluster.advanceMillis(5000);
+    assertNull(cluster.getState().findRecord("r"));
+    assertEquals(0, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void attemptsWithOneRequestIdTakeEffectOnce() {
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 12, 0, null));
+    assertRefused(Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    assertNull(cluster.getState().findRecord("r"));
+    cluster.await(cluster.reserve(1, "r", "a", "b", 50));
+    cluster.await(cluster.submit(3, Request.Kind.RELEASE, "r", 12, 0, null));
+    assertNotNull(cluster.getState().findRecord("r"));
+  }
+
+  @Test
+  void replyWaitsUntilItsIndexIsVisible() {
+    cluster.visibleLimit = cluster.replicas.getFirst().getAppliedIndex();
+    var reply = cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(1000);
+    assertNotNull(cluster.getState().findRecord("r"));
+    assertFalse(reply.isDone());
+    cluster.visibleLimit = Long.MAX_VALUE;
+    cluster.await(reply);
+  }
+
+  @Test
+  void controllerWithoutQuorumRefuses() {
+    cluster.replicas.getFirst().ready = false;
+    assertRefused(Reason.NO_QUORUM, cluster.reserve(1, "r", "a", "b", 100));
+  }
+
+  @Test
+  void staleLinkThatMightHoldAPathGivesStaleView() {
+    cluster.setLinkState(0, LinkState.STALE);
+    assertRefused(Reason.STALE_VIEW, cluster.reserve(1, "r", "a", "b", 500));
+  }
+
+  @Test
+  void failureMovesWhatFitsAndRepairRestoresTheRest() {
+    IntStream.range(0, 8).forEach(index -> cluster.await(cluster.reserve(1, "r" + index, "a", "b", 100)));
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(1000);
+    assertEquals(new ReservationCounts(8, 5, 0), cluster.getState().getCounts());
+    assertEquals(List.of(0L, 300L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+    cluster.setLinkState(0, LinkState.UP);
+    cluster.advanceMillis(1000);
+    assertEquals(new ReservationCounts(8, 0, 0), cluster.getState().getCounts());
+  }
+
+  @Test
+  void stalenessAndUnreachableSwitchesDoNotRerouteAnInstalledPath() {
+    long revision = cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
+    cluster.advanceMillis(200);
+    for (LinkState state : List.of(LinkState.STALE, LinkState.UNREACHABLE, LinkState.DAMPED)) {
+      cluster.setLinkState(0, state);
+      cluster.advanceMillis(2000);
+    }
+    assertEquals(revision, cluster.getState().findRecord("r").revision());
+  }
+
+  @Test
+  void secondFailureDuringARerouteEndsAsDown() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    assertEquals(100, cluster.getBookedMbps(1));
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(1000);
+    assertEquals(ReservationRecord.Phase.DOWN, cluster.getState().findRecord("r").phase());
+    assertEquals(0, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void releaseThatRacesARerouteLeavesNoBooking() {
+    for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+      cluster.setLinkState(0, LinkState.UP);
+      cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+      cluster.setLinkState(0, LinkState.DOWN);
+      cluster.advanceMillis(delayMillis);
+      cluster.await(cluster.release("r"));
+      cluster.advanceMillis(800);
+      assertEquals(0, cluster.getState().getSlotLimit());
+      assertEquals(0, cluster.getBookedMbps(0) + cluster.getBookedMbps(1) + cluster.getBookedMbps(2));
+    }
+  }
+
+  @Test
+  void inventoryChangeThatOverbooksIsRefusedWithTheReservationsNamed() {
+    cluster.await(cluster.reserve(1, "video", "a", "b", 600));
+    NetquorumException error = assertRefused(Reason.NO_CAPACITY, cluster.loadTopology(ScriptedCluster.createTopology("a b 500 10", "a c 900 20")));
+    assertTrue(error.getMessage().contains("\"video\""), error.getMessage());
+    assertEquals(300, cluster.getState().getInventory().getCapacityMbps(2));
+  }
+
+  @Test
+  void delayChangeThatBreaksTheBoundReroutes() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a b 1000 5000")));
+    cluster.advanceMillis(1000);
+    assertEquals(List.of(0L, 100L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+  }
+
+  @Test
+  void topologyOfManyChunksAppliesAtomically() {
+    String[] links = IntStream.range(0, 40_000).mapToObj(index -> "s" + index + " s" + (index + 1) + " 100 1").toArray(String[]::new);
+    assertEquals(40_004, cluster.await(cluster.loadTopology(ScriptedCluster.createTopology(links))).getSwitchCount());
+  }
+
+  @Test
+  void recabledPortIsRefused() {
+    assertTrue(assertRefused(Reason.INVALID_ARGUMENT, cluster.loadTopology(ScriptedCluster.createTopology("a d 1 1"))).getMessage().startsWith("links[0].source_port"));
+  }
+}

@@ -1,0 +1,29 @@
+package org.netquorum.server.watch;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+class ChangeBufferTest {
+  @Test
+  void readsWholeVisibleEntriesAndReportsAGap() {
+    ChangeBuffer<String> buffer = new ChangeBuffer<>(4);
+    buffer.add(2, "a");
+    buffer.add(3, "b");
+    buffer.add(3, "c");
+    buffer.add(5, "d");
+    assertEquals(new ChangeBuffer.Batch<>(List.of("a", "b", "c"), 3), buffer.readChanges(1, 9, 2));
+    assertEquals(new ChangeBuffer.Batch<>(List.of("b", "c"), 4), buffer.readChanges(2, 4, 10));
+    buffer.add(6, "e");
+    assertNull(buffer.readChanges(1, 9, 10));
+    assertEquals(4, buffer.readChanges(2, 9, 10).changes().size());
+    buffer.discardThrough(6);
+    assertNull(buffer.readChanges(5, 9, 10));
+  }
+}
