@@ -26,10 +26,15 @@ final class Replies {
         observer.onNext(value);
         observer.onCompleted();
       } else {
-        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-        observer.onError(cause instanceof NetquorumException error ? error.toStatusException() : cause);
+        sendError(observer, failure);
       }
     });
+  }
+
+  /** Sends the failure of a future. */
+  static void sendError(StreamObserver<?> observer, Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    observer.onError(cause instanceof NetquorumException error ? error.toStatusException() : cause);
   }
 
   /** Runs {@code work} on {@code thread}, and returns the future that it is to complete. */

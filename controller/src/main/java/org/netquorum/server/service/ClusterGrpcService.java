@@ -1,0 +1,78 @@
+package org.netquorum.server.service;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.netquorum.model.Member;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.api.AcceptDisksRequest;
+import org.netquorum.api.AddControllerRequest;
+import org.netquorum.api.BackupChunk;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.Done;
+import org.netquorum.api.DrainRequest;
+import org.netquorum.api.DrainResponse;
+import org.netquorum.api.ExportBackupRequest;
+import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.RemoveControllerRequest;
+
+/** The API of the cluster's status and lifecycle. */
+public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
+  private final Scheduler logThread;
+  private final StatusReporter status;
+  private final Lifecycle lifecycle;
+  private final BackupExporter backups;
+
+  public ClusterGrpcService(Scheduler logThread, StatusReporter status, Lifecycle lifecycle, BackupExporter backups) {
+    this.logThread = logThread;
+    this.status = status;
+    this.lifecycle = lifecycle;
+    this.backups = backups;
+  }
+
+  @Override
+  public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
+    Replies.reply(observer, () -> CompletableFuture.supplyAsync(status::getStatus, logThread));
+  }
+
+  @Override
+  public void addController(AddControllerRequest request, StreamObserver<Done> observer) {
+    runOperation(observer, () -> lifecycle.addMember(new Member(parseId(request.getId()), Arguments.checkName("region", request.getRegion()), Arguments.checkName("host", request.getHost()), checkPort("peer_port", request.getPeerPort()), checkPort("api_port", request.getApiPort()), checkPort("openflow_port", request.getOpenflowPort()))));
+  }
+
+  @Override
+  public void removeController(RemoveControllerRequest request, StreamObserver<Done> observer) {
+    runOperation(observer, () -> lifecycle.removeMember(parseId(request.getId())));
+  }
+
+  @Override
+  public void acceptDisks(AcceptDisksRequest request, StreamObserver<Done> observer) { runOperation(observer, lifecycle::acceptDisks); }
+
+  @Override
+  public void drain(DrainRequest request, StreamObserver<DrainResponse> observer) {
+    Replies.reply(observer, () -> CompletableFuture.supplyAsync(() -> lifecycle.setDraining(!request.getCancel()), logThread));
+  }
+
+  @Override
+  public void exportBackup(ExportBackupRequest request, StreamObserver<BackupChunk> observer) {
+    backups.exportBackup((ServerCallStreamObserver<BackupChunk>) observer);
+  }
+
+  private void runOperation(StreamObserver<Done> observer, Supplier<CompletableFuture<Void>> operation) {
+    Replies.reply(observer, () -> CompletableFuture.supplyAsync(operation, logThread).thenCompose(Function.identity()).thenApply(_ -> Done.getDefaultInstance()));
+  }
+
+  private static int parseId(String id) {
+    try {
+      return Member.parseId(id);
+    } catch (IllegalArgumentException e) {
+      throw Arguments.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static int checkPort(String field, int port) { return (int) Arguments.checkRange(field, port, 1, 65_535); }
+}

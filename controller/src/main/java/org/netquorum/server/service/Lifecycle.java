@@ -1,0 +1,74 @@
+package org.netquorum.server.service;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.LogAdministration;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.api.DrainResponse;
+
+/** Membership changes and draining. Log thread only. */
+public final class Lifecycle {
+  private final ReplicatedLog log;
+  private final LogAdministration administration;
+  private final PeerHealth health;
+  private final OwnershipManager ownership;
+  private boolean isDraining;
+
+  public Lifecycle(Scheduler logThread, ReplicatedLog log, LogAdministration administration, PeerHealth health, OwnershipManager ownership) {
+    this.log = log;
+    this.administration = administration;
+    this.health = health;
+    this.ownership = ownership;
+    logThread.repeat(500_000_000L, this::yieldLeadership);
+  }
+
+  /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
+  CompletableFuture<Void> addMember(Member added) {
+    List<Member> members = new ArrayList<>();
+    for (Member member : log.getMembers()) {
+      if (member.equals(added)) {
+        continue;
+      }
+      if (member.id() == added.id() || (member.host().equals(added.host()) && member.peerPort() == added.peerPort())) {
+        throw new NetquorumException(Reason.ALREADY_EXISTS, "controller " + Member.formatId(member.id()) + " already has id " + Member.formatId(added.id()) + " or host \"" + added.host() + "\" with peer_port " + added.peerPort());
+      }
+      members.add(member);
+    }
+    members.add(added);
+    return administration.changeMembers(members);
+  }
+
+  CompletableFuture<Void> removeMember(int id) {
+    List<Member> remaining = log.getMembers().stream().filter(member -> member.id() != id).toList();
+    if (remaining.size() == log.getMembers().size()) {
+      throw new NetquorumException(Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
+    }
+    long liveCount = remaining.stream().filter(member -> health.isAlive(member.id())).count();
+    if (liveCount <= remaining.size() / 2) {
+      throw Arguments.createError("without id " + Member.formatId(id) + ", " + liveCount + " of " + remaining.size() + " controllers answer, which is no majority");
+    }
+    return administration.changeMembers(remaining);
+  }
+
+  CompletableFuture<Void> acceptDisks() { return administration.acceptDisks(); }
+
+  DrainResponse setDraining(boolean draining) {
+    isDraining = draining;
+    ownership.setDraining(draining);
+    return DrainResponse.newBuilder().setLeader(log.getLeaderId() == log.getLocalId()).setOwnedSwitchCount(ownership.getOwnedSwitchCount()).build();
+  }
+
+  private void yieldLeadership() {
+    if (isDraining && log.getLeaderId() == log.getLocalId()) {
+      administration.getStatus().confirmedIds().stream().filter(id -> id != log.getLocalId() && health.isAlive(id)).min(Comparator.comparingLong(health::getRoundTripNanos)).ifPresent(administration::transferLeadership);
+    }
+  }
+}

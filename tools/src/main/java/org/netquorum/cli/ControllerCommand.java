@@ -1,0 +1,23 @@
+package org.netquorum.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.netquorum.server.Controller;
+import org.netquorum.transport.LinkConditions;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one controller until its process is stopped. */
+@Command(name = "controller", description = "Runs one controller.")
+final class ControllerCommand implements Callable<Integer> {
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The controller's config.json, written by init.")
+  private Path configFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Controller.start(ConfigFile.read(configFile), LinkConditions.NONE);
+    Thread.currentThread().join();
+    return 0;
+  }
+}
