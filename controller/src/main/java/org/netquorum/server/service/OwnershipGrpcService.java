@@ -1,0 +1,59 @@
+package org.netquorum.server.service;
+
+import io.grpc.stub.StreamObserver;
+import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.OwnerEvents;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.SwitchOwner;
+import org.netquorum.api.WatchOwnersRequest;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.ownership.OwnerReader;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.server.watch.OwnerFeed;
+
+/** Serves reads and watches of switch owners. */
+public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipServiceImplBase {
+  private final Scheduler logThread;
+  private final OwnerReader reader;
+  private final OwnerFeed feed;
+
+  public OwnershipGrpcService(
+      Scheduler logThread,
+      ReplicatedLog log,
+      OwnerTable owners,
+      ReservationTable reservations,
+      OwnerFeed feed) {
+    this.logThread = logThread;
+    this.feed = feed;
+    reader = new OwnerReader(logThread, log, owners, reservations);
+  }
+
+  @Override
+  public void getOwner(GetOwnerRequest request, StreamObserver<SwitchOwner> observer) {
+    Replies.reply(
+        observer,
+        () -> {
+          String switchId = Arguments.checkName("id", request.getId());
+          return Replies.<Owner>submit(logThread, reply -> reader.readOwner(switchId, reply))
+              .thenApply(owner -> encodeOwner(switchId, owner));
+        });
+  }
+
+  @Override
+  public void watchOwners(WatchOwnersRequest request, StreamObserver<OwnerEvents> observer) {
+    feed.startWatch(request.getResumeIndex(), observer);
+  }
+
+  private static SwitchOwner encodeOwner(String switchId, Owner owner) {
+    return SwitchOwner.newBuilder()
+        .setSwitch(switchId)
+        .setController(Member.formatId(owner.controllerId()))
+        .setEpoch(owner.epoch())
+        .build();
+  }
+}
