@@ -1,5 +1,12 @@
 package org.netquorum.client;
 
+import org.netquorum.api.ExportBackupRequest;
+import org.netquorum.api.BackupChunk;
+import io.grpc.StatusRuntimeException;
+import java.util.Iterator;
+import io.grpc.Channel;
+import java.io.IOException;
+import java.io.OutputStream;
 import io.grpc.MethodDescriptor;
 import java.net.URI;
 import java.time.Duration;
@@ -303,6 +310,20 @@ public final class NetquorumClient implements AutoCloseable {
                 ? request
                 : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
         consumer);
+  }
+
+  /** Writes a backup of the cluster to {@code output}. It is not retried, and is incomplete after a failure. */
+  public void exportBackup(OutputStream output) throws IOException {
+    URI readyUrl = await(call(ReservationServiceGrpc.getListReservationsMethod(), ListReservationsRequest.newBuilder().setPageSize(1).build())).controllerUrl();
+    Channel channel = withController(readyUrl).settings.selector().selectEndpoint(null).getChannel();
+    try {
+      Iterator<BackupChunk> chunks = ClusterServiceGrpc.newBlockingStub(channel).withDeadlineAfter(Duration.ofMinutes(10)).exportBackup(ExportBackupRequest.getDefaultInstance());
+      while (chunks.hasNext()) {
+        chunks.next().getData().writeTo(output);
+      }
+    } catch (StatusRuntimeException failure) {
+      throw NetquorumException.fromThrowable(failure);
+    }
   }
 
   /**

@@ -1,5 +1,16 @@
 package org.netquorum.server;
 
+import org.netquorum.server.service.OwnershipGrpcService;
+import org.netquorum.server.service.ViewEndpoint;
+import org.netquorum.server.api.ApiServer;
+import org.netquorum.security.TlsContexts;
+import org.netquorum.storage.FileLogStorage;
+import org.netquorum.southbound.Southbound;
+import org.netquorum.view.NetworkView;
+import org.netquorum.ownership.OwnershipManager;
+import org.netquorum.ownership.OwnershipStateMachine;
+import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.ConsensusModule;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.List;

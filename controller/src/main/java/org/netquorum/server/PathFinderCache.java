@@ -1,5 +1,6 @@
 package org.netquorum.server;
 
+import org.netquorum.routing.PathFinders;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.netquorum.model.Inventory;

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.netquorum.routing.PathFinders;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,5 +1,6 @@
 package org.netquorum.cli;
 
+import org.netquorum.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.netquorum.server.Controller;

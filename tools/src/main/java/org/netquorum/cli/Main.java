@@ -29,7 +29,7 @@ public final class Main {
           DemoCommand.class,
           LocalCommand.class,
           EmulatorCommand.class,
-          VerifyCommand.class,
+          VerifyCommand.class, ControllerCommand.class, LifecycleCommands.AddController.class, LifecycleCommands.RemoveController.class, LifecycleCommands.Drain.class, LifecycleCommands.AcceptDisks.class, LifecycleCommands.SaveBackup.class,
           // Client commands.
           TraceCommand.class,
           ReservationCommands.Reserve.class,

@@ -1,5 +1,6 @@
 package org.netquorum.local;
 
+import org.netquorum.server.Controller;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.netquorum.config.ConfigFile;
@@ -22,7 +23,7 @@ public final class LocalController {
     try {
       Path directory = Path.of(arguments[0]);
       ControllerConfig config = ConfigFile.read(getConfigFile(directory, arguments[1]));
-      createConditions(directory, config);
+      Controller.start(config, createConditions(directory, config));
       Thread.currentThread().join();
     } catch (IOException | InterruptedException | RuntimeException failure) {
       LoggerFactory.getLogger(LocalController.class).error("cannot start the controller", failure);

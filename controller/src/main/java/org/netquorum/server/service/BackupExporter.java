@@ -1,5 +1,6 @@
 package org.netquorum.server.service;
 
+import org.netquorum.ownership.OwnershipStateMachine;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
@@ -24,10 +25,10 @@ public final class BackupExporter {
   private final ReplicatedLog log;
   private final ReservationReader reader;
   private final ReservationStateMachine reservations;
-  private final OwnerTable owners;
+  private final OwnershipStateMachine owners;
   private final Semaphore permit = new Semaphore(1);
 
-  public BackupExporter(Scheduler logThread, ReplicatedLog log, ReservationReader reader, ReservationStateMachine reservations, OwnerTable owners) {
+  public BackupExporter(Scheduler logThread, ReplicatedLog log, ReservationReader reader, ReservationStateMachine reservations, OwnershipStateMachine owners) {
     this.logThread = logThread;
     this.log = log;
     this.reader = reader;
@@ -53,8 +54,8 @@ public final class BackupExporter {
   }
 
   private Backup captureBackup() {
-    long maxEpoch = IntStream.range(0, reservations.getInventory().getSwitchCount()).mapToLong(index -> owners.getOwner(index).epoch()).max().orElse(0);
-    return new Backup(log.getAppliedIndex(), maxEpoch, reservations.captureSnapshot());
+    
+    return new Backup(log.getAppliedIndex(), owners.getMaxEpoch(), reservations.captureSnapshot());
   }
 
   private static void sendBackup(Backup backup, ServerCallStreamObserver<BackupChunk> stream) {

@@ -1,5 +1,6 @@
 package org.netquorum.server.service;
 
+import org.netquorum.ownership.OwnershipManager;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

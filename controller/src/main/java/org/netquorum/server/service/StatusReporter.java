@@ -1,5 +1,8 @@
 package org.netquorum.server.service;
 
+import org.netquorum.southbound.Southbound;
+import org.netquorum.view.NetworkView;
+import org.netquorum.consensus.ConsensusModule;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.netquorum.config.ControllerConfig;
