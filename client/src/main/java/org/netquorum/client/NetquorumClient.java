@@ -1,23 +1,23 @@
 package org.netquorum.client;
 
-import org.netquorum.api.ExportBackupRequest;
-import org.netquorum.api.BackupChunk;
-import io.grpc.StatusRuntimeException;
-import java.util.Iterator;
 import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.OutputStream;
-import io.grpc.MethodDescriptor;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.netquorum.api.BackupChunk;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetQuorumsRequest;
@@ -312,12 +312,24 @@ public final class NetquorumClient implements AutoCloseable {
         consumer);
   }
 
-  /** Writes a backup of the cluster to {@code output}. It is not retried, and is incomplete after a failure. */
+  /**
+   * Writes a backup of the cluster to {@code output}. It is not retried, and is incomplete after a
+   * failure.
+   */
   public void exportBackup(OutputStream output) throws IOException {
-    URI readyUrl = await(call(ReservationServiceGrpc.getListReservationsMethod(), ListReservationsRequest.newBuilder().setPageSize(1).build())).controllerUrl();
-    Channel channel = withController(readyUrl).settings.selector().selectEndpoint(null).getChannel();
+    URI readyUrl =
+        await(
+                call(
+                    ReservationServiceGrpc.getListReservationsMethod(),
+                    ListReservationsRequest.newBuilder().setPageSize(1).build()))
+            .controllerUrl();
+    Channel channel =
+        withController(readyUrl).settings.selector().selectEndpoint(null).getChannel();
     try {
-      Iterator<BackupChunk> chunks = ClusterServiceGrpc.newBlockingStub(channel).withDeadlineAfter(Duration.ofMinutes(10)).exportBackup(ExportBackupRequest.getDefaultInstance());
+      Iterator<BackupChunk> chunks =
+          ClusterServiceGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(Duration.ofMinutes(10))
+              .exportBackup(ExportBackupRequest.getDefaultInstance());
       while (chunks.hasNext()) {
         chunks.next().getData().writeTo(output);
       }

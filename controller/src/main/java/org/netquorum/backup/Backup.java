@@ -1,16 +1,16 @@
 package org.netquorum.backup;
 
 import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.netquorum.consensus.StateMachine;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.netquorum.consensus.StateMachine;
 
 /**
  * The content of a backup file: a gzip stream, which has its own checksum, of the magic number, the

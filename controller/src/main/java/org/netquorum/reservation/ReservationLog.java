@@ -33,10 +33,12 @@ final class ReservationLog {
     this.log = log;
     this.scheduler = scheduler;
     lastReadyNanos = scheduler.getNanos() - LEADER_TIMEOUT_NANOS;
-    scheduler.repeat(100_000_000L, () -> {
-      expectsLeader();
-      expireReads();
-    });
+    scheduler.repeat(
+        100_000_000L,
+        () -> {
+          expectsLeader();
+          expireReads();
+        });
   }
 
   static NetquorumException createNoQuorumError() {
@@ -98,7 +100,9 @@ final class ReservationLog {
 
   /** Fails the reads whose state the write quorum has not acknowledged in time. */
   private void expireReads() {
-    while (!reads.isEmpty() && (reads.peek().reply().isDone() || reads.peek().deadlineNanos() <= scheduler.getNanos())) {
+    while (!reads.isEmpty()
+        && (reads.peek().reply().isDone()
+            || reads.peek().deadlineNanos() <= scheduler.getNanos())) {
       CompletableFuture<?> reply = reads.remove().reply();
       if (!reply.isDone()) {
         reply.completeExceptionally(createNoQuorumError());

@@ -1,18 +1,10 @@
 package org.netquorum.server;
 
-import org.netquorum.server.service.OwnershipGrpcService;
-import org.netquorum.server.service.ViewEndpoint;
-import org.netquorum.server.api.ApiServer;
-import org.netquorum.security.TlsContexts;
-import org.netquorum.storage.FileLogStorage;
-import org.netquorum.southbound.Southbound;
-import org.netquorum.view.NetworkView;
-import org.netquorum.ownership.OwnershipManager;
-import org.netquorum.ownership.OwnershipStateMachine;
-import org.netquorum.consensus.ConsensusOptions;
-import org.netquorum.consensus.ConsensusModule;
 import io.grpc.BindableService;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -20,34 +12,42 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.consensus.ConsensusModule;
+import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.LogStorage;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
+import org.netquorum.ownership.OwnershipManager;
+import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.security.TlsContexts;
+import org.netquorum.server.api.ApiServer;
 import org.netquorum.server.service.BackupExporter;
 import org.netquorum.server.service.ClusterGrpcService;
 import org.netquorum.server.service.InventoryGrpcService;
 import org.netquorum.server.service.Lifecycle;
+import org.netquorum.server.service.OwnershipGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.server.service.ReservationGrpcService;
 import org.netquorum.server.service.StatusReporter;
+import org.netquorum.server.service.ViewEndpoint;
 import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
+import org.netquorum.southbound.Southbound;
+import org.netquorum.storage.FileLogStorage;
 import org.netquorum.transport.EventLoopScheduler;
 import org.netquorum.transport.LinkConditions;
 import org.netquorum.transport.PeerNetwork;
+import org.netquorum.view.NetworkView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.net.InetSocketAddress;
-import java.security.SecureRandom;
-import org.netquorum.config.ControllerConfig.Credentials;
 
 /**
- * One controller: creates its threads and parts, and connects them. A controller stops only with its
- * process, since everything that it acknowledged is already durable.
+ * One controller: creates its threads and parts, and connects them. A controller stops only with
+ * its process, since everything that it acknowledged is already durable.
  */
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
@@ -63,7 +63,8 @@ public final class Controller {
   private final ControllerConfig config;
   private final EventLoopScheduler logThread;
   private final EventLoopScheduler switchThread;
-  private final ExecutorService backgroundPool = Executors.newFixedThreadPool(2, Thread.ofPlatform().name("background-", 1).factory());
+  private final ExecutorService backgroundPool =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("background-", 1).factory());
   private final PeerNetwork network;
   private final ConsensusModule log;
   private final ReservationStateMachine reservationState;
@@ -76,45 +77,121 @@ public final class Controller {
   private final StatusReporter status;
   private final List<BindableService> services;
 
-  /** Returns once all three listeners are bound; the controller then catches up in the background. */
+  /**
+   * Returns once all three listeners are bound; the controller then catches up in the background.
+   */
   public static void start(ControllerConfig config, LinkConditions conditions) throws IOException {
     EventLoopScheduler logThread = new EventLoopScheduler("log");
     EventLoopScheduler switchThread = new EventLoopScheduler("switch");
     Credentials credentials = config.credentials();
-    PeerNetwork network = new PeerNetwork(config.clusterId(), config.id(), logThread, switchThread, credentials == null ? null : TlsContexts.createPeerServer(credentials), credentials == null ? null : TlsContexts.createPeerClient(credentials), conditions);
-    LogStorage storage = FileLogStorage.open(config.dataDirectory(), config.clusterId(), config.id(), logThread);
-    CompletableFuture.supplyAsync(() -> new Controller(config, logThread, switchThread, network, storage), logThread).join().listen();
+    PeerNetwork network =
+        new PeerNetwork(
+            config.clusterId(),
+            config.id(),
+            logThread,
+            switchThread,
+            credentials == null ? null : TlsContexts.createPeerServer(credentials),
+            credentials == null ? null : TlsContexts.createPeerClient(credentials),
+            conditions);
+    LogStorage storage =
+        FileLogStorage.open(config.dataDirectory(), config.clusterId(), config.id(), logThread);
+    CompletableFuture.supplyAsync(
+            () -> new Controller(config, logThread, switchThread, network, storage), logThread)
+        .join()
+        .listen();
   }
 
   /** Runs on the log thread. */
-  private Controller(ControllerConfig config, EventLoopScheduler logThread, EventLoopScheduler switchThread, PeerNetwork network, LogStorage storage) {
+  private Controller(
+      ControllerConfig config,
+      EventLoopScheduler logThread,
+      EventLoopScheduler switchThread,
+      PeerNetwork network,
+      LogStorage storage) {
     this.config = config;
     this.logThread = logThread;
     this.switchThread = switchThread;
     this.network = network;
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     PeerHealth health = network.getHealth();
-    log = new ConsensusModule(ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks()), logThread, network.openChannel(logThread, CONSENSUS_TOPIC), health, storage, random.split());
+    log =
+        new ConsensusModule(
+            ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks()),
+            logThread,
+            network.openChannel(logThread, CONSENSUS_TOPIC),
+            health,
+            storage,
+            random.split());
     readiness = new Readiness(log, logThread);
     reservationState = new ReservationStateMachine(config.id());
-    view = new NetworkView(config.getLocalMember(), log::getMembers, reservationState::getInventory, health, network.openChannel(switchThread, VIEW_TOPIC), switchThread, random.split(), this::requestPortStatistics);
+    view =
+        new NetworkView(
+            config.getLocalMember(),
+            log::getMembers,
+            reservationState::getInventory,
+            health,
+            network.openChannel(switchThread, VIEW_TOPIC),
+            switchThread,
+            random.split(),
+            this::requestPortStatistics);
 
     PathFinderCache pathFinders = new PathFinderCache(backgroundPool);
     reservationState.addListener(pathFinders);
-    Executor searchPool = Executors.newFixedThreadPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Thread.ofPlatform().name("search-", 1).factory());
-    reservations = new ReservationManager(log, reservationState, logThread, network.openChannel(logThread, INSTALL_NOTICE_TOPIC), health, new ReservationManager.Routing(pathFinders, view.getLinkStates(), task -> searchPool.execute(() -> logThread.runGuarded(task))), backgroundPool, random.split());
-    ownership = new OwnershipManager(logThread, log, ownershipState, reservationState, network.openChannel(logThread, OWNERSHIP_TOPIC), health);
-    southbound = new Southbound(logThread, switchThread, log, reservationState, ownershipState, network.openChannel(switchThread, HOP_TOPIC), reservations.getInstallListener(), ownership, view.getObserver());
-    status = new StatusReporter(config, log, health, reservationState, ownershipState, view, southbound);
+    Executor searchPool =
+        Executors.newFixedThreadPool(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+            Thread.ofPlatform().name("search-", 1).factory());
+    reservations =
+        new ReservationManager(
+            log,
+            reservationState,
+            logThread,
+            network.openChannel(logThread, INSTALL_NOTICE_TOPIC),
+            health,
+            new ReservationManager.Routing(
+                pathFinders,
+                view.getLinkStates(),
+                task -> searchPool.execute(() -> logThread.runGuarded(task))),
+            backgroundPool,
+            random.split());
+    ownership =
+        new OwnershipManager(
+            logThread,
+            log,
+            ownershipState,
+            reservationState,
+            network.openChannel(logThread, OWNERSHIP_TOPIC),
+            health);
+    southbound =
+        new Southbound(
+            logThread,
+            switchThread,
+            log,
+            reservationState,
+            ownershipState,
+            network.openChannel(switchThread, HOP_TOPIC),
+            reservations.getInstallListener(),
+            ownership,
+            view.getObserver());
+    status =
+        new StatusReporter(config, log, health, reservationState, ownershipState, view, southbound);
     services = createServices();
 
-    log.addListener(new ReplicatedLog.Listener() {
-      @Override
-      public void onMembersChanged(List<Member> members) { network.setMembers(members); }
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onMembersChanged(List<Member> members) {
+            network.setMembers(members);
+          }
 
-      @Override
-      public void onLeaderChanged() { LOG.info("{} leads term {}", Member.formatId(log.getLeaderId()), log.getAdministration().getStatus().term()); }
-    });
+          @Override
+          public void onLeaderChanged() {
+            LOG.info(
+                "{} leads term {}",
+                Member.formatId(log.getLeaderId()),
+                log.getAdministration().getStatus().term());
+          }
+        });
     log.start(reservationState, ownershipState);
     view.start();
     ownership.start();
@@ -122,26 +199,57 @@ public final class Controller {
   }
 
   private List<BindableService> createServices() {
-    ReservationFeed reservationFeed = new ReservationFeed(logThread, log, reservationState, ReservationEncoder::encodeReservation);
-    Lifecycle lifecycle = new Lifecycle(logThread, log, log.getAdministration(), network.getHealth(), ownership);
+    ReservationFeed reservationFeed =
+        new ReservationFeed(
+            logThread, log, reservationState, ReservationEncoder::encodeReservation);
+    Lifecycle lifecycle =
+        new Lifecycle(logThread, log, log.getAdministration(), network.getHealth(), ownership);
     return List.of(
         new ReservationGrpcService(logThread, reservations, reservationFeed, backgroundPool),
         new InventoryGrpcService(logThread, reservations, backgroundPool),
-        new OwnershipGrpcService(logThread, log, ownershipState, reservationState, new OwnerFeed(logThread, log, ownershipState, reservationState)),
+        new OwnershipGrpcService(
+            logThread,
+            log,
+            ownershipState,
+            reservationState,
+            new OwnerFeed(logThread, log, ownershipState, reservationState)),
         new ViewEndpoint(view, readiness::hasCaughtUp, backgroundPool),
-        new ClusterGrpcService(logThread, status, lifecycle, new BackupExporter(logThread, log, reservations.getReader(), reservationState, ownershipState)));
+        new ClusterGrpcService(
+            logThread,
+            status,
+            lifecycle,
+            new BackupExporter(
+                logThread, log, reservations.getReader(), reservationState, ownershipState)));
   }
 
-  private void requestPortStatistics(int switchIndex) { southbound.requestPortStatistics(switchIndex); }
+  private void requestPortStatistics(int switchIndex) {
+    southbound.requestPortStatistics(switchIndex);
+  }
 
   private void listen() throws IOException {
     Member local = config.getLocalMember();
     Credentials credentials = config.credentials();
     network.start(config.bindAddress(), local.peerPort());
     network.setMembers(log.getMembers());
-    southbound.listen(switchThread.getEventLoop(), new InetSocketAddress(config.bindAddress(), local.openflowPort()), credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
+    southbound.listen(
+        switchThread.getEventLoop(),
+        new InetSocketAddress(config.bindAddress(), local.openflowPort()),
+        credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
     PrometheusMeterRegistry registry = StatusMetrics.createRegistry(logThread, status);
-    new ApiServer(config.bindAddress(), local.apiPort(), credentials, services, registry, readiness::isReady).start();
-    LOG.info("{} listens on {}: peers {}, API {}, OpenFlow {}", Member.formatId(local.id()), config.bindAddress(), local.peerPort(), local.apiPort(), local.openflowPort());
+    new ApiServer(
+            config.bindAddress(),
+            local.apiPort(),
+            credentials,
+            services,
+            registry,
+            readiness::isReady)
+        .start();
+    LOG.info(
+        "{} listens on {}: peers {}, API {}, OpenFlow {}",
+        Member.formatId(local.id()),
+        config.bindAddress(),
+        local.peerPort(),
+        local.apiPort(),
+        local.openflowPort());
   }
 }

@@ -1,21 +1,27 @@
 package org.netquorum.server;
 
-import org.netquorum.routing.PathFinders;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.routing.PathFinder;
+import org.netquorum.routing.PathFinders;
 
-/** Provides the path finder of an inventory version: an unindexed one until the indexed one is built. */
+/**
+ * Provides the path finder of an inventory version: an unindexed one until the indexed one is
+ * built.
+ */
 final class PathFinderCache implements Function<Inventory, PathFinder>, ReservationTable.Listener {
   private record Entry(Inventory inventory, PathFinder finder) {}
 
   private final Executor backgroundPool;
-  private volatile Entry newest = new Entry(Inventory.EMPTY, PathFinders.createUnindexed(Inventory.EMPTY));
+  private volatile Entry newest =
+      new Entry(Inventory.EMPTY, PathFinders.createUnindexed(Inventory.EMPTY));
   private volatile Inventory requested = Inventory.EMPTY;
 
-  PathFinderCache(Executor backgroundPool) { this.backgroundPool = backgroundPool; }
+  PathFinderCache(Executor backgroundPool) {
+    this.backgroundPool = backgroundPool;
+  }
 
   @Override
   public void onInventoryChanged(Inventory inventory) {

@@ -14,16 +14,23 @@ final class Readiness {
 
   Readiness(ReplicatedLog log, Scheduler logThread) {
     logThread.repeat(50_000_000L, () -> update(log));
-    log.addListener(new ReplicatedLog.Listener() {
-      @Override
-      public void onProgress() { update(log); }
-    });
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onProgress() {
+            update(log);
+          }
+        });
   }
 
-  boolean isReady() { return ready; }
+  boolean isReady() {
+    return ready;
+  }
 
   /** Returns whether the log has been ready since boot. */
-  boolean hasCaughtUp() { return caughtUp; }
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
 
   private void update(ReplicatedLog log) {
     if (log.isReady() != ready) {

@@ -1,45 +1,58 @@
 package org.netquorum.server;
 
-import java.util.Map;
-import org.netquorum.model.Scheduler;
-import org.netquorum.server.service.StatusReporter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
+import org.netquorum.model.Scheduler;
+import org.netquorum.server.service.StatusReporter;
 
-/** Exports the status as Prometheus gauges. A scrape reads a copy that is at most one second old. */
+/**
+ * Exports the status as Prometheus gauges. A scrape reads a copy that is at most one second old.
+ */
 final class StatusMetrics {
-  private static final Map<String, ToDoubleFunction<ClusterStatus>> GAUGES = Map.ofEntries(
-      Map.entry("ready", status -> status.getReady() ? 1 : 0),
-      Map.entry("leader", status -> status.getLeader().equals(status.getController()) ? 1 : 0),
-      Map.entry("term", ClusterStatus::getTerm),
-      Map.entry("applied_index", ClusterStatus::getAppliedIndex),
-      Map.entry("controllers", ClusterStatus::getControllersCount),
-      Map.entry("controllers_alive", status -> (double) status.getControllersList().stream().filter(ControllerStatus::getAlive).count()),
-      Map.entry("switches", ClusterStatus::getSwitchCount),
-      Map.entry("switches_owned", ClusterStatus::getOwnedSwitchCount),
-      Map.entry("switches_reconciled_here", ClusterStatus::getReconciledSwitchCount),
-      Map.entry("links", ClusterStatus::getLinkCount),
-      Map.entry("links_fresh", ClusterStatus::getFreshLinkCount),
-      Map.entry("reservations", ClusterStatus::getReservationCount),
-      Map.entry("reservations_down", ClusterStatus::getDownReservationCount),
-      Map.entry("reservations_pending", ClusterStatus::getPendingReservationCount),
-      Map.entry("view_age_seconds", status -> status.getViewAgeMs() / 1000),
-      Map.entry("problems", ClusterStatus::getProblemsCount));
+  private static final Map<String, ToDoubleFunction<ClusterStatus>> GAUGES =
+      Map.ofEntries(
+          Map.entry("ready", status -> status.getReady() ? 1 : 0),
+          Map.entry("leader", status -> status.getLeader().equals(status.getController()) ? 1 : 0),
+          Map.entry("term", ClusterStatus::getTerm),
+          Map.entry("applied_index", ClusterStatus::getAppliedIndex),
+          Map.entry("controllers", ClusterStatus::getControllersCount),
+          Map.entry(
+              "controllers_alive",
+              status ->
+                  (double)
+                      status.getControllersList().stream()
+                          .filter(ControllerStatus::getAlive)
+                          .count()),
+          Map.entry("switches", ClusterStatus::getSwitchCount),
+          Map.entry("switches_owned", ClusterStatus::getOwnedSwitchCount),
+          Map.entry("switches_reconciled_here", ClusterStatus::getReconciledSwitchCount),
+          Map.entry("links", ClusterStatus::getLinkCount),
+          Map.entry("links_fresh", ClusterStatus::getFreshLinkCount),
+          Map.entry("reservations", ClusterStatus::getReservationCount),
+          Map.entry("reservations_down", ClusterStatus::getDownReservationCount),
+          Map.entry("reservations_pending", ClusterStatus::getPendingReservationCount),
+          Map.entry("view_age_seconds", status -> status.getViewAgeMs() / 1000),
+          Map.entry("problems", ClusterStatus::getProblemsCount));
 
   private StatusMetrics() {}
 
   static PrometheusMeterRegistry createRegistry(Scheduler logThread, StatusReporter reporter) {
-    AtomicReference<ClusterStatus> latest = new AtomicReference<>(ClusterStatus.getDefaultInstance());
-    logThread.execute(() -> logThread.repeat(1_000_000_000L, () -> latest.set(reporter.getStatus())));
+    AtomicReference<ClusterStatus> latest =
+        new AtomicReference<>(ClusterStatus.getDefaultInstance());
+    logThread.execute(
+        () -> logThread.repeat(1_000_000_000L, () -> latest.set(reporter.getStatus())));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    GAUGES.forEach((name, getValue) -> Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get())).register(registry));
+    GAUGES.forEach((name, getValue) ->
+        Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))
+            .register(registry));
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     return registry;

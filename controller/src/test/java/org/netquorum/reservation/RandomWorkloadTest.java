@@ -1,5 +1,9 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,19 +14,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random writes, failures and delayed duplicates, with bookings compared to a naive recount. */
 class RandomWorkloadTest {
@@ -30,24 +27,42 @@ class RandomWorkloadTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void bookingsStayExactAndASnapshotContinuesIdentically(long seed) throws IOException {
     Random random = new Random(seed);
-    String[] links = IntStream.range(0, 16).mapToObj(index -> "s" + index % 8 + " s" + (index + 1 + index / 8) % 8 + " 500 " + (1 + random.nextInt(20))).toArray(String[]::new);
+    String[] links =
+        IntStream.range(0, 16)
+            .mapToObj(index ->
+                "s"
+                    + index % 8
+                    + " s"
+                    + (index + 1 + index / 8) % 8
+                    + " 500 "
+                    + (1 + random.nextInt(20)))
+            .toArray(String[]::new);
     ScriptedCluster cluster = new ScriptedCluster(links);
     int maxCount = 0;
     for (int step = 0; step < 3000; step++) {
       String id = "r" + random.nextInt(40);
       int source = random.nextInt(8);
       switch (random.nextInt(10)) {
-        case 0, 1, 2, 3 -> cluster.reserve(1 + random.nextInt(3), id, "s" + source, "s" + (source + 1 + random.nextInt(7)) % 8, 1 + random.nextInt(300));
+        case 0, 1, 2, 3 ->
+            cluster.reserve(
+                1 + random.nextInt(3),
+                id,
+                "s" + source,
+                "s" + (source + 1 + random.nextInt(7)) % 8,
+                1 + random.nextInt(300));
         case 4, 5 -> cluster.resize(id, 1 + random.nextInt(400));
         case 6 -> cluster.release(id);
-        case 7 -> cluster.setLinkState(random.nextInt(16), random.nextInt(4) == 0 ? LinkState.DOWN : LinkState.UP);
+        case 7 ->
+            cluster.setLinkState(
+                random.nextInt(16), random.nextInt(4) == 0 ? LinkState.DOWN : LinkState.UP);
         case 8 -> {
           cluster.confirmsIngress = random.nextBoolean();
           cluster.replicas.get(random.nextInt(3)).withholdsProposals = random.nextInt(4) == 0;
         }
         default -> {
           if (!cluster.withheldProposals.isEmpty()) {
-            cluster.commit(cluster.withheldProposals.get(random.nextInt(cluster.withheldProposals.size())));
+            cluster.commit(
+                cluster.withheldProposals.get(random.nextInt(cluster.withheldProposals.size())));
           }
         }
       }
@@ -55,11 +70,17 @@ class RandomWorkloadTest {
       checkBookings(cluster.getState());
       maxCount = Math.max(maxCount, cluster.getState().getCounts().total());
       if (step % 500 == 0) {
-        cluster.replicas.get(1).state.readSnapshot(new ByteArrayInputStream(writeSnapshot(cluster.getState()))).run();
+        cluster
+            .replicas
+            .get(1)
+            .state
+            .readSnapshot(new ByteArrayInputStream(writeSnapshot(cluster.getState())))
+            .run();
       }
     }
     assertTrue(maxCount > 15, "the workload created only " + maxCount + " reservations");
-    assertArrayEquals(writeSnapshot(cluster.getState()), writeSnapshot(cluster.replicas.get(1).state));
+    assertArrayEquals(
+        writeSnapshot(cluster.getState()), writeSnapshot(cluster.replicas.get(1).state));
 
     cluster.confirmsIngress = true;
     cluster.replicas.forEach(replica -> replica.withholdsProposals = false);
@@ -83,7 +104,9 @@ class RandomWorkloadTest {
       Map<Integer, Long> largestMbps = new HashMap<>();
       for (PathVersion path : record == null ? List.<PathVersion>of() : record.paths()) {
         assertEquals(record.demand().source(), state.getInventory().getSource(path.links()[0]));
-        assertEquals(record.demand().destination(), state.getInventory().getTarget(path.links()[path.links().length - 1]));
+        assertEquals(
+            record.demand().destination(),
+            state.getInventory().getTarget(path.links()[path.links().length - 1]));
         for (int hop = 0; hop < path.links().length; hop++) {
           largestMbps.merge(path.links()[hop], path.bookedMbps(), Math::max);
           assertTrue(labels.add(List.of(path.links()[hop], path.labels()[hop])));

@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.routing.PathFinders;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +14,9 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
+import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
@@ -26,14 +28,12 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.api.Link;
-import org.netquorum.api.Node;
-import org.netquorum.api.Topology;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.routing.PathFinders;
 
 /**
- * Reservation managers in simulated time, over an ideal log. A test decides when
- * proposals arrive, when entries are visible, which links fail and whether ingress switches confirm.
+ * Reservation managers in simulated time, over an ideal log. A test decides when proposals arrive,
+ * when entries are visible, which links fail and whether ingress switches confirm.
  */
 final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
   record Task(long dueNanos, long sequence, Runnable action) {}
@@ -42,7 +42,9 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
   final List<ByteString> withheldProposals = new ArrayList<>();
   boolean confirmsIngress = true;
   long visibleLimit = Long.MAX_VALUE;
-  private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private long nowNanos;
   private long sequence;
@@ -60,37 +62,109 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
     Replica(int id) {
       this.id = id;
       state = new ReservationStateMachine(id);
-      PeerChannel channel = new PeerChannel() {
-        @Override public void send(int controllerId, byte[] message) {
-          execute(() -> { try { replicas.get(controllerId - 1).receiver.receive(id, message); } catch (IOException e) { throw new UncheckedIOException(e); } });
-        }
-        @Override public void setReceiver(Receiver value) { receiver = value; }
-      };
+      PeerChannel channel =
+          new PeerChannel() {
+            @Override
+            public void send(int controllerId, byte[] message) {
+              execute(() -> {
+                try {
+                  replicas.get(controllerId - 1).receiver.receive(id, message);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+            }
+
+            @Override
+            public void setReceiver(Receiver value) {
+              receiver = value;
+            }
+          };
       ScriptedCluster cluster = ScriptedCluster.this;
-      manager = new ReservationManager(this, state, cluster, channel, cluster, new ReservationManager.Routing(PathFinders::createUnindexed, cluster, cluster), cluster, new Random(id));
+      manager =
+          new ReservationManager(
+              this,
+              state,
+              cluster,
+              channel,
+              cluster,
+              new ReservationManager.Routing(PathFinders::createUnindexed, cluster, cluster),
+              cluster,
+              new Random(id));
     }
 
-    @Override public int getLocalId() { return id; }
-    @Override public long getIncarnation() { return 1; }
-    @Override public List<Member> getMembers() { return replicas.stream().map(replica -> new Member(replica.id, "r", "localhost", 0, 0, 0)).toList(); }
-    @Override public int getLeaderId() { return 1; }
-    @Override public boolean isReady() { return ready; }
-    @Override public long getAppliedIndex() { return lastIndex; }
-    @Override public long getVisibleIndex(StateClass stateClass) { return Math.min(lastIndex, visibleLimit); }
-    @Override public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
-      if (withholdsProposals) { withheldProposals.add(command); } else { schedule(5_000_000, () -> commit(command)); }
+    @Override
+    public int getLocalId() {
+      return id;
+    }
+
+    @Override
+    public long getIncarnation() {
+      return 1;
+    }
+
+    @Override
+    public List<Member> getMembers() {
+      return replicas.stream()
+          .map(replica -> new Member(replica.id, "r", "localhost", 0, 0, 0))
+          .toList();
+    }
+
+    @Override
+    public int getLeaderId() {
+      return 1;
+    }
+
+    @Override
+    public boolean isReady() {
+      return ready;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+      return lastIndex;
+    }
+
+    @Override
+    public long getVisibleIndex(StateClass stateClass) {
+      return Math.min(lastIndex, visibleLimit);
+    }
+
+    @Override
+    public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
+      if (withholdsProposals) {
+        withheldProposals.add(command);
+      } else {
+        schedule(5_000_000, () -> commit(command));
+      }
       return Admission.ACCEPTED;
     }
-    @Override public void read(StateClass stateClass, long key, ReadCallback callback) { execute(() -> callback.onComplete(ready)); }
-    @Override public void runWhenVisible(StateClass stateClass, long index, Runnable action) {
-      if (index <= getVisibleIndex(stateClass)) { action.run(); } else { schedule(1_000_000, () -> runWhenVisible(stateClass, index, action)); }
+
+    @Override
+    public void read(StateClass stateClass, long key, ReadCallback callback) {
+      execute(() -> callback.onComplete(ready));
     }
-    @Override public void addListener(Listener listener) {}
+
+    @Override
+    public void runWhenVisible(StateClass stateClass, long index, Runnable action) {
+      if (index <= getVisibleIndex(stateClass)) {
+        action.run();
+      } else {
+        schedule(1_000_000, () -> runWhenVisible(stateClass, index, action));
+      }
+    }
+
+    @Override
+    public void addListener(Listener listener) {}
   }
 
-  /** Each link is "source target capacity_mbps delay_us"; ports equal the link's position plus 1. */
+  /**
+   * Each link is "source target capacity_mbps delay_us"; ports equal the link's position plus 1.
+   */
   ScriptedCluster(String... links) {
-    for (int id = 1; id <= 3; id++) { replicas.add(new Replica(id)); }
+    for (int id = 1; id <= 3; id++) {
+      replicas.add(new Replica(id));
+    }
     repeat(10_000_000, this::confirmIngresses);
     await(loadTopology(createTopology(links)));
   }
@@ -101,10 +175,19 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
     for (String link : links) {
       String[] fields = link.split(" ", -1);
       for (String id : List.of(fields[0], fields[1])) {
-        if (ids.add(id)) { topology.addNodes(Node.newBuilder().setId(id).setDpid(id.hashCode()).setRegion("r")); }
+        if (ids.add(id)) {
+          topology.addNodes(Node.newBuilder().setId(id).setDpid(id.hashCode()).setRegion("r"));
+        }
       }
       int port = topology.getLinksCount() + 1;
-      topology.addLinks(Link.newBuilder().setSource(fields[0]).setTarget(fields[1]).setSourcePort(port).setTargetPort(port).setCapacityMbps(Long.parseLong(fields[2])).setDelayUs(Long.parseLong(fields[3])));
+      topology.addLinks(
+          Link.newBuilder()
+              .setSource(fields[0])
+              .setTarget(fields[1])
+              .setSourcePort(port)
+              .setTargetPort(port)
+              .setCapacityMbps(Long.parseLong(fields[2]))
+              .setDelayUs(Long.parseLong(fields[3])));
     }
     return topology.build();
   }
@@ -123,30 +206,69 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
   private void confirmIngresses() {
     for (ReservationRecord record : getState().copyRecords()) {
       if (confirmsIngress && record != null && !record.isSettled()) {
-        replicas.getLast().manager.getInstallListener().onIngressConfirmed(record.slot(), record.revision());
+        replicas
+            .getLast()
+            .manager
+            .getInstallListener()
+            .onIngressConfirmed(record.slot(), record.revision());
       }
     }
   }
 
-  ReservationStateMachine getState() { return replicas.getFirst().state; }
+  ReservationStateMachine getState() {
+    return replicas.getFirst().state;
+  }
 
-  CompletableFuture<Optional<ReservationView>> submit(int controllerId, Request.Kind kind, String id, long requestId, long bandwidthMbps, WriteRequest.Endpoints endpoints) {
+  CompletableFuture<Optional<ReservationView>> submit(
+      int controllerId,
+      Request.Kind kind,
+      String id,
+      long requestId,
+      long bandwidthMbps,
+      WriteRequest.Endpoints endpoints) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
-    replicas.get(controllerId - 1).manager.submitWrite(new WriteRequest(kind, id, requestId == 0 ? ++sequence + 1000 : requestId, bandwidthMbps, endpoints, true, reply::isCancelled), reply);
+    replicas
+        .get(controllerId - 1)
+        .manager
+        .submitWrite(
+            new WriteRequest(
+                kind,
+                id,
+                requestId == 0 ? ++sequence + 1000 : requestId,
+                bandwidthMbps,
+                endpoints,
+                true,
+                reply::isCancelled),
+            reply);
     return reply;
   }
 
-  CompletableFuture<Optional<ReservationView>> reserve(int controllerId, String id, String source, String destination, long bandwidthMbps) {
-    return submit(controllerId, Request.Kind.RESERVE, id, 0, bandwidthMbps, new WriteRequest.Endpoints(source, destination, 1000, null));
+  CompletableFuture<Optional<ReservationView>> reserve(
+      int controllerId, String id, String source, String destination, long bandwidthMbps) {
+    return submit(
+        controllerId,
+        Request.Kind.RESERVE,
+        id,
+        0,
+        bandwidthMbps,
+        new WriteRequest.Endpoints(source, destination, 1000, null));
   }
 
-  CompletableFuture<Optional<ReservationView>> resize(String id, long bandwidthMbps) { return submit(2, Request.Kind.RESIZE, id, 0, bandwidthMbps, null); }
+  CompletableFuture<Optional<ReservationView>> resize(String id, long bandwidthMbps) {
+    return submit(2, Request.Kind.RESIZE, id, 0, bandwidthMbps, null);
+  }
 
-  CompletableFuture<Optional<ReservationView>> release(String id) { return submit(2, Request.Kind.RELEASE, id, 0, 0, null); }
+  CompletableFuture<Optional<ReservationView>> release(String id) {
+    return submit(2, Request.Kind.RELEASE, id, 0, 0, null);
+  }
 
   <T> T await(CompletableFuture<T> reply) {
-    for (int millis = 0; millis < 20_000 && !reply.isDone(); millis++) { advanceMillis(1); }
-    if (reply.isCompletedExceptionally()) { throw (RuntimeException) reply.exceptionNow(); }
+    for (int millis = 0; millis < 20_000 && !reply.isDone(); millis++) {
+      advanceMillis(1);
+    }
+    if (reply.isCompletedExceptionally()) {
+      throw (RuntimeException) reply.exceptionNow();
+    }
     return reply.resultNow();
   }
 
@@ -160,17 +282,53 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
     nowNanos = endNanos;
   }
 
-  void setLinkState(int linkIndex, LinkState state) { linkStates.put(linkIndex, state); changeCount++; }
+  void setLinkState(int linkIndex, LinkState state) {
+    linkStates.put(linkIndex, state);
+    changeCount++;
+  }
 
   /** Returns the bandwidth booked from source to target on the link with this index. */
-  long getBookedMbps(int linkIndex) { return getState().getBookings().getBookedMbps(2 * linkIndex); }
+  long getBookedMbps(int linkIndex) {
+    return getState().getBookings().getBookedMbps(2 * linkIndex);
+  }
 
-  @Override public long getNanos() { return nowNanos; }
-  @Override public void execute(Runnable task) { schedule(0, task); }
-  @Override public void schedule(long delayNanos, Runnable task) { tasks.add(new Task(nowNanos + delayNanos, ++sequence, task)); }
-  @Override public LinkState getState(int directedLink) { return linkStates.getOrDefault(directedLink / 2, LinkState.UP); }
-  @Override public long getChangeCount() { return changeCount; }
-  @Override public boolean isCurrent() { return true; }
-  @Override public boolean isAlive(int controllerId) { return true; }
-  @Override public long getRoundTripNanos(int controllerId) { return 0; }
+  @Override
+  public long getNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    tasks.add(new Task(nowNanos + delayNanos, ++sequence, task));
+  }
+
+  @Override
+  public LinkState getState(int directedLink) {
+    return linkStates.getOrDefault(directedLink / 2, LinkState.UP);
+  }
+
+  @Override
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public boolean isAlive(int controllerId) {
+    return true;
+  }
+
+  @Override
+  public long getRoundTripNanos(int controllerId) {
+    return 0;
+  }
 }

@@ -1,5 +1,12 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -10,20 +17,15 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.ReservationCounts;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import org.netquorum.reservation.wire.Request;
 
 class WriteScenariosTest {
-  private static final WriteRequest.Endpoints A_TO_B = new WriteRequest.Endpoints("a", "b", 1000, null);
+  private static final WriteRequest.Endpoints A_TO_B =
+      new WriteRequest.Endpoints("a", "b", 1000, null);
 
   // Link 0 is the direct path from a to b; links 1 and 2 are a smaller detour.
-  private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10", "a c 300 20", "c b 300 20");
+  private final ScriptedCluster cluster =
+      new ScriptedCluster("a b 1000 10", "a c 300 20", "c b 300 20");
 
   private NetquorumException assertRefused(Reason expected, CompletableFuture<?> reply) {
     NetquorumException error = assertThrows(NetquorumException.class, () -> cluster.await(reply));
@@ -33,33 +35,61 @@ class WriteScenariosTest {
 
   @Test
   void concurrentRequestsAdmitExactlyAsManyAsFit() {
-    var replies = IntStream.range(0, 30).mapToObj(index -> cluster.reserve(1 + index % 3, "r" + index, "a", "b", 100)).toList();
+    var replies =
+        IntStream.range(0, 30)
+            .mapToObj(index -> cluster.reserve(1 + index % 3, "r" + index, "a", "b", 100))
+            .toList();
     cluster.advanceMillis(1000);
     assertEquals(13, replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count());
-    replies.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(reply -> assertRefused(Reason.NO_CAPACITY, reply));
+    replies.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .forEach(reply -> assertRefused(Reason.NO_CAPACITY, reply));
     assertEquals(1000, cluster.getBookedMbps(0));
     assertEquals(300, cluster.getBookedMbps(1));
   }
 
   @Test
   void delayBoundIsInclusive() {
-    assertRefused(Reason.NO_PATH, cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, new WriteRequest.Endpoints("a", "b", 9, null)));
-    assertTrue(cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, new WriteRequest.Endpoints("a", "b", 10, null))).orElseThrow().installed());
+    assertRefused(
+        Reason.NO_PATH,
+        cluster.submit(
+            1, Request.Kind.RESERVE, "r", 0, 1, new WriteRequest.Endpoints("a", "b", 9, null)));
+    assertTrue(
+        cluster
+            .await(
+                cluster.submit(
+                    1,
+                    Request.Kind.RESERVE,
+                    "r",
+                    0,
+                    1,
+                    new WriteRequest.Endpoints("a", "b", 10, null)))
+            .orElseThrow()
+            .installed());
   }
 
   @Test
   void repeatedReserveReturnsTheSameRecordAndAnotherBodyIsRefused() {
-    long revision = cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
-    assertEquals(revision, cluster.await(cluster.reserve(2, "r", "a", "b", 100)).orElseThrow().record().revision());
+    long revision =
+        cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
+    assertEquals(
+        revision,
+        cluster.await(cluster.reserve(2, "r", "a", "b", 100)).orElseThrow().record().revision());
     assertRefused(Reason.ALREADY_EXISTS, cluster.reserve(3, "r", "a", "b", 101));
     assertEquals(100, cluster.getBookedMbps(0));
   }
 
   @Test
   void identicalMatchOnOneSourceIsRefusedUntilItIsReleased() {
-    var endpoints = new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8));
+    var endpoints =
+        new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8));
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "first", 0, 1, endpoints));
-    assertTrue(assertRefused(Reason.ALREADY_EXISTS, cluster.submit(1, Request.Kind.RESERVE, "second", 0, 1, endpoints)).getMessage().contains("\"first\""));
+    assertTrue(
+        assertRefused(
+                Reason.ALREADY_EXISTS,
+                cluster.submit(1, Request.Kind.RESERVE, "second", 0, 1, endpoints))
+            .getMessage()
+            .contains("\"first\""));
     cluster.await(cluster.release("first"));
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "second", 0, 1, endpoints));
   }
@@ -69,7 +99,8 @@ class WriteScenariosTest {
     cluster.await(cluster.reserve(1, "r", "a", "b", 900));
     assertRefused(Reason.NO_CAPACITY, cluster.resize("r", 1100));
     assertEquals(900, cluster.getBookedMbps(0));
-    assertEquals(1000, cluster.await(cluster.resize("r", 1000)).orElseThrow().record().bandwidthMbps());
+    assertEquals(
+        1000, cluster.await(cluster.resize("r", 1000)).orElseThrow().record().bandwidthMbps());
   }
 
   @Test
@@ -114,7 +145,8 @@ class WriteScenariosTest {
   void attemptsWithOneRequestIdTakeEffectOnce() {
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 12, 0, null));
-    assertRefused(Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    assertRefused(
+        Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     assertNull(cluster.getState().findRecord("r"));
     cluster.await(cluster.reserve(1, "r", "a", "b", 50));
     cluster.await(cluster.submit(3, Request.Kind.RELEASE, "r", 12, 0, null));
@@ -146,7 +178,8 @@ class WriteScenariosTest {
 
   @Test
   void failureMovesWhatFitsAndRepairRestoresTheRest() {
-    IntStream.range(0, 8).forEach(index -> cluster.await(cluster.reserve(1, "r" + index, "a", "b", 100)));
+    IntStream.range(0, 8)
+        .forEach(index -> cluster.await(cluster.reserve(1, "r" + index, "a", "b", 100)));
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(1000);
     assertEquals(new ReservationCounts(8, 5, 0), cluster.getState().getCounts());
@@ -158,7 +191,8 @@ class WriteScenariosTest {
 
   @Test
   void stalenessAndUnreachableSwitchesDoNotRerouteAnInstalledPath() {
-    long revision = cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
+    long revision =
+        cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
     cluster.advanceMillis(200);
     for (LinkState state : List.of(LinkState.STALE, LinkState.UNREACHABLE, LinkState.DAMPED)) {
       cluster.setLinkState(0, state);
@@ -191,14 +225,18 @@ class WriteScenariosTest {
       cluster.await(cluster.release("r"));
       cluster.advanceMillis(800);
       assertEquals(0, cluster.getState().getSlotLimit());
-      assertEquals(0, cluster.getBookedMbps(0) + cluster.getBookedMbps(1) + cluster.getBookedMbps(2));
+      assertEquals(
+          0, cluster.getBookedMbps(0) + cluster.getBookedMbps(1) + cluster.getBookedMbps(2));
     }
   }
 
   @Test
   void inventoryChangeThatOverbooksIsRefusedWithTheReservationsNamed() {
     cluster.await(cluster.reserve(1, "video", "a", "b", 600));
-    NetquorumException error = assertRefused(Reason.NO_CAPACITY, cluster.loadTopology(ScriptedCluster.createTopology("a b 500 10", "a c 900 20")));
+    NetquorumException error =
+        assertRefused(
+            Reason.NO_CAPACITY,
+            cluster.loadTopology(ScriptedCluster.createTopology("a b 500 10", "a c 900 20")));
     assertTrue(error.getMessage().contains("\"video\""), error.getMessage());
     assertEquals(300, cluster.getState().getInventory().getCapacityMbps(2));
   }
@@ -213,12 +251,24 @@ class WriteScenariosTest {
 
   @Test
   void topologyOfManyChunksAppliesAtomically() {
-    String[] links = IntStream.range(0, 40_000).mapToObj(index -> "s" + index + " s" + (index + 1) + " 100 1").toArray(String[]::new);
-    assertEquals(40_004, cluster.await(cluster.loadTopology(ScriptedCluster.createTopology(links))).getSwitchCount());
+    String[] links =
+        IntStream.range(0, 40_000)
+            .mapToObj(index -> "s" + index + " s" + (index + 1) + " 100 1")
+            .toArray(String[]::new);
+    assertEquals(
+        40_004,
+        cluster
+            .await(cluster.loadTopology(ScriptedCluster.createTopology(links)))
+            .getSwitchCount());
   }
 
   @Test
   void recabledPortIsRefused() {
-    assertTrue(assertRefused(Reason.INVALID_ARGUMENT, cluster.loadTopology(ScriptedCluster.createTopology("a d 1 1"))).getMessage().startsWith("links[0].source_port"));
+    assertTrue(
+        assertRefused(
+                Reason.INVALID_ARGUMENT,
+                cluster.loadTopology(ScriptedCluster.createTopology("a d 1 1")))
+            .getMessage()
+            .startsWith("links[0].source_port"));
   }
 }

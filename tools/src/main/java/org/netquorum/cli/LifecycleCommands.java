@@ -1,28 +1,28 @@
 package org.netquorum.cli;
 
-import java.nio.file.StandardOpenOption;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.netquorum.api.Reason;
-import org.netquorum.backup.Backup;
-import org.netquorum.client.NetquorumClient;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.config.ConfigFile;
-import org.netquorum.model.Member;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
+import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveControllerRequest;
-import java.util.concurrent.locks.LockSupport;
+import org.netquorum.backup.Backup;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.config.ConfigFile;
+import org.netquorum.model.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,83 +36,151 @@ final class LifecycleCommands {
     abstract String describeResult();
 
     @Override
-    final void printResponse(Done response, PrintWriter output) { output.println(Table.escapeText(describeResult())); }
+    final void printResponse(Done response, PrintWriter output) {
+      output.println(Table.escapeText(describeResult()));
+    }
   }
 
-  @Command(name = "add-controller", description = "Makes a running controller from \"init --add\" a member.")
+  @Command(
+      name = "add-controller",
+      description = "Makes a running controller from \"init --add\" a member.")
   static final class AddController extends Operation {
-    @Parameters(paramLabel = "CONFIG", description = "The new controller's config.json.") Path configFile;
+    @Parameters(paramLabel = "CONFIG", description = "The new controller's config.json.")
+    Path configFile;
 
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
       Member member = ConfigFile.read(configFile).getLocalMember();
-      AddControllerRequest request = AddControllerRequest.newBuilder().setId(Member.formatId(member.id())).setRegion(member.region()).setHost(member.host()).setPeerPort(member.peerPort()).setApiPort(member.apiPort()).setOpenflowPort(member.openflowPort()).build();
-      return NetquorumClient.await(client.call(ClusterServiceGrpc.getAddControllerMethod(), request)).value();
+      AddControllerRequest request =
+          AddControllerRequest.newBuilder()
+              .setId(Member.formatId(member.id()))
+              .setRegion(member.region())
+              .setHost(member.host())
+              .setPeerPort(member.peerPort())
+              .setApiPort(member.apiPort())
+              .setOpenflowPort(member.openflowPort())
+              .build();
+      return NetquorumClient.await(
+              client.call(ClusterServiceGrpc.getAddControllerMethod(), request))
+          .value();
     }
 
     @Override
-    String describeResult() { return "The controller is a member."; }
+    String describeResult() {
+      return "The controller is a member.";
+    }
   }
 
-  @Command(name = "remove-controller", description = "Removes a controller, running or lost, from the members.")
+  @Command(
+      name = "remove-controller",
+      description = "Removes a controller, running or lost, from the members.")
   static final class RemoveController extends Operation {
-    @Parameters(paramLabel = "ID", description = "A controller id, such as c7.") String id;
+    @Parameters(paramLabel = "ID", description = "A controller id, such as c7.")
+    String id;
 
     @Override
     Done sendRequest(NetquorumClient client) {
-      return NetquorumClient.await(client.call(ClusterServiceGrpc.getRemoveControllerMethod(), RemoveControllerRequest.newBuilder().setId(id).build())).value();
+      return NetquorumClient.await(
+              client.call(
+                  ClusterServiceGrpc.getRemoveControllerMethod(),
+                  RemoveControllerRequest.newBuilder().setId(id).build()))
+          .value();
     }
 
     @Override
-    String describeResult() { return id + " is removed; stop its process."; }
+    String describeResult() {
+      return id + " is removed; stop its process.";
+    }
   }
 
-  @Command(name = "accept-disks", description = "Lets a majority elect a leader after a full restart. Loses writes if one of their disks was rolled back.")
+  @Command(
+      name = "accept-disks",
+      description =
+          "Lets a majority elect a leader after a full restart. Loses writes if one of their disks was rolled back.")
   static final class AcceptDisks extends Operation {
     @Override
     Done sendRequest(NetquorumClient client) {
-      return NetquorumClient.await(client.call(ClusterServiceGrpc.getAcceptDisksMethod(), AcceptDisksRequest.getDefaultInstance())).value();
+      return NetquorumClient.await(
+              client.call(
+                  ClusterServiceGrpc.getAcceptDisksMethod(),
+                  AcceptDisksRequest.getDefaultInstance()))
+          .value();
     }
 
     @Override
-    String describeResult() { return "The disks of the running controllers are accepted."; }
+    String describeResult() {
+      return "The disks of the running controllers are accepted.";
+    }
   }
 
-  @Command(name = "drain", description = "Moves leadership and all switches away from a controller, until it restarts.")
+  @Command(
+      name = "drain",
+      description = "Moves leadership and all switches away from a controller, until it restarts.")
   static final class Drain extends ClientCommand<DrainResponse> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_POLLS_WITHOUT_PROGRESS = 60;
 
-    @Parameters(paramLabel = "ID", description = "A controller id, such as c7.") String id;
-    @Option(names = "--cancel", description = "Lets the controller take switches again.") boolean cancel;
+    @Parameters(paramLabel = "ID", description = "A controller id, such as c7.")
+    String id;
+
+    @Option(names = "--cancel", description = "Lets the controller take switches again.")
+    boolean cancel;
 
     @Override
     DrainResponse sendRequest(NetquorumClient client) {
-      URI url = client.getStatus().getControllersList().stream().filter(controller -> controller.getId().equals(id)).map(controller -> URI.create(controller.getApiUrl())).findFirst()
-          .orElseThrow(() -> new NetquorumException(Reason.NOT_FOUND, "id \"" + id + "\" is not a controller of the cluster"));
+      URI url =
+          client.getStatus().getControllersList().stream()
+              .filter(controller -> controller.getId().equals(id))
+              .map(controller -> URI.create(controller.getApiUrl()))
+              .findFirst()
+              .orElseThrow(() ->
+                  new NetquorumException(
+                      Reason.NOT_FOUND, "id \"" + id + "\" is not a controller of the cluster"));
       DrainResponse previous = null;
       for (int unchangedCount = 0; unchangedCount < MAX_POLLS_WITHOUT_PROGRESS; unchangedCount++) {
-        DrainResponse response = NetquorumClient.await(client.withController(url).call(ClusterServiceGrpc.getDrainMethod(), DrainRequest.newBuilder().setCancel(cancel).build())).value();
+        DrainResponse response =
+            NetquorumClient.await(
+                    client
+                        .withController(url)
+                        .call(
+                            ClusterServiceGrpc.getDrainMethod(),
+                            DrainRequest.newBuilder().setCancel(cancel).build()))
+                .value();
         if (cancel || response.equals(DrainResponse.getDefaultInstance())) {
           return response;
         }
         if (!response.equals(previous)) {
-          command.commandLine().getErr().printf("%s owns %d switches%s%n", id, response.getOwnedSwitchCount(), response.getLeader() ? " and leads" : "").flush();
+          command
+              .commandLine()
+              .getErr()
+              .printf(
+                  "%s owns %d switches%s%n",
+                  id, response.getOwnedSwitchCount(), response.getLeader() ? " and leads" : "")
+              .flush();
           unchangedCount = 0;
         }
         previous = response;
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
-      throw new IllegalStateException(id + " made no progress for 30 s; check that its switches are connected to other controllers");
+      throw new IllegalStateException(
+          id
+              + " made no progress for 30 s; check that its switches are connected to other controllers");
     }
 
     @Override
-    void printResponse(DrainResponse response, PrintWriter output) { output.println(id + (cancel ? " takes switches again." : " is drained and can be stopped.")); }
+    void printResponse(DrainResponse response, PrintWriter output) {
+      output.println(id + (cancel ? " takes switches again." : " is drained and can be stopped."));
+    }
   }
 
-  @Command(name = "backup", description = "Saves the inventory and the reservations; \"init --restore\" reads the file.")
+  @Command(
+      name = "backup",
+      description = "Saves the inventory and the reservations; \"init --restore\" reads the file.")
   static final class SaveBackup extends Operation {
-    @Parameters(paramLabel = "FILE", description = "The output file; replaced only by a complete backup.") Path file;
+    @Parameters(
+        paramLabel = "FILE",
+        description = "The output file; replaced only by a complete backup.")
+    Path file;
 
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
@@ -130,6 +198,8 @@ final class LifecycleCommands {
     }
 
     @Override
-    String describeResult() { return "Saved " + file + "."; }
+    String describeResult() {
+      return "Saved " + file + ".";
+    }
   }
 }

@@ -1,6 +1,5 @@
 package org.netquorum.local;
 
-import org.netquorum.server.Controller;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.netquorum.config.ConfigFile;
@@ -8,6 +7,7 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.WanFile;
 import org.netquorum.model.Member;
+import org.netquorum.server.Controller;
 import org.netquorum.transport.LinkConditions;
 import org.slf4j.LoggerFactory;
 

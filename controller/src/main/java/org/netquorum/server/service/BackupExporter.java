@@ -1,21 +1,19 @@
 package org.netquorum.server.service;
 
-import org.netquorum.ownership.OwnershipStateMachine;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.stream.IntStream;
+import java.util.concurrent.Semaphore;
+import org.netquorum.api.BackupChunk;
 import org.netquorum.api.Reason;
 import org.netquorum.backup.Backup;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.model.OwnerTable;
+import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Scheduler;
+import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.api.BackupChunk;
-import org.netquorum.consensus.ReplicatedLog;
-import java.util.concurrent.Semaphore;
 
 /** Streams a backup of the running cluster, one at a time, without delaying the log. */
 public final class BackupExporter {
@@ -28,7 +26,12 @@ public final class BackupExporter {
   private final OwnershipStateMachine owners;
   private final Semaphore permit = new Semaphore(1);
 
-  public BackupExporter(Scheduler logThread, ReplicatedLog log, ReservationReader reader, ReservationStateMachine reservations, OwnershipStateMachine owners) {
+  public BackupExporter(
+      Scheduler logThread,
+      ReplicatedLog log,
+      ReservationReader reader,
+      ReservationStateMachine reservations,
+      OwnershipStateMachine owners) {
     this.logThread = logThread;
     this.log = log;
     this.reader = reader;
@@ -38,23 +41,27 @@ public final class BackupExporter {
 
   void exportBackup(ServerCallStreamObserver<BackupChunk> stream) {
     if (!permit.tryAcquire()) {
-      stream.onError(new NetquorumException(Reason.OVERLOADED, "this controller is exporting another backup").toStatusException());
+      stream.onError(
+          new NetquorumException(Reason.OVERLOADED, "this controller is exporting another backup")
+              .toStatusException());
       return;
     }
     // Without a handler, sending to a cancelled stream throws.
     stream.setOnCancelHandler(() -> {});
-    Replies.<Backup>submit(logThread, reply -> reader.readClass(_ -> captureBackup(), reply)).thenAcceptAsync(backup -> sendBackup(backup, stream), Thread::startVirtualThread).whenComplete((_, failure) -> {
-      permit.release();
-      if (failure == null) {
-        stream.onCompleted();
-      } else {
-        Replies.sendError(stream, failure);
-      }
-    });
+    Replies.<Backup>submit(logThread, reply -> reader.readClass(_ -> captureBackup(), reply))
+        .thenAcceptAsync(backup -> sendBackup(backup, stream), Thread::startVirtualThread)
+        .whenComplete((_, failure) -> {
+          permit.release();
+          if (failure == null) {
+            stream.onCompleted();
+          } else {
+            Replies.sendError(stream, failure);
+          }
+        });
   }
 
   private Backup captureBackup() {
-    
+
     return new Backup(log.getAppliedIndex(), owners.getMaxEpoch(), reservations.captureSnapshot());
   }
 
@@ -67,7 +74,10 @@ public final class BackupExporter {
     }
     ByteString data = output.toByteString();
     for (int offset = 0; offset < data.size(); offset += CHUNK_BYTES) {
-      stream.onNext(BackupChunk.newBuilder().setData(data.substring(offset, Math.min(data.size(), offset + CHUNK_BYTES))).build());
+      stream.onNext(
+          BackupChunk.newBuilder()
+              .setData(data.substring(offset, Math.min(data.size(), offset + CHUNK_BYTES)))
+              .build());
     }
   }
 }

@@ -5,9 +5,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.netquorum.model.Member;
-import org.netquorum.model.Scheduler;
-import org.netquorum.reservation.Arguments;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.BackupChunk;
@@ -19,6 +16,9 @@ import org.netquorum.api.DrainResponse;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.model.Member;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.Arguments;
 
 /** The API of the cluster's status and lifecycle. */
 public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
@@ -27,7 +27,8 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
   private final Lifecycle lifecycle;
   private final BackupExporter backups;
 
-  public ClusterGrpcService(Scheduler logThread, StatusReporter status, Lifecycle lifecycle, BackupExporter backups) {
+  public ClusterGrpcService(
+      Scheduler logThread, StatusReporter status, Lifecycle lifecycle, BackupExporter backups) {
     this.logThread = logThread;
     this.status = status;
     this.lifecycle = lifecycle;
@@ -41,7 +42,17 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void addController(AddControllerRequest request, StreamObserver<Done> observer) {
-    runOperation(observer, () -> lifecycle.addMember(new Member(parseId(request.getId()), Arguments.checkName("region", request.getRegion()), Arguments.checkName("host", request.getHost()), checkPort("peer_port", request.getPeerPort()), checkPort("api_port", request.getApiPort()), checkPort("openflow_port", request.getOpenflowPort()))));
+    runOperation(
+        observer,
+        () ->
+            lifecycle.addMember(
+                new Member(
+                    parseId(request.getId()),
+                    Arguments.checkName("region", request.getRegion()),
+                    Arguments.checkName("host", request.getHost()),
+                    checkPort("peer_port", request.getPeerPort()),
+                    checkPort("api_port", request.getApiPort()),
+                    checkPort("openflow_port", request.getOpenflowPort()))));
   }
 
   @Override
@@ -50,11 +61,17 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
   }
 
   @Override
-  public void acceptDisks(AcceptDisksRequest request, StreamObserver<Done> observer) { runOperation(observer, lifecycle::acceptDisks); }
+  public void acceptDisks(AcceptDisksRequest request, StreamObserver<Done> observer) {
+    runOperation(observer, lifecycle::acceptDisks);
+  }
 
   @Override
   public void drain(DrainRequest request, StreamObserver<DrainResponse> observer) {
-    Replies.reply(observer, () -> CompletableFuture.supplyAsync(() -> lifecycle.setDraining(!request.getCancel()), logThread));
+    Replies.reply(
+        observer,
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> lifecycle.setDraining(!request.getCancel()), logThread));
   }
 
   @Override
@@ -62,8 +79,14 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
     backups.exportBackup((ServerCallStreamObserver<BackupChunk>) observer);
   }
 
-  private void runOperation(StreamObserver<Done> observer, Supplier<CompletableFuture<Void>> operation) {
-    Replies.reply(observer, () -> CompletableFuture.supplyAsync(operation, logThread).thenCompose(Function.identity()).thenApply(_ -> Done.getDefaultInstance()));
+  private void runOperation(
+      StreamObserver<Done> observer, Supplier<CompletableFuture<Void>> operation) {
+    Replies.reply(
+        observer,
+        () ->
+            CompletableFuture.supplyAsync(operation, logThread)
+                .thenCompose(Function.identity())
+                .thenApply(_ -> Done.getDefaultInstance()));
   }
 
   private static int parseId(String id) {
@@ -74,5 +97,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
     }
   }
 
-  private static int checkPort(String field, int port) { return (int) Arguments.checkRange(field, port, 1, 65_535); }
+  private static int checkPort(String field, int port) {
+    return (int) Arguments.checkRange(field, port, 1, 65_535);
+  }
 }

@@ -7,13 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
-import org.netquorum.model.Scheduler;
-import org.netquorum.reservation.Arguments;
-import org.netquorum.reservation.ReservationManager;
-import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
@@ -22,7 +15,14 @@ import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.state.LinkBookings;
 
 /** The API of the inventory and its bookings. Large replies are built off the log thread. */
 public final class InventoryGrpcService extends InventoryServiceGrpc.InventoryServiceImplBase {
@@ -30,7 +30,8 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private final ReservationManager manager;
   private final Executor backgroundPool;
 
-  public InventoryGrpcService(Scheduler logThread, ReservationManager manager, Executor backgroundPool) {
+  public InventoryGrpcService(
+      Scheduler logThread, ReservationManager manager, Executor backgroundPool) {
     this.logThread = logThread;
     this.manager = manager;
     this.backgroundPool = backgroundPool;
@@ -38,23 +39,40 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void loadTopology(Topology topology, StreamObserver<LoadTopologyResponse> observer) {
-    Replies.reply(observer, () -> Replies.<Inventory>submit(logThread, reply -> manager.getInventoryLoader().loadTopology(topology, reply))
-        .thenApply(inventory -> LoadTopologyResponse.newBuilder().setSwitchCount(inventory.getSwitchCount()).setLinkCount(inventory.getDirectedLinkCount() / 2).build()));
+    Replies.reply(
+        observer,
+        () ->
+            Replies.<Inventory>submit(
+                    logThread, reply -> manager.getInventoryLoader().loadTopology(topology, reply))
+                .thenApply(inventory ->
+                    LoadTopologyResponse.newBuilder()
+                        .setSwitchCount(inventory.getSwitchCount())
+                        .setLinkCount(inventory.getDirectedLinkCount() / 2)
+                        .build()));
   }
 
   @Override
   public void getInventory(GetInventoryRequest request, StreamObserver<Topology> observer) {
-    Replies.reply(observer, () -> readClass(LinkBookings::getInventory).thenApplyAsync(InventoryGrpcService::encodeInventory, backgroundPool));
+    Replies.reply(
+        observer,
+        () ->
+            readClass(LinkBookings::getInventory)
+                .thenApplyAsync(InventoryGrpcService::encodeInventory, backgroundPool));
   }
 
   @Override
   public void listLinks(ListLinksRequest request, StreamObserver<ListLinksResponse> observer) {
-    Replies.reply(observer, () -> {
-      int offset = RequestParser.parsePageToken(request.getPageToken());
-      int pageSize = RequestParser.parsePageSize(request.getPageSize(), 10_000, 50_000);
-      Function<LinkBookings, ListLinksResponse> encode = bookings -> encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
-      return request.getSwitch().isEmpty() ? readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool) : readClass(encode);
-    });
+    Replies.reply(
+        observer,
+        () -> {
+          int offset = RequestParser.parsePageToken(request.getPageToken());
+          int pageSize = RequestParser.parsePageSize(request.getPageSize(), 10_000, 50_000);
+          Function<LinkBookings, ListLinksResponse> encode =
+              bookings -> encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
+          return request.getSwitch().isEmpty()
+              ? readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool)
+              : readClass(encode);
+        });
   }
 
   private <T> CompletableFuture<T> readClass(Function<LinkBookings, T> query) {
@@ -63,11 +81,21 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   private static int[] selectLinks(LinkBookings bookings, ListLinksRequest request) {
     Inventory inventory = bookings.getInventory();
-    int[] links = request.getSwitch().isEmpty() && request.getPort() == 0 ? IntStream.range(0, inventory.getDirectedLinkCount()).toArray()
-        : Arrays.stream(findOutgoingLinks(inventory, request)).flatMap(link -> IntStream.of(link, link ^ 1)).toArray();
+    int[] links =
+        request.getSwitch().isEmpty() && request.getPort() == 0
+            ? IntStream.range(0, inventory.getDirectedLinkCount()).toArray()
+            : Arrays.stream(findOutgoingLinks(inventory, request))
+                .flatMap(link -> IntStream.of(link, link ^ 1))
+                .toArray();
     if (request.getFullest()) {
       int[] sortKeys = new int[links.length];
-      Arrays.setAll(sortKeys, position -> (int) (-1_000_000 * bookings.getBookedMbps(links[position]) / Math.max(1, inventory.getCapacityMbps(links[position]))));
+      Arrays.setAll(
+          sortKeys,
+          position ->
+              (int)
+                  (-1_000_000
+                      * bookings.getBookedMbps(links[position])
+                      / Math.max(1, inventory.getCapacityMbps(links[position]))));
       IntArrays.radixSort(sortKeys, links);
     }
     return links;
@@ -76,25 +104,44 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private static int[] findOutgoingLinks(Inventory inventory, ListLinksRequest request) {
     int switchIndex = inventory.findSwitch(Arguments.checkName("switch", request.getSwitch()));
     if (switchIndex < 0) {
-      throw new NetquorumException(Reason.NOT_FOUND, "switch \"" + request.getSwitch() + "\" is not in the inventory");
+      throw new NetquorumException(
+          Reason.NOT_FOUND, "switch \"" + request.getSwitch() + "\" is not in the inventory");
     }
     if (request.getPort() == 0) {
       return inventory.getOutgoingLinks(switchIndex);
     }
     int link = inventory.findLink(switchIndex, request.getPort());
     if (link < 0) {
-      throw new NetquorumException(Reason.NOT_FOUND, "port " + Integer.toUnsignedString(request.getPort()) + " of switch \"" + request.getSwitch() + "\" has no link in the inventory");
+      throw new NetquorumException(
+          Reason.NOT_FOUND,
+          "port "
+              + Integer.toUnsignedString(request.getPort())
+              + " of switch \""
+              + request.getSwitch()
+              + "\" has no link in the inventory");
     }
     return new int[] {link};
   }
 
-  private static ListLinksResponse encodePage(LinkBookings bookings, int[] links, int offset, int pageSize) {
+  private static ListLinksResponse encodePage(
+      LinkBookings bookings, int[] links, int offset, int pageSize) {
     Inventory inventory = bookings.getInventory();
     int end = Math.min(links.length, offset + pageSize);
-    ListLinksResponse.Builder response = ListLinksResponse.newBuilder().setNextPageToken(end < links.length ? Integer.toString(end) : "");
+    ListLinksResponse.Builder response =
+        ListLinksResponse.newBuilder()
+            .setNextPageToken(end < links.length ? Integer.toString(end) : "");
     for (int position = offset; position < end; position++) {
       int link = links[position];
-      response.addLinks(LinkBooking.newBuilder().setSource(inventory.getSwitch(inventory.getSource(link)).id()).setTarget(inventory.getSwitch(inventory.getTarget(link)).id()).setSourcePort(inventory.getSourcePort(link)).setTargetPort(inventory.getTargetPort(link)).setCapacityMbps(inventory.getCapacityMbps(link)).setDelayUs(inventory.getDelayMicros(link)).setReservedMbps(bookings.getReservedMbps(link)).setRetiringMbps(bookings.getBookedMbps(link) - bookings.getReservedMbps(link)));
+      response.addLinks(
+          LinkBooking.newBuilder()
+              .setSource(inventory.getSwitch(inventory.getSource(link)).id())
+              .setTarget(inventory.getSwitch(inventory.getTarget(link)).id())
+              .setSourcePort(inventory.getSourcePort(link))
+              .setTargetPort(inventory.getTargetPort(link))
+              .setCapacityMbps(inventory.getCapacityMbps(link))
+              .setDelayUs(inventory.getDelayMicros(link))
+              .setReservedMbps(bookings.getReservedMbps(link))
+              .setRetiringMbps(bookings.getBookedMbps(link) - bookings.getReservedMbps(link)));
     }
     return response.build();
   }
@@ -103,10 +150,18 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Topology.Builder topology = Topology.newBuilder();
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
       Inventory.Switch value = inventory.getSwitch(index);
-      topology.addNodes(Node.newBuilder().setId(value.id()).setDpid(value.dpid()).setRegion(value.region()));
+      topology.addNodes(
+          Node.newBuilder().setId(value.id()).setDpid(value.dpid()).setRegion(value.region()));
     }
     for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
-      topology.addLinks(Link.newBuilder().setSource(inventory.getSwitch(inventory.getSource(link)).id()).setTarget(inventory.getSwitch(inventory.getTarget(link)).id()).setSourcePort(inventory.getSourcePort(link)).setTargetPort(inventory.getTargetPort(link)).setCapacityMbps(inventory.getCapacityMbps(link)).setDelayUs(inventory.getDelayMicros(link)));
+      topology.addLinks(
+          Link.newBuilder()
+              .setSource(inventory.getSwitch(inventory.getSource(link)).id())
+              .setTarget(inventory.getSwitch(inventory.getTarget(link)).id())
+              .setSourcePort(inventory.getSourcePort(link))
+              .setTargetPort(inventory.getTargetPort(link))
+              .setCapacityMbps(inventory.getCapacityMbps(link))
+              .setDelayUs(inventory.getDelayMicros(link)));
     }
     return topology.build();
   }

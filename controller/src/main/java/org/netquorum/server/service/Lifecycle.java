@@ -1,10 +1,10 @@
 package org.netquorum.server.service;
 
-import org.netquorum.ownership.OwnershipManager;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.LogAdministration;
@@ -12,8 +12,8 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.reservation.Arguments;
-import org.netquorum.api.DrainResponse;
 
 /** Membership changes and draining. Log thread only. */
 public final class Lifecycle {
@@ -23,7 +23,12 @@ public final class Lifecycle {
   private final OwnershipManager ownership;
   private boolean isDraining;
 
-  public Lifecycle(Scheduler logThread, ReplicatedLog log, LogAdministration administration, PeerHealth health, OwnershipManager ownership) {
+  public Lifecycle(
+      Scheduler logThread,
+      ReplicatedLog log,
+      LogAdministration administration,
+      PeerHealth health,
+      OwnershipManager ownership) {
     this.log = log;
     this.administration = administration;
     this.health = health;
@@ -38,8 +43,18 @@ public final class Lifecycle {
       if (member.equals(added)) {
         continue;
       }
-      if (member.id() == added.id() || (member.host().equals(added.host()) && member.peerPort() == added.peerPort())) {
-        throw new NetquorumException(Reason.ALREADY_EXISTS, "controller " + Member.formatId(member.id()) + " already has id " + Member.formatId(added.id()) + " or host \"" + added.host() + "\" with peer_port " + added.peerPort());
+      if (member.id() == added.id()
+          || (member.host().equals(added.host()) && member.peerPort() == added.peerPort())) {
+        throw new NetquorumException(
+            Reason.ALREADY_EXISTS,
+            "controller "
+                + Member.formatId(member.id())
+                + " already has id "
+                + Member.formatId(added.id())
+                + " or host \""
+                + added.host()
+                + "\" with peer_port "
+                + added.peerPort());
       }
       members.add(member);
     }
@@ -50,26 +65,42 @@ public final class Lifecycle {
   CompletableFuture<Void> removeMember(int id) {
     List<Member> remaining = log.getMembers().stream().filter(member -> member.id() != id).toList();
     if (remaining.size() == log.getMembers().size()) {
-      throw new NetquorumException(Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
+      throw new NetquorumException(
+          Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
     long liveCount = remaining.stream().filter(member -> health.isAlive(member.id())).count();
     if (liveCount <= remaining.size() / 2) {
-      throw Arguments.createError("without id " + Member.formatId(id) + ", " + liveCount + " of " + remaining.size() + " controllers answer, which is no majority");
+      throw Arguments.createError(
+          "without id "
+              + Member.formatId(id)
+              + ", "
+              + liveCount
+              + " of "
+              + remaining.size()
+              + " controllers answer, which is no majority");
     }
     return administration.changeMembers(remaining);
   }
 
-  CompletableFuture<Void> acceptDisks() { return administration.acceptDisks(); }
+  CompletableFuture<Void> acceptDisks() {
+    return administration.acceptDisks();
+  }
 
   DrainResponse setDraining(boolean draining) {
     isDraining = draining;
     ownership.setDraining(draining);
-    return DrainResponse.newBuilder().setLeader(log.getLeaderId() == log.getLocalId()).setOwnedSwitchCount(ownership.getOwnedSwitchCount()).build();
+    return DrainResponse.newBuilder()
+        .setLeader(log.getLeaderId() == log.getLocalId())
+        .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
+        .build();
   }
 
   private void yieldLeadership() {
     if (isDraining && log.getLeaderId() == log.getLocalId()) {
-      administration.getStatus().confirmedIds().stream().filter(id -> id != log.getLocalId() && health.isAlive(id)).min(Comparator.comparingLong(health::getRoundTripNanos)).ifPresent(administration::transferLeadership);
+      administration.getStatus().confirmedIds().stream()
+          .filter(id -> id != log.getLocalId() && health.isAlive(id))
+          .min(Comparator.comparingLong(health::getRoundTripNanos))
+          .ifPresent(administration::transferLeadership);
     }
   }
 }

@@ -7,13 +7,15 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.netquorum.client.NetquorumException;
-import io.grpc.Context;
 
 /** Connects a gRPC call to the work that a state thread does for it. */
 final class Replies {
   private Replies() {}
 
-  /** Runs {@code handler}, which validates the request and starts the work, and sends its result or error. */
+  /**
+   * Runs {@code handler}, which validates the request and starts the work, and sends its result or
+   * error.
+   */
   static <T> void reply(StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
     CompletableFuture<T> result;
     try {

@@ -1,24 +1,26 @@
 package org.netquorum.server.service;
 
-import org.jspecify.annotations.Nullable;
-import org.netquorum.model.TrafficMatch;
-import org.netquorum.reservation.Arguments;
-import org.netquorum.reservation.WriteRequest;
 import io.grpc.Context;
-import java.security.SecureRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 
-/** Validates API requests. Each method throws {@code INVALID_ARGUMENT} with the field and its value. */
+/**
+ * Validates API requests. Each method throws {@code INVALID_ARGUMENT} with the field and its value.
+ */
 final class RequestParser {
   /** An OpenFlow meter's rate is a 32-bit number of kbit/s. */
   private static final long MAX_BANDWIDTH_MBPS = 4_000_000;
@@ -26,7 +28,9 @@ final class RequestParser {
   /** Ids for requests that have none; a random start keeps those of all processes apart. */
   private static final AtomicLong REQUEST_IDS = new AtomicLong(new SecureRandom().nextLong());
 
-  private static final Pattern PREFIX = Pattern.compile("((?:(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(?:\\.(?=\\d)|(?=/|$))){4})(?:/(3[0-2]|[12]?\\d))?");
+  private static final Pattern PREFIX =
+      Pattern.compile(
+          "((?:(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(?:\\.(?=\\d)|(?=/|$))){4})(?:/(3[0-2]|[12]?\\d))?");
 
   private record Prefix(int address, int length) {}
 
@@ -36,29 +40,57 @@ final class RequestParser {
     Arguments.checkName("source", request.getSource());
     Arguments.checkName("destination", request.getDestination());
     if (request.getSource().equals(request.getDestination())) {
-      throw Arguments.createError("destination \"" + request.getDestination() + "\" equals the source");
+      throw Arguments.createError(
+          "destination \"" + request.getDestination() + "\" equals the source");
     }
-    long maxDelayMicros = Arguments.checkRange("max_delay_us", request.getMaxDelayUs(), 1, Long.MAX_VALUE);
-    WriteRequest.Endpoints endpoints = new WriteRequest.Endpoints(request.getSource(), request.getDestination(), maxDelayMicros, request.hasMatch() ? parseMatch(request.getMatch()) : null);
-    return createWrite(Request.Kind.RESERVE, request.getId(), request.getRequestId(), checkBandwidth(request.getBandwidthMbps()), endpoints, request.getWaitFor());
+    long maxDelayMicros =
+        Arguments.checkRange("max_delay_us", request.getMaxDelayUs(), 1, Long.MAX_VALUE);
+    WriteRequest.Endpoints endpoints =
+        new WriteRequest.Endpoints(
+            request.getSource(),
+            request.getDestination(),
+            maxDelayMicros,
+            request.hasMatch() ? parseMatch(request.getMatch()) : null);
+    return createWrite(
+        Request.Kind.RESERVE,
+        request.getId(),
+        request.getRequestId(),
+        checkBandwidth(request.getBandwidthMbps()),
+        endpoints,
+        request.getWaitFor());
   }
 
   static WriteRequest parseResize(ResizeRequest request) {
-    return createWrite(Request.Kind.RESIZE, request.getId(), request.getRequestId(), checkBandwidth(request.getBandwidthMbps()), null, request.getWaitFor());
+    return createWrite(
+        Request.Kind.RESIZE,
+        request.getId(),
+        request.getRequestId(),
+        checkBandwidth(request.getBandwidthMbps()),
+        null,
+        request.getWaitFor());
   }
 
   static WriteRequest parseRelease(ReleaseRequest request) {
-    return createWrite(Request.Kind.RELEASE, request.getId(), request.getRequestId(), 0, null, request.getWaitFor());
+    return createWrite(
+        Request.Kind.RELEASE,
+        request.getId(),
+        request.getRequestId(),
+        0,
+        null,
+        request.getWaitFor());
   }
 
   static int parsePageSize(int pageSize, int defaultSize, int maximum) {
-    return pageSize == 0 ? defaultSize : (int) Arguments.checkRange("page_size", pageSize, 1, maximum);
+    return pageSize == 0
+        ? defaultSize
+        : (int) Arguments.checkRange("page_size", pageSize, 1, maximum);
   }
 
   /** Returns the position at which the page starts. */
   static int parsePageToken(String token) {
     if (!token.matches("[0-9]{0,9}")) {
-      throw Arguments.createError("page_token \"" + token + "\" is not the next_page_token of a reply");
+      throw Arguments.createError(
+          "page_token \"" + token + "\" is not the next_page_token of a reply");
     }
     return token.isEmpty() ? 0 : Integer.parseInt(token);
   }
@@ -67,20 +99,42 @@ final class RequestParser {
     return Arguments.checkRange("bandwidth_mbps", bandwidthMbps, 1, MAX_BANDWIDTH_MBPS);
   }
 
-  private static WriteRequest createWrite(Request.Kind kind, String id, long requestId, long bandwidthMbps, WriteRequest.@Nullable Endpoints endpoints, ReservationState waitFor) {
+  private static WriteRequest createWrite(
+      Request.Kind kind,
+      String id,
+      long requestId,
+      long bandwidthMbps,
+      WriteRequest.@Nullable Endpoints endpoints,
+      ReservationState waitFor) {
     if (waitFor == ReservationState.DOWN || waitFor == ReservationState.UNRECOGNIZED) {
       throw Arguments.createError("wait_for " + waitFor + " must be COMMITTED or INSTALLED");
     }
-    return new WriteRequest(kind, Arguments.checkName("id", id), requestId != 0 ? requestId : REQUEST_IDS.incrementAndGet(), bandwidthMbps, endpoints, waitFor != ReservationState.COMMITTED, Context.current()::isCancelled);
+    return new WriteRequest(
+        kind,
+        Arguments.checkName("id", id),
+        requestId != 0 ? requestId : REQUEST_IDS.incrementAndGet(),
+        bandwidthMbps,
+        endpoints,
+        waitFor != ReservationState.COMMITTED,
+        Context.current()::isCancelled);
   }
 
   private static TrafficMatch parseMatch(Match match) {
-    Arguments.checkRange("match.in_port", Integer.toUnsignedLong(match.getInPort()), 0, Arguments.MAX_PORT);
-    Arguments.checkRange("match.egress_port", Integer.toUnsignedLong(match.getEgressPort()), 0, Arguments.MAX_PORT);
+    Arguments.checkRange(
+        "match.in_port", Integer.toUnsignedLong(match.getInPort()), 0, Arguments.MAX_PORT);
+    Arguments.checkRange(
+        "match.egress_port", Integer.toUnsignedLong(match.getEgressPort()), 0, Arguments.MAX_PORT);
     Arguments.checkRange("match.vlan", Integer.toUnsignedLong(match.getVlan()), 0, 4094);
     Prefix source = parsePrefix("match.ipv4_source", match.getIpv4Source());
     Prefix destination = parsePrefix("match.ipv4_destination", match.getIpv4Destination());
-    return new TrafficMatch(match.getInPort(), match.getVlan(), source.address(), source.length(), destination.address(), destination.length(), match.getEgressPort());
+    return new TrafficMatch(
+        match.getInPort(),
+        match.getVlan(),
+        source.address(),
+        source.length(),
+        destination.address(),
+        destination.length(),
+        match.getEgressPort());
   }
 
   private static Prefix parsePrefix(String field, String text) {
@@ -89,12 +143,14 @@ final class RequestParser {
     }
     Matcher matcher = PREFIX.matcher(text);
     if (!matcher.matches()) {
-      throw Arguments.createError(field + " \"" + text + "\" must be an IPv4 address or a prefix such as 10.1.0.0/16");
+      throw Arguments.createError(
+          field + " \"" + text + "\" must be an IPv4 address or a prefix such as 10.1.0.0/16");
     }
     int address = ByteBuffer.wrap(Inet4Address.ofLiteral(matcher.group(1)).getAddress()).getInt();
     int length = matcher.group(2) == null ? 32 : Integer.parseInt(matcher.group(2));
     if (length < 32 && address << length != 0) {
-      throw Arguments.createError(field + " \"" + text + "\" has address bits set beyond its prefix length");
+      throw Arguments.createError(
+          field + " \"" + text + "\" has address bits set beyond its prefix length");
     }
     return new Prefix(address, length);
   }

@@ -1,15 +1,15 @@
 package org.netquorum.server.service;
 
+import org.netquorum.api.Hop;
+import org.netquorum.api.Match;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.api.Hop;
-import org.netquorum.api.Match;
-import org.netquorum.api.Reservation;
-import org.netquorum.api.ReservationState;
 
 /** Converts a reservation to its API form. */
 public final class ReservationEncoder {
@@ -20,11 +20,25 @@ public final class ReservationEncoder {
     Inventory inventory = view.inventory();
     Demand demand = record.demand();
     TrafficMatch match = demand.match();
-    Reservation.Builder reservation = Reservation.newBuilder().setId(record.id()).setSource(inventory.getSwitch(demand.source()).id()).setDestination(inventory.getSwitch(demand.destination()).id()).setBandwidthMbps(record.bandwidthMbps()).setMaxDelayUs(demand.maxDelayMicros()).setRevision(record.revision());
+    Reservation.Builder reservation =
+        Reservation.newBuilder()
+            .setId(record.id())
+            .setSource(inventory.getSwitch(demand.source()).id())
+            .setDestination(inventory.getSwitch(demand.destination()).id())
+            .setBandwidthMbps(record.bandwidthMbps())
+            .setMaxDelayUs(demand.maxDelayMicros())
+            .setRevision(record.revision());
     if (match == null) {
       reservation.setBindingLabel(record.bindingLabel());
     } else {
-      reservation.setMatch(Match.newBuilder().setInPort(match.inPort()).setVlan(match.vlan()).setEgressPort(match.egressPort()).setIpv4Source(formatPrefix(match.sourceAddress(), match.sourcePrefixLength())).setIpv4Destination(formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
+      reservation.setMatch(
+          Match.newBuilder()
+              .setInPort(match.inPort())
+              .setVlan(match.vlan())
+              .setEgressPort(match.egressPort())
+              .setIpv4Source(formatPrefix(match.sourceAddress(), match.sourcePrefixLength()))
+              .setIpv4Destination(
+                  formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
     }
     PathVersion path = record.getCurrentPath();
     if (path == null) {
@@ -32,14 +46,35 @@ public final class ReservationEncoder {
     }
     int inPort = match == null ? 0 : match.inPort();
     for (int link : path.links()) {
-      reservation.addPath(Hop.newBuilder().setSwitch(inventory.getSwitch(inventory.getSource(link)).id()).setInPort(inPort).setOutPort(inventory.getSourcePort(link)));
+      reservation.addPath(
+          Hop.newBuilder()
+              .setSwitch(inventory.getSwitch(inventory.getSource(link)).id())
+              .setInPort(inPort)
+              .setOutPort(inventory.getSourcePort(link)));
       inPort = inventory.getTargetPort(link);
     }
-    return reservation.addPath(Hop.newBuilder().setSwitch(reservation.getDestination()).setInPort(inPort).setOutPort(match == null ? 0 : match.egressPort()))
-        .setDelayUs(inventory.getPathDelayMicros(path.links())).setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED).build();
+    return reservation
+        .addPath(
+            Hop.newBuilder()
+                .setSwitch(reservation.getDestination())
+                .setInPort(inPort)
+                .setOutPort(match == null ? 0 : match.egressPort()))
+        .setDelayUs(inventory.getPathDelayMicros(path.links()))
+        .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
+        .build();
   }
 
   private static String formatPrefix(int address, int length) {
-    return length == 0 ? "" : (address >>> 24) + "." + (address >>> 16 & 255) + "." + (address >>> 8 & 255) + "." + (address & 255) + "/" + length;
+    return length == 0
+        ? ""
+        : (address >>> 24)
+            + "."
+            + (address >>> 16 & 255)
+            + "."
+            + (address >>> 8 & 255)
+            + "."
+            + (address & 255)
+            + "/"
+            + length;
   }
 }

@@ -4,13 +4,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.netquorum.model.Scheduler;
-import org.netquorum.reservation.Arguments;
-import org.netquorum.reservation.ReservationManager;
-import org.netquorum.reservation.ReservationReader;
-import org.netquorum.reservation.ReservationView;
-import org.netquorum.reservation.WriteRequest;
-import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
@@ -22,15 +15,27 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.WatchReservationsRequest;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.ReservationReader;
+import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.WriteRequest;
+import org.netquorum.server.watch.ReservationFeed;
 
 /** The API of reservations. */
-public final class ReservationGrpcService extends ReservationServiceGrpc.ReservationServiceImplBase {
+public final class ReservationGrpcService
+    extends ReservationServiceGrpc.ReservationServiceImplBase {
   private final Scheduler logThread;
   private final ReservationManager manager;
   private final ReservationFeed feed;
   private final Executor backgroundPool;
 
-  public ReservationGrpcService(Scheduler logThread, ReservationManager manager, ReservationFeed feed, Executor backgroundPool) {
+  public ReservationGrpcService(
+      Scheduler logThread,
+      ReservationManager manager,
+      ReservationFeed feed,
+      Executor backgroundPool) {
     this.logThread = logThread;
     this.manager = manager;
     this.feed = feed;
@@ -39,38 +44,61 @@ public final class ReservationGrpcService extends ReservationServiceGrpc.Reserva
 
   @Override
   public void reserve(ReserveRequest request, StreamObserver<Reservation> observer) {
-    Replies.reply(observer, () -> submitWrite(RequestParser.parseReserve(request)).thenApply(view -> ReservationEncoder.encodeReservation(view.orElseThrow())));
+    Replies.reply(
+        observer,
+        () ->
+            submitWrite(RequestParser.parseReserve(request))
+                .thenApply(view -> ReservationEncoder.encodeReservation(view.orElseThrow())));
   }
 
   @Override
   public void resize(ResizeRequest request, StreamObserver<Reservation> observer) {
-    Replies.reply(observer, () -> submitWrite(RequestParser.parseResize(request)).thenApply(view -> ReservationEncoder.encodeReservation(view.orElseThrow())));
+    Replies.reply(
+        observer,
+        () ->
+            submitWrite(RequestParser.parseResize(request))
+                .thenApply(view -> ReservationEncoder.encodeReservation(view.orElseThrow())));
   }
 
   @Override
   public void release(ReleaseRequest request, StreamObserver<ReleaseResponse> observer) {
-    Replies.reply(observer, () -> submitWrite(RequestParser.parseRelease(request)).thenApply(_ -> ReleaseResponse.newBuilder().setId(request.getId()).build()));
+    Replies.reply(
+        observer,
+        () ->
+            submitWrite(RequestParser.parseRelease(request))
+                .thenApply(_ -> ReleaseResponse.newBuilder().setId(request.getId()).build()));
   }
 
   @Override
   public void getReservation(GetReservationRequest request, StreamObserver<Reservation> observer) {
-    Replies.reply(observer, () -> {
-      String id = Arguments.checkName("id", request.getId());
-      return Replies.<ReservationView>submit(logThread, reply -> manager.getReader().getReservation(id, reply)).thenApply(ReservationEncoder::encodeReservation);
-    });
+    Replies.reply(
+        observer,
+        () -> {
+          String id = Arguments.checkName("id", request.getId());
+          return Replies.<ReservationView>submit(
+                  logThread, reply -> manager.getReader().getReservation(id, reply))
+              .thenApply(ReservationEncoder::encodeReservation);
+        });
   }
 
   @Override
-  public void listReservations(ListReservationsRequest request, StreamObserver<ListReservationsResponse> observer) {
-    Replies.reply(observer, () -> {
-      int firstSlot = RequestParser.parsePageToken(request.getPageToken());
-      int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
-      return Replies.<ReservationReader.Page>submit(logThread, reply -> manager.getReader().listReservations(firstSlot, pageSize, reply)).thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool);
-    });
+  public void listReservations(
+      ListReservationsRequest request, StreamObserver<ListReservationsResponse> observer) {
+    Replies.reply(
+        observer,
+        () -> {
+          int firstSlot = RequestParser.parsePageToken(request.getPageToken());
+          int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
+          return Replies.<ReservationReader.Page>submit(
+                  logThread,
+                  reply -> manager.getReader().listReservations(firstSlot, pageSize, reply))
+              .thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool);
+        });
   }
 
   @Override
-  public void watchReservations(WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
+  public void watchReservations(
+      WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
     feed.startWatch(request.getResumeIndex(), observer);
   }
 
@@ -79,8 +107,11 @@ public final class ReservationGrpcService extends ReservationServiceGrpc.Reserva
   }
 
   private static ListReservationsResponse encodePage(ReservationReader.Page page) {
-    ListReservationsResponse.Builder response = ListReservationsResponse.newBuilder().setNextPageToken(page.nextSlot() == 0 ? "" : Integer.toString(page.nextSlot()));
-    page.reservations().forEach(view -> response.addReservations(ReservationEncoder.encodeReservation(view)));
+    ListReservationsResponse.Builder response =
+        ListReservationsResponse.newBuilder()
+            .setNextPageToken(page.nextSlot() == 0 ? "" : Integer.toString(page.nextSlot()));
+    page.reservations()
+        .forEach(view -> response.addReservations(ReservationEncoder.encodeReservation(view)));
     return response.build();
   }
 }

@@ -35,11 +35,13 @@ final class ChangeBuffer<T> {
   }
 
   /** Records that the changes through {@code index} were replaced by a snapshot. */
-  void discardThrough(long index) { completeAfterIndex = Math.max(completeAfterIndex, index); }
+  void discardThrough(long index) {
+    completeAfterIndex = Math.max(completeAfterIndex, index);
+  }
 
   /**
-   * Returns about {@code limit} changes after {@code afterIndex}, without splitting an entry or passing
-   * {@code visibleIndex}; null if the buffer no longer holds them.
+   * Returns about {@code limit} changes after {@code afterIndex}, without splitting an entry or
+   * passing {@code visibleIndex}; null if the buffer no longer holds them.
    */
   @Nullable Batch<T> readChanges(long afterIndex, long visibleIndex, int limit) {
     if (afterIndex < completeAfterIndex) {
@@ -62,5 +64,7 @@ final class ChangeBuffer<T> {
     return new Batch<>(batch, Math.max(afterIndex, visibleIndex));
   }
 
-  private int toPosition(long sequence) { return (int) (sequence % indexes.length); }
+  private int toPosition(long sequence) {
+    return (int) (sequence % indexes.length);
+  }
 }

@@ -2,8 +2,10 @@ package org.netquorum.server.watch;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.netquorum.api.Reason;
@@ -11,9 +13,6 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import java.time.Duration;
 
 /**
  * Streams the visible changes of one class. Each watcher has a virtual thread that waits for the
@@ -48,7 +47,9 @@ abstract class ChangeFeed<T, M> {
 
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
 
-  final void addChange(long index, T change) { buffer.add(index, change); }
+  final void addChange(long index, T change) {
+    buffer.add(index, change);
+  }
 
   /** Makes all watchers start again from the full state, after the change that is being applied. */
   final void resetWatchers() {
@@ -61,26 +62,37 @@ abstract class ChangeFeed<T, M> {
 
   public final void startWatch(long resumeIndex, StreamObserver<M> observer) {
     if (!permits.tryAcquire()) {
-      observer.onError(new NetquorumException(Reason.OVERLOADED, "this controller already serves " + MAX_WATCHERS + " watches of the class").toStatusException());
+      observer.onError(
+          new NetquorumException(
+                  Reason.OVERLOADED,
+                  "this controller already serves " + MAX_WATCHERS + " watches of the class")
+              .toStatusException());
       return;
     }
     ServerCallStreamObserver<M> stream = (ServerCallStreamObserver<M>) observer;
     // Without a handler, sending to a cancelled stream throws.
     stream.setOnCancelHandler(() -> {});
-    Thread.ofVirtual().name("watch").start(() -> {
-      try {
-        sendChanges(resumeIndex, stream);
-        stream.onError(new NetquorumException(Reason.NO_QUORUM, "this controller has no quorum; resume the watch on another one").toStatusException());
-      } catch (InterruptedException e) {
-        stream.onError(e);
-      } finally {
-        permits.release();
-      }
-    });
+    Thread.ofVirtual()
+        .name("watch")
+        .start(() -> {
+          try {
+            sendChanges(resumeIndex, stream);
+            stream.onError(
+                new NetquorumException(
+                        Reason.NO_QUORUM,
+                        "this controller has no quorum; resume the watch on another one")
+                    .toStatusException());
+          } catch (InterruptedException e) {
+            stream.onError(e);
+          } finally {
+            permits.release();
+          }
+        });
   }
 
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
-  private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream) throws InterruptedException {
+  private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream)
+      throws InterruptedException {
     long index = resumeIndex;
     long progressNanos = logThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
@@ -88,10 +100,16 @@ abstract class ChangeFeed<T, M> {
       long afterIndex = index;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       logThread.execute(() -> readUpdate(afterIndex, pending));
-      Update<T> update = pending.completeOnTimeout(Update.createUnavailable(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS).join();
+      Update<T> update =
+          pending
+              .completeOnTimeout(
+                  Update.createUnavailable(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+              .join();
       List<T> changes = update.changes().get();
       if (update.throughIndex() > 0) {
-        if (update.reset() || !changes.isEmpty() || logThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
+        if (update.reset()
+            || !changes.isEmpty()
+            || logThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
           sendUpdate(update, changes, stream);
           sendNanos = logThread.getNanos();
         }
@@ -104,14 +122,20 @@ abstract class ChangeFeed<T, M> {
     }
   }
 
-  private void sendUpdate(Update<T> update, List<T> changes, ServerCallStreamObserver<M> stream) throws InterruptedException {
+  private void sendUpdate(Update<T> update, List<T> changes, ServerCallStreamObserver<M> stream)
+      throws InterruptedException {
     int offset = 0;
     do {
       while (!stream.isReady() && !stream.isCancelled()) {
         Thread.sleep(POLL_INTERVAL);
       }
-      int end = update.reset() ? Math.min(changes.size(), offset + MESSAGE_CHANGE_COUNT) : changes.size();
-      stream.onNext(encodeMessage(changes.subList(offset, end), update.reset() && offset == 0, end == changes.size() ? update.throughIndex() : 0));
+      int end =
+          update.reset() ? Math.min(changes.size(), offset + MESSAGE_CHANGE_COUNT) : changes.size();
+      stream.onNext(
+          encodeMessage(
+              changes.subList(offset, end),
+              update.reset() && offset == 0,
+              end == changes.size() ? update.throughIndex() : 0));
       offset = end;
     } while (offset < changes.size() && !stream.isCancelled());
   }
@@ -121,20 +145,34 @@ abstract class ChangeFeed<T, M> {
       result.complete(Update.createUnavailable());
       return;
     }
-    ChangeBuffer.Batch<T> batch = afterIndex <= 0 ? null : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
+    ChangeBuffer.Batch<T> batch =
+        afterIndex <= 0
+            ? null
+            : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
     if (batch != null) {
       result.complete(new Update<>(false, batch::changes, batch.throughIndex()));
       return;
     }
     // The read keeps a watcher that comes from another controller from going back in time.
-    log.read(stateClass, ReplicatedLog.ALL_KEYS, confirmed -> {
-      Update<T> update = confirmed ? new Update<>(true, captureState(), log.getAppliedIndex()) : Update.createUnavailable();
-      log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
-    });
+    log.read(
+        stateClass,
+        ReplicatedLog.ALL_KEYS,
+        confirmed -> {
+          Update<T> update =
+              confirmed
+                  ? new Update<>(true, captureState(), log.getAppliedIndex())
+                  : Update.createUnavailable();
+          log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
+        });
   }
 
-  /** The next changes of a watcher, or the full state if {@code reset}; {@code throughIndex} is 0 without a quorum. */
+  /**
+   * The next changes of a watcher, or the full state if {@code reset}; {@code throughIndex} is 0
+   * without a quorum.
+   */
   private record Update<T>(boolean reset, Supplier<List<T>> changes, long throughIndex) {
-    static <T> Update<T> createUnavailable() { return new Update<>(false, List::of, 0); }
+    static <T> Update<T> createUnavailable() {
+      return new Update<>(false, List::of, 0);
+    }
   }
 }

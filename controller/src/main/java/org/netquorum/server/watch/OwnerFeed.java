@@ -3,6 +3,8 @@ package org.netquorum.server.watch;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.netquorum.api.OwnerEvents;
+import org.netquorum.api.SwitchOwner;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
@@ -10,8 +12,6 @@ import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
-import org.netquorum.api.OwnerEvents;
-import org.netquorum.api.SwitchOwner;
 
 /** The watch stream of switch owners. Construct it on the log thread. */
 public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
@@ -20,32 +20,47 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   private final OwnerTable owners;
   private final ReservationTable reservations;
 
-  public OwnerFeed(Scheduler logThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
+  public OwnerFeed(
+      Scheduler logThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
     super(logThread, log, StateClass.OWNERSHIP);
     this.owners = owners;
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {
       for (int switchIndex : switchIndexes) {
-        addChange(owners.getOwner(switchIndex).index(), new Change(switchIndex, owners.getOwner(switchIndex)));
+        addChange(
+            owners.getOwner(switchIndex).index(),
+            new Change(switchIndex, owners.getOwner(switchIndex)));
       }
     });
-    reservations.addListener(new ReservationTable.Listener() {
-      @Override
-      public void onSnapshotLoaded() { resetWatchers(); }
-    });
+    reservations.addListener(
+        new ReservationTable.Listener() {
+          @Override
+          public void onSnapshotLoaded() {
+            resetWatchers();
+          }
+        });
   }
 
   @Override
   Supplier<List<Change>> captureState() {
-    List<Change> state = IntStream.range(0, reservations.getInventory().getSwitchCount()).mapToObj(index -> new Change(index, owners.getOwner(index))).filter(change -> change.owner().epoch() > 0).toList();
+    List<Change> state =
+        IntStream.range(0, reservations.getInventory().getSwitchCount())
+            .mapToObj(index -> new Change(index, owners.getOwner(index)))
+            .filter(change -> change.owner().epoch() > 0)
+            .toList();
     return () -> state;
   }
 
   @Override
   OwnerEvents encodeMessage(List<Change> changes, boolean reset, long resumeIndex) {
-    OwnerEvents.Builder events = OwnerEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
+    OwnerEvents.Builder events =
+        OwnerEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     for (Change change : changes) {
-      events.addChanged(SwitchOwner.newBuilder().setSwitch(reservations.getInventory().getSwitch(change.switchIndex()).id()).setController(Member.formatId(change.owner().controllerId())).setEpoch(change.owner().epoch()));
+      events.addChanged(
+          SwitchOwner.newBuilder()
+              .setSwitch(reservations.getInventory().getSwitch(change.switchIndex()).id())
+              .setController(Member.formatId(change.owner().controllerId()))
+              .setEpoch(change.owner().epoch()));
     }
     return events.build();
   }

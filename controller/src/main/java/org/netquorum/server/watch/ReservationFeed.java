@@ -8,47 +8,64 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.api.Reservation;
-import org.netquorum.api.ReservationEvents;
-import org.netquorum.model.ReservationRecord.Phase;
 
 /** The watch stream of reservations. Construct it on the log thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
   private final ReservationTable table;
   private final Function<ReservationView, Reservation> encoder;
 
-  public ReservationFeed(Scheduler logThread, ReplicatedLog log, ReservationTable table, Function<ReservationView, Reservation> encoder) {
+  public ReservationFeed(
+      Scheduler logThread,
+      ReplicatedLog log,
+      ReservationTable table,
+      Function<ReservationView, Reservation> encoder) {
     super(logThread, log, StateClass.RESERVATION);
     this.table = table;
     this.encoder = encoder;
-    table.addListener(new ReservationTable.Listener() {
-      @Override
-      public void onRecordChanged(@Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-        if (after != null && (before == null || after.revision() != before.revision() || (after.phase() == Phase.ACTIVE && after.isSettled()))) {
-          addChange(after.modifiedIndex(), after);
-        }
-      }
+    table.addListener(
+        new ReservationTable.Listener() {
+          @Override
+          public void onRecordChanged(
+              @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+            if (after != null
+                && (before == null
+                    || after.revision() != before.revision()
+                    || (after.phase() == Phase.ACTIVE && after.isSettled()))) {
+              addChange(after.modifiedIndex(), after);
+            }
+          }
 
-      @Override
-      public void onSnapshotLoaded() { resetWatchers(); }
-    });
+          @Override
+          public void onSnapshotLoaded() {
+            resetWatchers();
+          }
+        });
   }
 
   @Override
   Supplier<List<ReservationRecord>> captureState() {
     @Nullable ReservationRecord[] records = table.copyRecords();
-    return () -> Arrays.stream(records).filter(Objects::nonNull).filter(record -> record.phase() != Phase.RELEASED).toList();
+    return () ->
+        Arrays.stream(records)
+            .filter(Objects::nonNull)
+            .filter(record -> record.phase() != Phase.RELEASED)
+            .toList();
   }
 
   @Override
-  ReservationEvents encodeMessage(List<ReservationRecord> changes, boolean reset, long resumeIndex) {
-    ReservationEvents.Builder events = ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
+  ReservationEvents encodeMessage(
+      List<ReservationRecord> changes, boolean reset, long resumeIndex) {
+    ReservationEvents.Builder events =
+        ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     // A message has the newest state of each id; watchers apply its releases first.
     Map<String, ReservationRecord> latest = new LinkedHashMap<>();
     for (ReservationRecord record : changes) {
@@ -59,7 +76,12 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
         latest.put(record.id(), record);
       }
     }
-    latest.values().forEach(record -> events.addChanged(encoder.apply(new ReservationView(record, table.getInventory(), record.isSettled()))));
+    latest
+        .values()
+        .forEach(record ->
+            events.addChanged(
+                encoder.apply(
+                    new ReservationView(record, table.getInventory(), record.isSettled()))));
     return events.build();
   }
 }

@@ -1,22 +1,23 @@
 package org.netquorum.reservation.state;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 class LabelAllocatorTest {
   @Test
   void wrappedScopeSkipsLabelsInUseAndReportsExhaustion() {
-    LabelAllocator allocator = new LabelAllocator(16, 4, _ -> new IntOpenHashSet(new int[] {16, 18}));
+    LabelAllocator allocator =
+        new LabelAllocator(16, 4, _ -> new IntOpenHashSet(new int[] {16, 18}));
     allocator.setScopeCount(1);
-    assertArrayEquals(new int[] {16, 17, 18, 19, 17, 19}, IntStream.range(0, 6).map(_ -> allocator.allocateLabel(0)).toArray());
+    assertArrayEquals(
+        new int[] {16, 17, 18, 19, 17, 19},
+        IntStream.range(0, 6).map(_ -> allocator.allocateLabel(0)).toArray());
     assertTrue(allocator.isExhausted(0));
     allocator.releaseLabel(0, 18);
     assertFalse(allocator.isExhausted(0));

@@ -1,23 +1,30 @@
 package org.netquorum.server.service;
 
-import org.junit.jupiter.api.Test;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.TrafficMatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Match;
 import org.netquorum.api.ReserveRequest;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.TrafficMatch;
 
 class RequestParserTest {
   private static TrafficMatch parseDestination(String prefix) {
-    return RequestParser.parseReserve(ReserveRequest.newBuilder().setId("r").setSource("a").setDestination("b").setBandwidthMbps(1).setMaxDelayUs(1).setMatch(Match.newBuilder().setIpv4Destination(prefix)).build()).endpoints().match();
+    return RequestParser.parseReserve(
+            ReserveRequest.newBuilder()
+                .setId("r")
+                .setSource("a")
+                .setDestination("b")
+                .setBandwidthMbps(1)
+                .setMaxDelayUs(1)
+                .setMatch(Match.newBuilder().setIpv4Destination(prefix))
+                .build())
+        .endpoints()
+        .match();
   }
 
   @Test
@@ -28,9 +35,21 @@ class RequestParserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"10.1.0.1/16", "10.1.0/24", "10.1.0.0/33", "256.0.0.0/8", "010.0.0.0/8", "1.2.3.4.5", "example.org", "::1", "1.0.0.0/0"})
+  @ValueSource(
+      strings = {
+        "10.1.0.1/16",
+        "10.1.0/24",
+        "10.1.0.0/33",
+        "256.0.0.0/8",
+        "010.0.0.0/8",
+        "1.2.3.4.5",
+        "example.org",
+        "::1",
+        "1.0.0.0/0"
+      })
   void malformedPrefixIsRefusedWithItsFieldAndValue(String prefix) {
-    String message = assertThrows(NetquorumException.class, () -> parseDestination(prefix)).getMessage();
+    String message =
+        assertThrows(NetquorumException.class, () -> parseDestination(prefix)).getMessage();
     assertTrue(message.startsWith("match.ipv4_destination \"" + prefix + "\""), message);
   }
 }
