@@ -63,6 +63,12 @@ final class LatencyModel {
     return sum / Math.max(1, total.reads() + total.writes());
   }
 
+  /** Returns whether reads are slower with {@code size} than with {@code other} by the margin. */
+  boolean isAnyReadSlower(QuorumSize size, QuorumSize other, double marginMillis) {
+    return origins.stream()
+        .anyMatch(origin -> origin.getReadMillis(size) - origin.getReadMillis(other) > marginMillis);
+  }
+
   /** Returns the write latency at the slowest controller that has any demand. */
   double getWorstWriteMillis(QuorumSize size) {
     return origins.stream().mapToDouble(origin -> origin.getWriteMillis(size)).max().orElse(0);

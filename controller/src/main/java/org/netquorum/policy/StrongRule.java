@@ -51,7 +51,12 @@ final class StrongRule {
     boolean gainful =
         model.getCertainGainMillis(current, model, target)
             >= Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis);
-    if (!(gainful || overBudget) || (raise && readAgeNanos > SUSTAINED_READ_NANOS)) {
+    // As after an operator unpins a class in a cluster whose controllers are all near each other.
+    boolean needless =
+        target.equals(majority)
+            && model.getTotalDemand().reads() > 0
+            && !model.isAnyReadSlower(majority, current, MINIMUM_GAIN_MILLIS);
+    if (!(gainful || overBudget || needless) || (raise && readAgeNanos > SUSTAINED_READ_NANOS)) {
       return choice.cancelPending();
     }
     String reason =

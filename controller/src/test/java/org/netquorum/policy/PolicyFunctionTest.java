@@ -98,6 +98,8 @@ class PolicyFunctionTest {
     distanceFactor = 0.01;
     runSteps(100, 10_000, 0);
     assertEquals(0, changeCount);
+    size = REGIONAL_READS;
+    assertSettles(10_000, 0, MAJORITY);
   }
 
   @Test
