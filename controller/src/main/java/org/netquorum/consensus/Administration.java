@@ -83,8 +83,17 @@ final class Administration implements LogAdministration {
 
   @Override
   public QuorumSetting getQuorum(StateClass stateClass) {
-    int ordinal = StrongClasses.getOrdinal(stateClass);
+    int ordinal = stateClass.ordinal();
     Configuration configuration = replica.getAppliedConfiguration();
+    if (!stateClass.isStrong()) {
+      QuorumRecord pin =
+          configuration.stored().getWeakPinsOrDefault(ordinal, QuorumRecord.getDefaultInstance());
+      return new QuorumSetting(
+          new QuorumSize(pin.getWrite(), pin.getRead()),
+          !pin.getPinned(),
+          pin.getReason(),
+          pin.getIndex());
+    }
     QuorumRecord quorum = configuration.stored().getQuorums(ordinal);
     QuorumSize size =
         configuration.getMemberCount() == 0
@@ -197,7 +206,7 @@ final class Administration implements LogAdministration {
   private CompletableFuture<Void> submitResize(
       StateClass stateClass, ResizeRequest.Builder request, String reason) {
     request
-        .setStateClass(StrongClasses.getOrdinal(stateClass))
+        .setStateClass(stateClass.ordinal())
         .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
     return submit(AdminRequest.newBuilder().setResize(request), TIMEOUT_NANOS);
   }

@@ -16,7 +16,7 @@ import org.netquorum.model.StateClass;
  */
 public interface LogAdministration {
   /**
-   * The replicated quorum setting of a strong class.
+   * The replicated quorum setting of a class.
    *
    * @param adaptive false if an operator pinned the size
    * @param index the log entry that made the setting; 0 for the initial one
@@ -42,7 +42,10 @@ public interface LogAdministration {
 
   LogStatus getStatus();
 
-  /** Returns the applied setting of a strong class. {@code onProgress} follows every change. */
+  /**
+   * Returns the applied setting. {@code onProgress} follows every change. Only pins of weak classes
+   * are stored; their size is (0, 0) while they are adaptive.
+   */
   QuorumSetting getQuorum(StateClass stateClass);
 
   /**
@@ -61,8 +64,9 @@ public interface LogAdministration {
   CompletableFuture<Void> transferLeadership(int controllerId);
 
   /**
-   * Replaces the members through joint consensus. Both strong classes return to majority quorums
-   * and to the policy. A joining controller must already run, with an empty data directory.
+   * Replaces the members through joint consensus. Both strong classes return to majority quorums,
+   * and all classes to the policy. A joining controller must already run, with an empty data
+   * directory.
    */
   CompletableFuture<Void> changeMembers(List<Member> members);
 

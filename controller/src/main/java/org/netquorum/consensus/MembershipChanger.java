@@ -120,6 +120,7 @@ final class MembershipChanger {
     appender.accept(
         newest.stored().toBuilder()
             .clearQuorums()
+            .clearWeakPins()
             .addAllQuorums(Collections.nCopies(StrongClasses.COUNT, majority))
             .addAllJoiningMembers(joining));
   }

@@ -35,6 +35,10 @@ final class QuorumResizer {
   void start(AdminCall call) {
     ResizeRequest request = call.request().getResize();
     int stateClass = request.getStateClass();
+    if (stateClass >= StrongClasses.COUNT) {
+      storeWeakPin(call, request);
+      return;
+    }
     Configuration configuration = replica.configurations().getNewest();
     AdminCall pending = pendingCalls.get(stateClass);
     boolean pinned =
@@ -72,6 +76,26 @@ final class QuorumResizer {
     pendingCalls.clear();
   }
 
+  /** Any size of a weak class is safe, so it needs only to be in range. */
+  private void storeWeakPin(AdminCall call, ResizeRequest request) {
+    Configuration configuration = replica.configurations().getNewest();
+    ConfigurationRecord.Builder next = configuration.stored().toBuilder();
+    if (request.getPin()) {
+      QuorumSize size = new QuorumSize(request.getWrite(), request.getRead());
+      Optional<String> violation =
+          QuorumRules.findWeakViolation(configuration.getMemberCount(), size);
+      if (violation.isPresent()) {
+        call.fail(Reason.INVALID_ARGUMENT, violation.get());
+        return;
+      }
+      next.putWeakPins(request.getStateClass(), createRecord(request, size));
+    } else {
+      next.removeWeakPins(request.getStateClass());
+    }
+    appender.accept(next);
+    call.complete(replica.log().getLastIndex());
+  }
+
   private boolean tryResize(ResizeRequest request) {
     Configuration configuration = replica.configurations().getNewest();
     QuorumSize target = getTargetSize(request);
@@ -97,13 +121,16 @@ final class QuorumResizer {
   private void appendSize(ResizeRequest request, QuorumSize size) {
     appender.accept(
         replica.configurations().getNewest().stored().toBuilder()
-            .setQuorums(
-                request.getStateClass(),
-                QuorumRecord.newBuilder()
-                    .setWrite(size.write())
-                    .setRead(size.read())
-                    .setPinned(request.getPin())
-                    .setReason(request.getReason())
-                    .setIndex(replica.log().getLastIndex() + 1)));
+            .setQuorums(request.getStateClass(), createRecord(request, size)));
+  }
+
+  private QuorumRecord createRecord(ResizeRequest request, QuorumSize size) {
+    return QuorumRecord.newBuilder()
+        .setWrite(size.write())
+        .setRead(size.read())
+        .setPinned(request.getPin())
+        .setReason(request.getReason())
+        .setIndex(replica.log().getLastIndex() + 1)
+        .build();
   }
 }

@@ -66,7 +66,8 @@ final class LatencyModel {
   /** Returns whether reads are slower with {@code size} than with {@code other} by the margin. */
   boolean isAnyReadSlower(QuorumSize size, QuorumSize other, double marginMillis) {
     return origins.stream()
-        .anyMatch(origin -> origin.getReadMillis(size) - origin.getReadMillis(other) > marginMillis);
+        .anyMatch(
+            origin -> origin.getReadMillis(size) - origin.getReadMillis(other) > marginMillis);
   }
 
   /** Returns the write latency at the slowest controller that has any demand. */

@@ -28,6 +28,17 @@ public final class QuorumRules {
     return new QuorumSize(getMajority(memberCount), getFallbackReadQuorum(memberCount));
   }
 
+  /** Returns the inequality that {@code size} violates for a weak class, if any. */
+  public static Optional<String> findWeakViolation(int memberCount, QuorumSize size) {
+    boolean writeInRange = size.write() >= 1 && size.write() <= memberCount;
+    if (writeInRange && size.read() >= 1 && size.read() <= memberCount) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "write_quorum %d and read_quorum %d violate 1 <= %s <= N (N = %d)"
+            .formatted(size.write(), size.read(), writeInRange ? "R" : "W", memberCount));
+  }
+
   /** Returns the inequality that {@code size} violates for a strong class, if any. */
   public static Optional<String> findViolation(int memberCount, QuorumSize size) {
     int majority = getMajority(memberCount);
