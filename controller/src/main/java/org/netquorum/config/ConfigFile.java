@@ -154,7 +154,7 @@ public final class ConfigFile {
             formatPath(directory, config.dataDirectory()),
             config.bindAddress(),
             credentials == null ? null : CredentialsJson.from(credentials, directory),
-            credentials == null && !Addresses.isLoopback(config.bindAddress()) ? true : null,
+            (credentials == null && !Addresses.isLoopback(config.bindAddress())) ? true : null,
             config.toleratedRollbacks(),
             config.writeBudgetMillis(),
             config.members().stream().map(MemberJson::from).toList()),

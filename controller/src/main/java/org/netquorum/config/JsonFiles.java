@@ -109,7 +109,8 @@ public final class JsonFiles {
       Path file, @Nullable JsonLocation location, String cause) {
     return location == null
         ? new InvalidFileException(file, cause)
-        : new InvalidFileException(file, location.getLineNr(), location.getColumnNr(), cause);
+        : new InvalidFileException(
+            file, location.getLineNr(), Math.max(1, location.getColumnNr()), cause);
   }
 
   private static String describeCause(JsonProcessingException exception) {

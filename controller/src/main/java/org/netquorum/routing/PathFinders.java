@@ -1,7 +1,6 @@
 package org.netquorum.routing;
 
 import com.google.common.base.Suppliers;
-import java.util.stream.IntStream;
 import org.netquorum.model.Inventory;
 
 /** Creates path finders. All of them return paths of the same, minimum delay. */
@@ -9,6 +8,7 @@ public final class PathFinders {
   /** The techniques that a finder uses; journal/path-search.md measures each by itself. */
   record Options(int maxContractedDegree, int landmarkCount, int optimisticRounds) {
     static final Options INDEXED = new Options(48, 16, 16);
+    static final Options LANDMARKS_ONLY = new Options(-1, 16, 0);
     static final Options UNINDEXED = new Options(-1, 0, 0);
   }
 
@@ -16,13 +16,22 @@ public final class PathFinders {
 
   /** Builds the index on the calling thread, which must not be a state thread. */
   public static PathFinder create(Inventory inventory) {
-    return create(inventory, Options.INDEXED);
+    SearchGraph graph =
+        GraphContraction.buildGraph(inventory, Options.INDEXED.maxContractedDegree());
+    // Where most switches resist contraction, as in a random graph, its edges only add work.
+    return graph.countCoreSwitches() > inventory.getSwitchCount() / 2
+        ? create(inventory, Options.LANDMARKS_ONLY)
+        : create(graph, Options.INDEXED);
   }
 
   static PathFinder create(Inventory inventory, Options options) {
-    SearchGraph graph = GraphContraction.buildGraph(inventory, options.maxContractedDegree());
-    boolean hasCore = IntStream.range(0, inventory.getSwitchCount()).anyMatch(graph::isInCore);
-    Landmarks landmarks = new Landmarks(inventory, hasCore ? options.landmarkCount() : 0);
+    return create(GraphContraction.buildGraph(inventory, options.maxContractedDegree()), options);
+  }
+
+  private static PathFinder create(SearchGraph graph, Options options) {
+    Landmarks landmarks =
+        new Landmarks(
+            graph.inventory(), graph.countCoreSwitches() > 0 ? options.landmarkCount() : 0);
     return new InventoryPathFinder(
         () -> new BidirectionalSearch(graph, landmarks, options.optimisticRounds()));
   }

@@ -1,5 +1,6 @@
 package org.netquorum.routing;
 
+import java.util.Arrays;
 import org.netquorum.model.Inventory;
 
 /**
@@ -38,6 +39,10 @@ record SearchGraph(
 
   boolean isInCore(int node) {
     return parents[node] == CORE;
+  }
+
+  long countCoreSwitches() {
+    return Arrays.stream(parents).filter(parent -> parent == CORE).count();
   }
 
   static long packAlternative(int first, int second) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.core.util.Separators;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -62,7 +63,9 @@ public final class TopologyFiles {
     try (OutputStream output = new FileOutputStream(file.toFile());
         JsonGenerator json = new JsonFactory().createGenerator(output)) {
       json.setPrettyPrinter(
-          new DefaultPrettyPrinter()
+          new DefaultPrettyPrinter(
+                  Separators.createDefaultInstance()
+                      .withObjectFieldValueSpacing(Separators.Spacing.NONE))
               .withObjectIndenter(DefaultPrettyPrinter.NopIndenter.instance)
               .withArrayIndenter(new DefaultIndenter("", "\n")));
       json.writeStartObject();

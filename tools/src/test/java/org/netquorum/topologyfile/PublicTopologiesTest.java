@@ -53,6 +53,8 @@ class PublicTopologiesTest {
   @Test
   void abileneDelayFromNewYorkToChicagoIsThatOf1146Kilometers() throws IOException {
     assertEquals(
-        1146 * 5, readTopology("zoo-Abilene.graphml").topology().getLinks(0).getDelayUs(), 10);
+        1146 * 5.0,
+        (double) readTopology("zoo-Abilene.graphml").topology().getLinks(0).getDelayUs(),
+        10);
   }
 }
