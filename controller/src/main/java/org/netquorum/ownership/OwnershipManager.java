@@ -70,6 +70,10 @@ public final class OwnershipManager implements ConnectionListener {
     });
   }
 
+  public boolean isDraining() {
+    return draining;
+  }
+
   /** A draining controller hands over all its switches and takes none. Callable from any thread. */
   public void setDraining(boolean draining) {
     this.draining = draining;

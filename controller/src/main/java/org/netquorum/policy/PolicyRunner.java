@@ -89,19 +89,24 @@ public final class PolicyRunner {
     return history.buildReply();
   }
 
+  /** Returns the setting as of the last run of the policy. Callable from any thread. */
+  public Quorum getLastQuorum(StateClass stateClass) {
+    return history.getCurrent(stateClass);
+  }
+
   public CompletableFuture<Quorum> pinQuorum(StateClass stateClass, QuorumSize size) {
     return administration
         .pinQuorum(stateClass, size, "pinned by an operator")
-        .thenApply(_ -> getCurrentQuorum(stateClass));
+        .thenApply(_ -> refreshQuorum(stateClass));
   }
 
   public CompletableFuture<Quorum> unpinQuorum(StateClass stateClass) {
     return administration
         .unpinQuorum(stateClass, "returned to the policy by an operator")
-        .thenApply(_ -> getCurrentQuorum(stateClass));
+        .thenApply(_ -> refreshQuorum(stateClass));
   }
 
-  private Quorum getCurrentQuorum(StateClass stateClass) {
+  private Quorum refreshQuorum(StateClass stateClass) {
     publishSettings();
     return history.getCurrent(stateClass);
   }

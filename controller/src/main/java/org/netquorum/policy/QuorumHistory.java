@@ -2,9 +2,9 @@ package org.netquorum.policy;
 
 import java.time.InstantSource;
 import java.util.ArrayDeque;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.netquorum.api.Quorum;
 import org.netquorum.api.Quorums;
 import org.netquorum.model.QuorumSize;
@@ -18,7 +18,7 @@ final class QuorumHistory {
   private static final int MAX_ENTRIES = 512;
 
   private final InstantSource wallClock;
-  private final Map<StateClass, Quorum> currentByClass = new EnumMap<>(StateClass.class);
+  private final Map<StateClass, Quorum> currentByClass = new ConcurrentSkipListMap<>();
   private final ArrayDeque<Quorum> entries = new ArrayDeque<>();
 
   QuorumHistory(InstantSource wallClock) {
@@ -56,6 +56,7 @@ final class QuorumHistory {
     return true;
   }
 
+  /** Callable from any thread. */
   Quorum getCurrent(StateClass stateClass) {
     return Objects.requireNonNull(currentByClass.get(stateClass));
   }

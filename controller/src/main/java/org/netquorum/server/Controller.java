@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.ownership.OwnershipStateMachine;
+import org.netquorum.policy.CountingLog;
+import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.security.TlsContexts;
@@ -30,6 +33,7 @@ import org.netquorum.server.service.ClusterGrpcService;
 import org.netquorum.server.service.InventoryGrpcService;
 import org.netquorum.server.service.Lifecycle;
 import org.netquorum.server.service.OwnershipGrpcService;
+import org.netquorum.server.service.QuorumGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.server.service.ReservationGrpcService;
 import org.netquorum.server.service.StatusReporter;
@@ -67,12 +71,14 @@ public final class Controller {
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("background-", 1).factory());
   private final PeerNetwork network;
   private final ConsensusModule log;
+  private final CountingLog countingLog;
   private final ReservationStateMachine reservationState;
   private final OwnershipStateMachine ownershipState = new OwnershipStateMachine();
   private final NetworkView view;
   private final ReservationManager reservations;
   private final OwnershipManager ownership;
   private final Southbound southbound;
+  private final PolicyRunner policy;
   private final Readiness readiness;
   private final StatusReporter status;
   private final List<BindableService> services;
@@ -122,6 +128,8 @@ public final class Controller {
             health,
             storage,
             random.split());
+    // The policy counts the operations of clients, but not the bursts of reads that fence switches.
+    countingLog = new CountingLog(log);
     readiness = new Readiness(log, logThread);
     reservationState = new ReservationStateMachine(config.id());
     view =
@@ -143,7 +151,7 @@ public final class Controller {
             Thread.ofPlatform().name("search-", 1).factory());
     reservations =
         new ReservationManager(
-            log,
+            countingLog,
             reservationState,
             logThread,
             network.openChannel(logThread, INSTALL_NOTICE_TOPIC),
@@ -157,7 +165,7 @@ public final class Controller {
     ownership =
         new OwnershipManager(
             logThread,
-            log,
+            countingLog,
             ownershipState,
             reservationState,
             network.openChannel(logThread, OWNERSHIP_TOPIC),
@@ -173,6 +181,17 @@ public final class Controller {
             reservations.getInstallListener(),
             ownership,
             view.getObserver());
+    policy =
+        new PolicyRunner(
+            config,
+            logThread,
+            countingLog,
+            log.getAdministration(),
+            network.openChannel(logThread, POLICY_TOPIC),
+            health,
+            view,
+            ownership::isDraining,
+            InstantSource.system());
     status =
         new StatusReporter(config, log, health, reservationState, ownershipState, view, southbound);
     services = createServices();
@@ -196,6 +215,7 @@ public final class Controller {
     view.start();
     ownership.start();
     southbound.start();
+    policy.start();
   }
 
   private List<BindableService> createServices() {
@@ -209,11 +229,12 @@ public final class Controller {
         new InventoryGrpcService(logThread, reservations, backgroundPool),
         new OwnershipGrpcService(
             logThread,
-            log,
+            countingLog,
             ownershipState,
             reservationState,
             new OwnerFeed(logThread, log, ownershipState, reservationState)),
         new ViewEndpoint(view, readiness::hasCaughtUp, backgroundPool),
+        new QuorumGrpcService(logThread, policy),
         new ClusterGrpcService(
             logThread,
             status,
@@ -236,6 +257,7 @@ public final class Controller {
         new InetSocketAddress(config.bindAddress(), local.openflowPort()),
         credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
     PrometheusMeterRegistry registry = StatusMetrics.createRegistry(logThread, status);
+    StatusMetrics.registerQuorums(registry, policy, view);
     new ApiServer(
             config.bindAddress(),
             local.apiPort(),

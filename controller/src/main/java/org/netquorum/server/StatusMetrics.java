@@ -11,7 +11,10 @@ import java.util.function.ToDoubleFunction;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.netquorum.policy.PolicyRunner;
 import org.netquorum.server.service.StatusReporter;
+import org.netquorum.view.NetworkView;
 
 /**
  * Exports the status as Prometheus gauges. A scrape reads a copy that is at most one second old.
@@ -43,6 +46,21 @@ final class StatusMetrics {
           Map.entry("problems", ClusterStatus::getProblemsCount));
 
   private StatusMetrics() {}
+
+  static void registerQuorums(
+      PrometheusMeterRegistry registry, PolicyRunner policy, NetworkView view) {
+    for (StateClass stateClass : StateClass.values()) {
+      Gauge.builder(
+              "netquorum_write_quorum", () -> policy.getLastQuorum(stateClass).getWriteQuorum())
+          .tag("class", stateClass.getApiName())
+          .register(registry);
+      Gauge.builder("netquorum_read_quorum", () -> policy.getLastQuorum(stateClass).getReadQuorum())
+          .tag("class", stateClass.getApiName())
+          .register(registry);
+    }
+    Gauge.builder("netquorum_topology_unacknowledged", view::getUnacknowledgedCount)
+        .register(registry);
+  }
 
   static PrometheusMeterRegistry createRegistry(Scheduler logThread, StatusReporter reporter) {
     AtomicReference<ClusterStatus> latest =

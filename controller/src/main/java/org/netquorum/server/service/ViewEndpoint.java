@@ -2,9 +2,7 @@ package org.netquorum.server.service;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -63,43 +61,26 @@ public final class ViewEndpoint extends ViewServiceGrpc.ViewServiceImplBase {
               watchPermits::release)
           .start();
     } else {
-      sendError(
+      Replies.sendError(
+          observer,
           new NetquorumException(
-              Reason.OVERLOADED, "this controller already serves " + MAX_WATCHES + " watches"),
-          observer);
+              Reason.OVERLOADED, "this controller already serves " + MAX_WATCHES + " watches"));
     }
-  }
-
-  static void sendError(Throwable failure, StreamObserver<?> observer) {
-    Throwable cause =
-        failure instanceof CompletionException
-            ? Objects.requireNonNullElse(failure.getCause(), failure)
-            : failure;
-    observer.onError(cause instanceof NetquorumException known ? known.toStatusException() : cause);
   }
 
   private boolean checkCaughtUp(StreamObserver<?> observer) {
     boolean ready = caughtUp.getAsBoolean();
     if (!ready) {
-      sendError(
+      Replies.sendError(
+          observer,
           new NetquorumException(
-              Reason.STALE_VIEW, "this controller has not caught up since it started"),
-          observer);
+              Reason.STALE_VIEW, "this controller has not caught up since it started"));
     }
     return ready;
   }
 
   private <S, R> void sendReply(
       CompletableFuture<S> snapshot, Function<S, R> builder, StreamObserver<R> observer) {
-    snapshot
-        .thenApplyAsync(builder, replyExecutor)
-        .whenComplete((reply, failure) -> {
-          if (failure == null) {
-            observer.onNext(reply);
-            observer.onCompleted();
-          } else {
-            sendError(failure, observer);
-          }
-        });
+    Replies.reply(observer, () -> snapshot.thenApplyAsync(builder, replyExecutor));
   }
 }

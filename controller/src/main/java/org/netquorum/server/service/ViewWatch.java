@@ -74,7 +74,7 @@ final class ViewWatch {
         .thenAcceptAsync(this::sendDifference, executor)
         .exceptionally(failure -> {
           if (close()) {
-            ViewEndpoint.sendError(failure, stream);
+            Replies.sendError(stream, failure);
           }
           return null;
         });
