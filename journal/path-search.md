@@ -34,7 +34,11 @@ Mean CPU microseconds per search, worst of three runs: all links up / a random t
 | Its build time in a cold JVM, ms of CPU | 350 | 338 | 673 | 1,250 | 1,064 |
 | Its retained memory, MB | 8 | 8 | 23 | 19 | 31 |
 
-The largest cut in a `NoCapacity` result had 8 links. Unidirectional Dijkstra and a table of core distances were not built:
+The largest cut in a `NoCapacity` result had 8 links. With every link into a region full (one run, seed 3), a refusal takes
+91, 117 and 651 us on the three shapes and returns exactly those 112 links. A successful search allocates only its result,
+60 to 75 bytes; that refusal on the mesh regrows the memo table, 44 KB.
+
+Unidirectional Dijkstra and a table of core distances were not built:
 the generated shapes leave no core or a very small one, so the table would have nothing to speed up.
 
 ## What was tried, on the mesh
