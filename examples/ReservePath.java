@@ -1,6 +1,7 @@
 // Reserves a path, prints it, resizes it and releases it, with the Java client.
 //
-//   java -cp 'lib/*' examples/ReservePath.java URL[,URL...] SOURCE DESTINATION
+//   java --enable-native-access=ALL-UNNAMED -cp 'lib/*' examples/ReservePath.java \
+//     URL[,URL...] SOURCE DESTINATION
 //
 // In a checkout, the class path is 'build/lib/*'. A cluster with TLS also needs the environment
 // variables NETQUORUM_AUTHORITY and NETQUORUM_TOKEN_FILE.
