@@ -16,6 +16,7 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.SnapshotRecord;
 import org.netquorum.model.Member;
+import org.netquorum.model.StateClass;
 
 /** Parses peer messages and entry payloads, and refuses those that could corrupt state. */
 final class WireCodec {
@@ -48,7 +49,11 @@ final class WireCodec {
         long offset = request.getOffset();
         require(offset >= 0 && offset < request.getSnapshot().getSizeBytes(), "offset", offset);
       }
-      case ADMIN_REQUEST -> validateClass(message.getAdminRequest().getResize().getStateClass());
+      case ADMIN_REQUEST -> {
+        int stateClass = message.getAdminRequest().getResize().getStateClass();
+        require(
+            stateClass >= 0 && stateClass < StateClass.values().length, "state_class", stateClass);
+      }
       default -> {}
     }
     return message;

@@ -12,7 +12,7 @@ import org.netquorum.view.wire.LoadSample;
 
 /** Polls the port counters of the owned switches that someone has read recently. */
 final class LoadPoller {
-  private static final int POLL_PERIOD_TICKS = 12;
+  private static final int POLL_PERIOD_TICKS = 10;
 
   /** A rate needs two readings, so the second poll follows sooner. */
   private static final int SECOND_POLL_TICKS = 6;

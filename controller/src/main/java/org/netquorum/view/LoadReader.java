@@ -17,7 +17,7 @@ import org.netquorum.view.wire.ViewMessage;
 
 /** Reads the load of each switch from the R nearest of its owner's W replicas. */
 final class LoadReader {
-  /** A read makes the owners poll each switch about 5 times a second for 3 seconds. */
+  /** A read makes the owners poll each switch about 6 times a second for 3 seconds. */
   private static final int MAX_SWITCH_COUNT = 5000;
 
   private static final int TIMEOUT_TICKS = LoadReplica.HOLD_TICKS + 8;
@@ -27,6 +27,9 @@ final class LoadReader {
 
   /** The first attempt may only start the polling. */
   private static final int MAX_ATTEMPTS = 3;
+
+  /** Older samples are read again, since they might pass the bound before the reply is sent. */
+  private static final long RETRY_AGE_NANOS = 380 * ViewClock.MILLISECOND_NANOS;
 
   private static final class Attempt {
     final ViewRead<LoadSnapshot> read;
@@ -176,8 +179,11 @@ final class LoadReader {
     }
     ViewRead<LoadSnapshot> read = attempt.read;
     attempt.samplesBySwitch.values().removeIf(timed -> !clock.isFresh(timed.requestNanos()));
-    if (attempt.samplesBySwitch.size() < attempt.requestedSwitches.cardinality()
-        && attempt.number < MAX_ATTEMPTS) {
+    long recentCount =
+        attempt.samplesBySwitch.values().stream()
+            .filter(timed -> clock.getAgeNanos(timed.requestNanos()) <= RETRY_AGE_NANOS)
+            .count();
+    if (recentCount < attempt.requestedSwitches.cardinality() && attempt.number < MAX_ATTEMPTS) {
       startAttempt(new Attempt(read, attempt.number + 1));
       return;
     }
