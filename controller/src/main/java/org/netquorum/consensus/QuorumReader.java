@@ -141,7 +141,9 @@ final class QuorumReader {
         roundTripNanos[id] = health.getRoundTripNanos(id);
       }
     }
-    if (configuration.isJoint() || candidateIds.isEmpty() || candidateIds.size() < round.getReadQuorum()) {
+    if (configuration.isJoint()
+        || candidateIds.isEmpty()
+        || candidateIds.size() < round.getReadQuorum()) {
       widenRound(round);
       scheduleRetry(round, RETRY_NANOS);
     } else {
