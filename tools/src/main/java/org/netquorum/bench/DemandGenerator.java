@@ -14,7 +14,6 @@ import org.jgrapht.alg.connectivity.ConnectivityInspector;
 import org.jgrapht.alg.interfaces.ShortestPathAlgorithm.SingleSourcePaths;
 import org.jgrapht.alg.shortestpath.DijkstraShortestPath;
 import org.jgrapht.graph.DefaultWeightedEdge;
-import org.jgrapht.graph.WeightedPseudograph;
 import org.netquorum.history.NetworkIndex;
 
 /** Draws Zipf-distributed endpoints, bandwidths, and delay bounds that some path satisfies. */
@@ -37,14 +36,7 @@ final class DemandGenerator {
     }
     this.network = network;
     this.random = random;
-    Graph<Integer, DefaultWeightedEdge> graph =
-        new WeightedPseudograph<>(DefaultWeightedEdge.class);
-    IntStream.range(0, network.getSwitchCount()).forEach(graph::addVertex);
-    for (int direction = 0; direction < network.getDirectionCount(); direction += 2) {
-      graph.setEdgeWeight(
-          graph.addEdge(network.getSource(direction), network.getTarget(direction)),
-          (double) network.getLink(direction).getDelayUs());
-    }
+    Graph<Integer, DefaultWeightedEdge> graph = network.createDelayGraph(_ -> true);
     Set<Integer> component =
         Collections.max(
             new ConnectivityInspector<>(graph).connectedSets(), Comparator.comparingInt(Set::size));

@@ -14,6 +14,7 @@ public final class HistoryChecker {
         List.of(
             () -> ReservationCheck.check(history),
             () -> PathCheck.check(history),
+            () -> RefusalCheck.check(history, outages),
             () -> CapacityCheck.check(history),
             () -> OwnershipCheck.check(history),
             () -> ViewCheck.check(history, outages),

@@ -3,6 +3,11 @@ package org.netquorum.history;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jgrapht.Graph;
+import org.jgrapht.graph.DefaultWeightedEdge;
+import org.jgrapht.graph.WeightedPseudograph;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Link;
 import org.netquorum.api.Reservation;
@@ -100,6 +105,23 @@ public final class NetworkIndex {
       }
     }
     return count == directions.length ? directions : Arrays.copyOf(directions, count);
+  }
+
+  /**
+   * Returns the switches, and the links that pass {@code includesLink}, weighted by delay in us.
+   */
+  public Graph<Integer, DefaultWeightedEdge> createDelayGraph(IntPredicate includesLink) {
+    Graph<Integer, DefaultWeightedEdge> graph =
+        new WeightedPseudograph<>(DefaultWeightedEdge.class);
+    IntStream.range(0, getSwitchCount()).forEach(graph::addVertex);
+    for (int direction = 0; direction < getDirectionCount(); direction += 2) {
+      if (includesLink.test(direction / 2)) {
+        graph.setEdgeWeight(
+            graph.addEdge(getSource(direction), getTarget(direction)),
+            (double) getLink(direction).getDelayUs());
+      }
+    }
+    return graph;
   }
 
   /** Returns the compact form of {@code reservation}. */

@@ -61,6 +61,7 @@ class HistoryCheckerTest {
         .addLinkChange(200, true)
         .addViewRead(150, 10, DOWN)
         .addViewRead(250, 10, UP)
+        .addFailure(150, 151, RESERVE, "q", 1, NO_PATH)
         .addTrace(900, DELIVERED, 3, 5)
         .addLinkRead(true, 60, 0)
         .addTables(0, 1, 1)
@@ -167,6 +168,15 @@ class HistoryCheckerTest {
           new HistoryBuilder().addCall(0, 0, createCall(INITIAL, "r", 0).setReply(value)),
           "P2 paths and delay bounds");
     }
+  }
+
+  @Test
+  void noPathForAFeasibleRequestIsAViolation() {
+    assertViolated(
+        new HistoryBuilder().addFailure(1, 2, RESERVE, "r", 1, NO_PATH), "P2 justified NO_PATH");
+    assertValid(
+        new HistoryBuilder()
+            .addCall(1, 2, createCall(RESERVE, "r", 1).setMaxDelayUs(19).setReason(NO_PATH)));
   }
 
   @Test
