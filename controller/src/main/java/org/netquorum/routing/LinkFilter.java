@@ -26,8 +26,10 @@ final class LinkFilter {
 
   boolean isUsable(int directedLink) {
     LinkState state = Objects.requireNonNull(linkStates).getState(directedLink);
-    if (state != LinkState.UP && !(allowStale && state == LinkState.STALE)) {
-      excludedStale |= state == LinkState.STALE;
+    // An unreachable link is not known to be down, so it cannot justify a refusal either.
+    boolean stale = state == LinkState.STALE || state == LinkState.UNREACHABLE;
+    if (state != LinkState.UP && !(allowStale && stale)) {
+      excludedStale |= stale;
       return false;
     }
     if (hasCapacity != null && !hasCapacity.test(directedLink)) {

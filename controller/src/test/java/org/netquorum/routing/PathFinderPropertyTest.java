@@ -155,7 +155,9 @@ class PathFinderPropertyTest {
   }
 
   private static IntPredicate selectUpOrStale(LinkStateTable states) {
-    return selectUp(states).or(link -> states.getState(link) == LinkState.STALE);
+    return selectUp(states)
+        .or(link -> states.getState(link) == LinkState.STALE)
+        .or(link -> states.getState(link) == LinkState.UNREACHABLE);
   }
 
   private static boolean hasPath(Inventory inventory, PathQuery query, IntPredicate usable) {
