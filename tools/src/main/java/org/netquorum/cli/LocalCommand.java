@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
       LocalCommand.Up.class,
       LocalCommand.Down.class,
       LocalCommand.InjectFault.class,
-      LocalCommand.SetLink.class
+      LocalCommand.ChangeNetwork.class
     })
 final class LocalCommand {
   private LocalCommand() {}
@@ -143,7 +143,7 @@ final class LocalCommand {
 
   @Command(name = "network", description = "Fail or repair an emulated link or switch.")
   @SuppressWarnings("NullAway.Init")
-  static final class SetLink extends Subcommand {
+  static final class ChangeNetwork extends Subcommand {
     private enum State {
       DOWN,
       UP

@@ -25,7 +25,7 @@ final class SwitchConnector {
   private final int[] controllerOrder;
   private final Target[] regularTargets;
   private final Target fallback = new Target();
-  private int fallbackCount;
+  private int fallbackIndex;
   private long fallbackNeededNanos;
 
   SwitchConnector(EmulatedSwitch device, ControllerDialer dialer, int[] controllerOrder) {
@@ -79,8 +79,8 @@ final class SwitchConnector {
     fallback.resetConnection();
     int candidateCount = controllerOrder.length - regularTargets.length;
     for (int attempt = 0; attempt < candidateCount && fallback.connection == null; attempt++) {
-      fallbackCount = (fallbackCount + 1) % candidateCount;
-      fallback.dialController(controllerOrder[regularTargets.length + fallbackCount], nowNanos);
+      fallbackIndex = (fallbackIndex + 1) % candidateCount;
+      fallback.dialController(controllerOrder[regularTargets.length + fallbackIndex], nowNanos);
     }
   }
 

@@ -30,9 +30,6 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
-    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      common.add("-XX:+UseSerialGC");
-    }
     if (switchCount < SMALL_SWITCH_COUNT && coreCount < controllerCount) {
       common.add("-XX:TieredStopAtLevel=1");
     }
@@ -40,10 +37,16 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     // collections while the state grows, and the young generation's size bounds the pauses.
     int controllerMebibytes = 160 + switchCount / 48;
     int emulatorMebibytes = 128 + switchCount / 256 + switchCount / emulatorCount / 10;
+    // Nearly all that an emulator allocates survives as rules, so copying a young generation would
+    // delay its echo replies by hundreds of milliseconds (journal/emulator.md).
+    Heap emulatorHeap = new Heap(switchCount >= SMALL_SWITCH_COUNT, emulatorMebibytes);
     return new JavaOptions(
         combineOptions(
-            common, Math.max(2, coreCount / controllerCount), controllerMebibytes, overrides),
-        combineOptions(common, 2, emulatorMebibytes, overrides));
+            common,
+            Math.max(2, coreCount / controllerCount),
+            new Heap(false, controllerMebibytes),
+            overrides),
+        combineOptions(common, 2, emulatorHeap, overrides));
   }
 
   /** Returns the command that runs {@code mainClass} from the build of the current process. */
@@ -61,17 +64,24 @@ record JavaOptions(List<String> controller, List<String> emulator) {
   }
 
   private static List<String> combineOptions(
-      List<String> common, int coreCount, int heapMebibytes, List<String> overrides) {
+      List<String> common, int coreCount, Heap heap, List<String> overrides) {
     List<String> options = new ArrayList<>(common);
     options.add("-XX:ActiveProcessorCount=" + coreCount);
+    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add(heap.concurrent ? "-XX:+UseZGC" : "-XX:+UseSerialGC");
+    }
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
+      options.add("-Xmx" + Math.max(2048, 4 * heap.mebibytes) + "m");
       options.addAll(
-          List.of(
-              "-Xms" + heapMebibytes + "m",
-              "-Xmx" + Math.max(2048, 4 * heapMebibytes) + "m",
-              "-Xmn" + Math.min(128, heapMebibytes / 3) + "m"));
+          heap.concurrent
+              ? List.of("-XX:SoftMaxHeapSize=" + heap.mebibytes + "m")
+              : List.of(
+                  "-Xms" + heap.mebibytes + "m", "-Xmn" + Math.min(128, heap.mebibytes / 3) + "m"));
     }
     options.addAll(overrides);
     return options;
   }
+
+  /** The expected size of a heap, and whether it is collected concurrently. */
+  private record Heap(boolean concurrent, int mebibytes) {}
 }

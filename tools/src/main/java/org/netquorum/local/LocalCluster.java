@@ -58,7 +58,7 @@ public final class LocalCluster {
       }
       if (emulatorCount < 0 || emulatorCount > MAX_EMULATOR_COUNT) {
         throw new IllegalArgumentException(
-            "--emulators must be in the range 1 to "
+            "--emulators must be in the range 0 (automatic) to "
                 + MAX_EMULATOR_COUNT
                 + ", but is "
                 + emulatorCount);
