@@ -8,6 +8,19 @@ public interface LinkStateTable {
   /** Returns a counter that increases after any link changes state. */
   long getChangeCount();
 
+  /** Returns how often a link has become {@code DOWN} or {@code UNREACHABLE}. */
+  default long getFailureCount() {
+    return getChangeCount();
+  }
+
+  /**
+   * Returns a directed link of the failure with this 0-based number, or -1 if it is no longer
+   * known.
+   */
+  default int getFailedLink(long failureNumber) {
+    return -1;
+  }
+
   /** Returns false if the table is overdue for its staleness check, as after a process pause. */
   boolean isCurrent();
 }

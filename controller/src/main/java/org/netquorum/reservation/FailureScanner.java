@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +38,8 @@ final class FailureScanner implements ReservationTable.Listener {
   private final RandomGenerator random;
   private final IntConsumer onAffected;
 
-  /** The links that were unusable and carried a reservation at the last poll. */
-  private BitSet failedLinks = new BitSet();
-
   private Share share = new Share(0, 1);
-  private long polledChangeCount = -1;
+  private long polledFailureCount;
   private long nextRescanNanos;
   private int runningScanCount;
   private boolean needsScan;
@@ -126,15 +122,13 @@ final class FailureScanner implements ReservationTable.Listener {
       return;
     }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
-    if (isRescanDue || linkStates.getChangeCount() != polledChangeCount) {
-      polledChangeCount = linkStates.getChangeCount();
-      Share current = computeShare();
-      needsScan |= updateFailedLinks() || !current.equals(share);
-      share = current;
+    needsScan |= hasNewFailure();
+    if (isRescanDue || needsScan) {
+      share = computeShare();
     }
     if (isRescanDue) {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
-      if (foundAffected || !failedLinks.isEmpty() || state.getCounts().down() > 0) {
+      if (foundAffected || state.getCounts().down() > 0 || hasFailedLink()) {
         foundAffected = false;
         needsScan = true;
         startScan(new Share(random.nextInt(share.count()), share.count()), false);
@@ -146,25 +140,34 @@ final class FailureScanner implements ReservationTable.Listener {
     }
   }
 
-  /** Returns whether a link that carries a reservation has become unusable. */
-  private boolean updateFailedLinks() {
-    LinkBookings bookings = state.getBookings();
-    BitSet currentFailedLinks = new BitSet();
-    boolean foundNew = false;
-    int linkCount = bookings.getInventory().getDirectedLinkCount();
-    for (int link = 0; link < linkCount; link += 2) {
-      LinkState linkState = linkStates.getState(link);
-      if ((linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE)
-          && bookings.getReservedMbps(link) + bookings.getReservedMbps(link + 1) > 0) {
-        // Each state has its own bit, so that a link that is first unreachable and then down counts
-        // twice.
-        int bit = linkState == LinkState.DOWN ? link : link + 1;
-        foundNew |= !failedLinks.get(bit);
-        currentFailedLinks.set(bit);
+  /** Returns whether a link that carries a reservation may have failed since the last call. */
+  private boolean hasNewFailure() {
+    long firstNumber = polledFailureCount;
+    polledFailureCount = linkStates.getFailureCount();
+    for (long number = firstNumber; number < polledFailureCount; number++) {
+      int link = linkStates.getFailedLink(number);
+      if (link < 0 || isFailedAndReserved(state.getBookings(), link)) {
+        return true;
       }
     }
-    failedLinks = currentFailedLinks;
-    return foundNew;
+    return false;
+  }
+
+  private boolean hasFailedLink() {
+    LinkBookings bookings = state.getBookings();
+    int linkCount = bookings.getInventory().getDirectedLinkCount();
+    for (int link = 0; link < linkCount; link += 2) {
+      if (isFailedAndReserved(bookings, link)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isFailedAndReserved(LinkBookings bookings, int link) {
+    LinkState linkState = linkStates.getState(link);
+    return (linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE)
+        && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 
   private Share computeShare() {

@@ -202,14 +202,6 @@ public final class Controller {
           public void onMembersChanged(List<Member> members) {
             network.setMembers(members);
           }
-
-          @Override
-          public void onLeaderChanged() {
-            LOG.info(
-                "{} leads term {}",
-                Member.formatId(log.getLeaderId()),
-                log.getAdministration().getStatus().term());
-          }
         });
     log.start(reservationState, ownershipState);
     view.start();

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ClusterBootstrap;
@@ -106,16 +108,29 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   public static void initialize(
       Path dataDirectory, String clusterId, int controllerId, List<Member> members)
       throws IOException {
+    initialize(
+        dataDirectory,
+        clusterId,
+        controllerId,
+        (storage, onDurable) -> ClusterBootstrap.initialize(storage, members, onDurable));
+  }
+
+  /** Returns once {@code bootstrap} has called its second argument. */
+  public static void initialize(
+      Path dataDirectory,
+      String clusterId,
+      int controllerId,
+      BiConsumer<LogStorage, Runnable> bootstrap)
+      throws IOException {
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    AtomicBoolean durable = new AtomicBoolean();
     try (FileLogStorage storage = open(dataDirectory, clusterId, controllerId, callbacks::add)) {
-      ClusterBootstrap.initialize(storage, members, () -> {});
-    } catch (IllegalStateException e) {
+      bootstrap.accept(storage, () -> durable.set(true));
+      while (!durable.get()) {
+        callbacks.take().run();
+      }
+    } catch (IllegalStateException | UncheckedIOException | InterruptedException e) {
       throw new IOException(dataDirectory + ": " + e.getMessage(), e);
-    }
-    try {
-      callbacks.forEach(Runnable::run);
-    } catch (UncheckedIOException e) {
-      throw new IOException(e.getMessage(), e);
     }
   }
 

@@ -11,6 +11,12 @@ final class FeedPublisher implements SwitchObserver {
   /** Keeps the watermark before the port request of a switch that is being taken over. */
   private static final long MINIMUM_AGE_NANOS = 100 * ViewClock.MILLISECOND_NANOS;
 
+  /** More late switches than this suggest that the delay is in this process, not in them. */
+  private static final int MAX_ISOLATED_LATE_COUNT = 16;
+
+  /** Added to twice the mean age; healthy ages are uniform between 0 and twice their mean. */
+  private static final long OVERLOAD_MARGIN_NANOS = 200 * ViewClock.MILLISECOND_NANOS;
+
   private static final int DECAY_PERIOD_TICKS = 16;
 
   private final ViewClock clock;
@@ -115,11 +121,17 @@ final class FeedPublisher implements SwitchObserver {
   void advanceWatermark() {
     long nowNanos = clock.getNanos();
     long watermarkNanos = nowNanos - MINIMUM_AGE_NANOS;
+    long exclusionAgeNanos = EXCLUSION_AGE_NANOS;
+    boolean isAgeAdjusted = false;
     for (OwnedSwitch owned : switches.values()) {
       if (!owned.reachable) {
         continue;
       }
-      if (nowNanos - owned.vouchedNanos <= EXCLUSION_AGE_NANOS) {
+      if (!isAgeAdjusted && nowNanos - owned.vouchedNanos > EXCLUSION_AGE_NANOS) {
+        isAgeAdjusted = true;
+        exclusionAgeNanos = computeExclusionAgeNanos(nowNanos);
+      }
+      if (nowNanos - owned.vouchedNanos <= exclusionAgeNanos) {
         // An excluded switch also holds the watermark back, so that its next vouch includes it.
         watermarkNanos = Math.min(watermarkNanos, owned.vouchedNanos);
       } else if (!owned.excluded) {
@@ -128,6 +140,27 @@ final class FeedPublisher implements SwitchObserver {
       }
     }
     store.advanceWatermark(store.getLocalFeed(), watermarkNanos);
+  }
+
+  /**
+   * Every exclusion and inclusion is a report that all controllers process. If overload makes most
+   * switches late, those reports would sustain the overload, so the watermark ages instead.
+   */
+  private long computeExclusionAgeNanos(long nowNanos) {
+    long totalAgeNanos = 0;
+    int includedCount = 0;
+    int lateCount = 0;
+    for (OwnedSwitch owned : switches.values()) {
+      if (owned.reachable && !owned.excluded) {
+        long ageNanos = nowNanos - owned.vouchedNanos;
+        totalAgeNanos += ageNanos;
+        includedCount++;
+        lateCount += ageNanos > EXCLUSION_AGE_NANOS ? 1 : 0;
+      }
+    }
+    return lateCount <= MAX_ISOLATED_LATE_COUNT
+        ? EXCLUSION_AGE_NANOS
+        : Math.max(EXCLUSION_AGE_NANOS, 2 * totalAgeNanos / includedCount + OVERLOAD_MARGIN_NANOS);
   }
 
   private boolean isBehindWatermark(OwnedSwitch owned) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
@@ -45,6 +46,8 @@ final class TopologyTable implements LinkStateTable {
   private final ViewClock clock;
   private final IntOpenHashSet freshExcludedSwitches = new IntOpenHashSet();
   private final AtomicLong changeCount = new AtomicLong();
+  private final AtomicLong failureCount = new AtomicLong();
+  private final AtomicIntegerArray recentFailedLinks = new AtomicIntegerArray(1 << 14);
   private Inventory inventory = Inventory.EMPTY;
   private @Nullable Entry[] entries = new Entry[0];
 
@@ -71,6 +74,17 @@ final class TopologyTable implements LinkStateTable {
   @Override
   public long getChangeCount() {
     return changeCount.get();
+  }
+
+  @Override
+  public long getFailureCount() {
+    return failureCount.get();
+  }
+
+  @Override
+  public int getFailedLink(long failureNumber) {
+    int link = recentFailedLinks.get((int) (failureNumber % recentFailedLinks.length()));
+    return failureCount.get() - failureNumber < recentFailedLinks.length() ? link : -1;
   }
 
   @Override
@@ -208,6 +222,10 @@ final class TopologyTable implements LinkStateTable {
         flagsByLink[link >> 1] = combined;
         freshLinkCount += countFreshLink(combined) - countFreshLink(previous);
         changed |= combined != previous;
+        if ((combined & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
+          recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
+          failureCount.incrementAndGet();
+        }
       }
     }
     if (changed) {

@@ -1,5 +1,9 @@
 package org.netquorum.cli;
 
+import org.netquorum.backup.BackupRestorer;
+import org.netquorum.backup.Backup;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -45,18 +49,20 @@ final class InitCommand implements Callable<Integer> {
       description = "Writes controllers that will join the cluster already in the directory.")
   boolean add;
 
+  @Option(names = "--restore", paramLabel = "BACKUP", description = "Starts the new cluster with the inventory and reservations of a backup file.")
+  @Nullable Path backupFile;
+
   @Override
   public Integer call() throws IOException {
-    if (add && insecure) {
+    if (add && (insecure || backupFile != null)) {
       throw new IllegalArgumentException(
-          "--insecure does not apply to --add, which uses the setting of the existing cluster");
+          "--insecure and --restore do not apply to --add, which joins an existing cluster");
     }
     ClusterDescription description = JsonFiles.read(descriptionFile, ClusterDescription.class);
     List<Path> configFiles =
         add
             ? ClusterInitializer.addControllers(directory, description)
-            : ClusterInitializer.initialize(
-                directory, description.appendMembers(List.of()), !insecure);
+            : createCluster(description.appendMembers(List.of()));
     PrintWriter output = spec.commandLine().getOut();
     for (Path file : configFiles) {
       Member member = ConfigFile.read(file).getLocalMember();
@@ -68,5 +74,10 @@ final class InitCommand implements Callable<Integer> {
       output.printf("Signing keys, to keep offline: %s%n", directory.resolve("authority"));
     }
     return 0;
+  }
+
+  private List<Path> createCluster(List<Member> members) throws IOException {
+    return backupFile == null ? ClusterInitializer.initialize(directory, members, !insecure)
+        : ClusterInitializer.initialize(directory, members, !insecure, new BackupRestorer(Backup.read(backupFile), Instant.now())::initializeData);
   }
 }
