@@ -42,6 +42,7 @@ final class CandidateRole implements Role {
   private int toleratedRollbacks;
   private int electionCount;
   private long nonce;
+  private long preVoteStartNanos;
   private long timerNumber;
 
   CandidateRole(Replica replica, Transitions transitions, BooleanSupplier installingSnapshot) {
@@ -66,7 +67,10 @@ final class CandidateRole implements Role {
     if (phase == Phase.VOTE) {
       return true;
     }
-    if (phase == Phase.PRE_VOTE && !hasNewerLog && candidateId > replica.getLocalId()) {
+    // A round that has not succeeded by now must not block a candidate that can win.
+    boolean competing =
+        phase == Phase.PRE_VOTE && replica.getNanos() - preVoteStartNanos < RETRY_NANOS / 2;
+    if (competing && !hasNewerLog && candidateId > replica.getLocalId()) {
       return false;
     }
     postpone(RETRY_NANOS);
@@ -172,6 +176,7 @@ final class CandidateRole implements Role {
     if (canCampaign()
         && getVoters().hasCount(replica.health()::isAlive, QuorumRules::getMajority)) {
       phase = Phase.PRE_VOTE;
+      preVoteStartNanos = replica.getNanos();
       grants.clear();
       nonce = replica.random().nextLong();
       toleratedRollbacks =

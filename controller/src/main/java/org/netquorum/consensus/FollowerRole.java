@@ -71,7 +71,8 @@ final class FollowerRole implements Role {
     followPlan(append, encoded);
     replica.lease().update(replica.log().getCurrentTerm(), append);
     LocalLog log = replica.log();
-    if (snapshotReceiver.isInstalling()) {
+    if (snapshotReceiver.isInstalling() || replica.frontiers().isBacklogged()) {
+      // The entries are dropped; the leader resends them once a later append is rejected.
       sendAck();
       return;
     }

@@ -71,6 +71,12 @@ final class Frontiers {
     return appliedBytes;
   }
 
+  /** Returns whether more committed entries wait to be applied than the cache should hold. */
+  boolean isBacklogged() {
+    EntryCache cache = log.getCache();
+    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(commitIndex) > cacheBytes;
+  }
+
   long getVisibleIndex(int stateClass) {
     return Math.min(knownVisibleIndexes[stateClass], appliedIndex);
   }

@@ -134,6 +134,7 @@ final class LeaderRole implements Role {
 
   @Override
   public void onTick(boolean timeoutsEnabled) {
+    leases.onTick();
     long nowNanos = replica.getNanos();
     Configuration newest = replica.configurations().getNewest();
     if (newest.voters().hasCount(acks::isConfirmed, QuorumRules::getMajority)) {

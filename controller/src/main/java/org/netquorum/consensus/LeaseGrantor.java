@@ -19,13 +19,13 @@ final class LeaseGrantor {
   private static final long RENEWAL_NANOS = 80 * Timing.MILLISECOND;
   private static final int MAX_PENDING_REQUESTS = 8;
 
-  private record Request(Ack ack, long receivedNanos, long firstLaterRound) {}
+  private record Request(Ack ack, long receivedTick, long firstLaterRound) {}
 
   private static final class Holder {
     final ArrayDeque<Request> requests = new ArrayDeque<>();
     long nextRequestNanos = Long.MIN_VALUE;
     long incarnation;
-    long expiryNanos = Long.MIN_VALUE;
+    long expiryTick;
   }
 
   private final Replica replica;
@@ -34,12 +34,17 @@ final class LeaseGrantor {
   private final long[] lastOfferedRounds = new long[StrongClasses.COUNT];
 
   /** When the leases expire that cannot be returned: earlier leaders' and earlier incarnations'. */
-  private long untrackedExpiryNanos;
+  private long untrackedExpiryTick = Timing.LEASE_TICKS;
+
+  private long tickCount;
 
   LeaseGrantor(Replica replica, AckTable acks) {
     this.replica = replica;
     this.acks = acks;
-    untrackedExpiryNanos = replica.getNanos() + Timing.LEASE_WITH_DRIFT_NANOS;
+  }
+
+  void onTick() {
+    tickCount++;
   }
 
   void recordRequest(Ack ack, long currentRound) {
@@ -47,7 +52,7 @@ final class LeaseGrantor {
     long nowNanos = replica.getNanos();
     if (ack.getStatus().getConfirmed() && nowNanos >= holder.nextRequestNanos) {
       holder.nextRequestNanos = nowNanos + RENEWAL_NANOS;
-      holder.requests.add(new Request(ack, nowNanos, currentRound + 1));
+      holder.requests.add(new Request(ack, tickCount, currentRound + 1));
       if (holder.requests.size() > MAX_PENDING_REQUESTS) {
         holder.requests.remove();
       }
@@ -73,17 +78,16 @@ final class LeaseGrantor {
 
   /** Returns whether every lease of the class has expired or was returned. */
   boolean areLeasesEnded(int stateClass) {
-    long nowNanos = replica.getNanos();
     for (Map.Entry<Integer, Holder> entry : holders.entrySet()) {
       Ack ack = acks.getAck(entry.getKey());
       boolean returned =
           ack.getStatus().getIncarnation() == entry.getValue().incarnation
               && ack.getRound() > lastOfferedRounds[stateClass];
-      if (!returned && nowNanos < entry.getValue().expiryNanos) {
+      if (!returned && tickCount < entry.getValue().expiryTick) {
         return false;
       }
     }
-    return nowNanos >= untrackedExpiryNanos;
+    return tickCount >= untrackedExpiryTick;
   }
 
   /**
@@ -111,10 +115,10 @@ final class LeaseGrantor {
     }
     long incarnation = request.ack().getStatus().getIncarnation();
     if (incarnation != holder.incarnation) {
-      untrackedExpiryNanos = Math.max(untrackedExpiryNanos, holder.expiryNanos);
+      untrackedExpiryTick = Math.max(untrackedExpiryTick, holder.expiryTick);
       holder.incarnation = incarnation;
     }
-    holder.expiryNanos = request.receivedNanos() + Timing.LEASE_WITH_DRIFT_NANOS;
+    holder.expiryTick = request.receivedTick() + Timing.LEASE_TICKS;
     header.addGrants(
         LeaseGrant.newBuilder()
             .setControllerId(request.ack().getControllerId())

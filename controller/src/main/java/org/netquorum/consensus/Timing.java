@@ -17,10 +17,14 @@ final class Timing {
   /** A leader that has not heard from a quorum for this long steps down. */
   static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
 
-  static final long LEASE_NANOS = 600 * MILLISECOND;
+  static final long LEASE_NANOS = 590 * MILLISECOND;
 
-  /** How long the leader assumes that a lease lasts; clock rates may differ by up to 10%. */
-  static final long LEASE_WITH_DRIFT_NANOS = LEASE_NANOS * 11 / 10;
+  /**
+   * How long the leader assumes that a lease lasts: 10% longer, for a difference in clock rates,
+   * plus the tick in progress. It counts ticks because its clock follows forward steps of the wall
+   * clock, which is safe for a holder but would end the leader's wait early.
+   */
+  static final long LEASE_TICKS = Math.ceilDiv(LEASE_NANOS * 11 / 10, TICK_NANOS) + 1;
 
   private Timing() {}
 

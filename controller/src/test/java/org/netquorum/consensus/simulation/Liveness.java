@@ -1,0 +1,51 @@
+package org.netquorum.consensus.simulation;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.netquorum.model.StateClass;
+
+/** Once faults end, every member becomes ready and serves reads and writes, without an operator. */
+final class Liveness {
+  private static final long TIMEOUT_MILLIS = 30_000;
+  private static final long RETRY_MILLIS = 500;
+
+  void check(SimulatedCluster cluster) {
+    // Like any client, a member retries what an election or a full queue has lost.
+    Map<Integer, BooleanSupplier> resultsById = new HashMap<>();
+    for (long elapsedMillis = 0; elapsedMillis < TIMEOUT_MILLIS; elapsedMillis += RETRY_MILLIS) {
+      if (cluster.areMembersReady()) {
+        List<SimulatedController> unfinished =
+            cluster.getMembers().stream()
+                .filter(
+                    member -> !resultsById.getOrDefault(member.getId(), () -> false).getAsBoolean())
+                .toList();
+        if (unfinished.isEmpty()) {
+          return;
+        }
+        for (SimulatedController member : unfinished) {
+          resultsById.put(member.getId(), cluster.getWorkload().startFinalOperations(member));
+          cluster.getEvents().runFor(10);
+        }
+      }
+      cluster.getEvents().runFor(RETRY_MILLIS);
+    }
+    InvariantViolation.check(false, this, () -> describeControllers(cluster));
+  }
+
+  private static String describeControllers(SimulatedCluster cluster) {
+    return cluster.getControllers().stream()
+        .map(controller ->
+            "%n  c%d member=%b leader=%d visible=%d %s %s"
+                .formatted(
+                    controller.getId(),
+                    cluster.getMembers().contains(controller),
+                    controller.getLog().getLeaderId(),
+                    controller.getLog().getVisibleIndex(StateClass.RESERVATION),
+                    controller.getAdministration().getQuorum(StateClass.RESERVATION).size(),
+                    controller.getAdministration().getStatus()))
+        .collect(Collectors.joining("", "the cluster did not recover", ""));
+  }
+}

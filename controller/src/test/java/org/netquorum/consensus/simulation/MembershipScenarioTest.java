@@ -1,0 +1,73 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reason;
+import org.netquorum.model.QuorumSize;
+import org.netquorum.model.StateClass;
+
+class MembershipScenarioTest {
+  private final ClusterSettings settings = ClusterSettings.create(3).withSpares(4);
+  private final Scenario scenario = new Scenario(settings);
+
+  @Test
+  void emptyControllersReplaceAllMembersIncludingTheLeader() {
+    scenario.resize(3, 1);
+    scenario.runTraffic(1, 2, 1000);
+    long version = scenario.write(1);
+    scenario.await(changeMembers(List.of(4, 5, 6, 7)));
+    SimulatedCluster.listIds(1, 3).forEach(id -> scenario.getController(id).wipeDisk());
+
+    scenario.awaitLeader(List.of(4, 5, 6, 7));
+    scenario.runFor(300);
+    assertEquals(version, scenario.read(7));
+    assertEquals(
+        settings.createMembers(List.of(4, 5, 6, 7)),
+        scenario.getController(5).getLog().getMembers());
+    assertEquals(
+        new QuorumSize(3, 2),
+        scenario.getAdministration(5).getQuorum(StateClass.RESERVATION).size());
+  }
+
+  @Test
+  void changeIsAbandonedIfAJoiningControllerNeverCatchesUp() {
+    scenario.getController(4).crash();
+    var change = changeMembers(List.of(1, 2, 3, 4));
+    scenario.runFor(100);
+    scenario.awaitFailure(scenario.startResize(2, 3, 1), Reason.OVERLOADED);
+    scenario.write(3);
+    assertEquals(
+        "members are unchanged: [c4] did not catch up in time",
+        scenario.awaitFailure(change, Reason.NO_QUORUM));
+    scenario.runFor(300);
+    assertEquals(3, scenario.getController(2).getLog().getMembers().size());
+  }
+
+  @Test
+  void removedControllersThatMissedTheChangeAnswerNoRead() {
+    scenario.network.partition(List.of(3));
+    scenario.await(changeMembers(List.of(1, 4, 5)));
+    scenario.network.partition(List.of(2, 3));
+    scenario.write(1);
+    scenario.assertReadRefused(3);
+    assertFalse(scenario.getController(2).isLeader() || scenario.getController(3).isLeader());
+  }
+
+  @Test
+  void emptyOrRepeatedMembersAreRefused() {
+    assertEquals(
+        "members must not be empty",
+        scenario.awaitFailure(changeMembers(List.of()), Reason.INVALID_ARGUMENT));
+    assertEquals(
+        "member id 2 occurs twice",
+        scenario.awaitFailure(changeMembers(List.of(1, 2, 2)), Reason.INVALID_ARGUMENT));
+  }
+
+  private CompletableFuture<Void> changeMembers(List<Integer> ids) {
+    return scenario.getAdministration(2).changeMembers(settings.createMembers(ids));
+  }
+}

@@ -1,0 +1,122 @@
+package org.netquorum.consensus.simulation;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.StateClass;
+
+/**
+ * Reads and writes registers in both strong classes, the way the real state classes use the log.
+ */
+public final class RegisterWorkload implements Workload {
+  private static final List<StateClass> CLASSES =
+      List.of(StateClass.RESERVATION, StateClass.OWNERSHIP);
+
+  private final LinearizableRegisters checker = new LinearizableRegisters();
+  private final Map<Long, Long> hashesByIndex = new HashMap<>();
+  private final Map<Integer, List<RegisterMachine>> machinesById = new HashMap<>();
+  private long commandCount;
+  private long completedCount;
+
+  public long getCompletedCount() {
+    return completedCount;
+  }
+
+  @Override
+  public List<StateMachine> createStateMachines(SimulatedController controller) {
+    var machines = List.of(new RegisterMachine(hashesByIndex), new RegisterMachine(hashesByIndex));
+    machinesById.put(controller.getId(), machines);
+    return List.copyOf(machines);
+  }
+
+  @Override
+  public void startOperation(SimulatedController controller, RandomGenerator random) {
+    StateClass stateClass = CLASSES.get(random.nextInt(4) / 3);
+    long key = random.nextInt(RegisterMachine.KEY_COUNT + 1);
+    if (random.nextInt(3) == 0) {
+      write(controller, stateClass, key);
+    } else {
+      read(controller, stateClass, key);
+    }
+  }
+
+  @Override
+  public BooleanSupplier startFinalOperations(SimulatedController controller) {
+    List<CompletableFuture<Long>> results = new ArrayList<>();
+    for (StateClass stateClass : CLASSES) {
+      for (long key = 0; key <= RegisterMachine.KEY_COUNT; key++) {
+        results.add(read(controller, stateClass, key));
+      }
+      results.add(write(controller, stateClass, 1));
+    }
+    return () ->
+        results.stream().allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  /** Gives the index of the write once it is visible. It fails if refused, and hangs if lost. */
+  public CompletableFuture<Long> write(
+      SimulatedController controller, StateClass stateClass, long key) {
+    ByteString command = RegisterMachine.createCommand(key, commandCount++);
+    var admission = controller.getLog().propose(stateClass, new long[] {key}, command);
+    if (admission != ReplicatedLog.Admission.ACCEPTED) {
+      return CompletableFuture.failedFuture(new IllegalStateException(admission.name()));
+    }
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    getMachine(controller, stateClass)
+        .runWhenApplied(command, beginOperation(controller, stateClass, key, "write", result));
+    return result;
+  }
+
+  /** Gives the version of the register, or fails without a read quorum. */
+  public CompletableFuture<Long> read(
+      SimulatedController controller, StateClass stateClass, long key) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    LongConsumer completion = beginOperation(controller, stateClass, key, "read", result);
+    RegisterMachine machine = getMachine(controller, stateClass);
+    controller
+        .getLog()
+        .read(
+            stateClass,
+            key,
+            confirmed -> {
+              if (confirmed) {
+                completion.accept(machine.getVersion(key));
+              } else {
+                result.completeExceptionally(new IllegalStateException("NO_QUORUM"));
+              }
+            });
+    return result;
+  }
+
+  private LongConsumer beginOperation(
+      SimulatedController controller,
+      StateClass stateClass,
+      long key,
+      String kind,
+      CompletableFuture<Long> result) {
+    LongConsumer check =
+        checker.beginOperation(stateClass, key, kind + " at c" + controller.getId());
+    ReplicatedLog log = controller.getLog();
+    return version ->
+        log.runWhenVisible(
+            stateClass,
+            version,
+            () -> {
+              check.accept(version);
+              completedCount++;
+              result.complete(version);
+            });
+  }
+
+  private RegisterMachine getMachine(SimulatedController controller, StateClass stateClass) {
+    return machinesById.get(controller.getId()).get(stateClass.ordinal());
+  }
+}

@@ -1,0 +1,114 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.StateClass;
+
+class ReplicationScenarioTest {
+  @Test
+  void leaderSendsABatchOnlyToItsRegionAndOneRelayOfEachOther() {
+    Scenario scenario = new Scenario(ClusterSettings.createReference());
+    scenario.runFor(1500);
+    List<Integer> receiverIds = new ArrayList<>();
+    scenario.network.setDropFilter((senderId, receiverId, message) -> {
+      if (senderId == 1 && Scenario.carriesEntries(message)) {
+        receiverIds.add(receiverId);
+      }
+      return false;
+    });
+    scenario.write(1);
+    assertEquals(5 + 7, receiverIds.size());
+  }
+
+  @Test
+  void directAcknowledgementsSaveTheTripBackThroughTheLeader() {
+    long directMillis = measureFarthestWriteMillis(UnaryOperator.identity());
+    long noticeMillis = measureFarthestWriteMillis(ConsensusOptions::withCommitNoticesOnly);
+    assertTrue(directMillis + 20 < noticeMillis, directMillis + " and " + noticeMillis + " ms");
+  }
+
+  @Test
+  void silentRelayIsBypassedBeforeTheFailureDetectorNotices() {
+    Scenario scenario =
+        new Scenario(ClusterSettings.createReference().withMaxDetectionMillis(1500));
+    scenario.resize(45, 4);
+    scenario.runFor(1500);
+    List<Integer> relayIds = new ArrayList<>();
+    scenario.network.setDropFilter((_, _, message) -> {
+      message.getAppend().getPlan().getGroupsList().forEach(g -> relayIds.add(g.getRelayId()));
+      return false;
+    });
+    scenario.write(1);
+    scenario.getController(relayIds.getFirst()).pause();
+    long gapMillis = scenario.measureWriteGapMillis(1);
+    assertTrue(gapMillis < 400, gapMillis + " ms");
+  }
+
+  @Test
+  void overloadRefusesReservationsLetsOwnershipPassAndRecovers() {
+    Scenario scenario = new Scenario(3);
+    CompletableFuture<Long> lastAccepted = scenario.startWrite(1);
+    CompletableFuture<Long> write = lastAccepted;
+    for (int count = 0; count < 100 && !write.isDone(); count++) {
+      lastAccepted = write;
+      write = scenario.startWrite(1);
+    }
+    assertEquals("OVERLOADED", write.exceptionNow().getMessage());
+    var ownership = scenario.workload.write(scenario.getController(1), StateClass.OWNERSHIP, 1);
+    assertTrue(scenario.await(ownership) < scenario.await(lastAccepted));
+    scenario.write(2);
+  }
+
+  @Test
+  void loadOf200000EntriesCausesNoElection() {
+    Scenario scenario =
+        new Scenario(ClusterSettings.create(3).withOptions(UnaryOperator.identity()));
+    long term = scenario.getStatus(1).term();
+    for (int count = 1; count <= 200_000; count++) {
+      var _ = scenario.startWrite(2);
+      if (count % 5000 == 0) {
+        scenario.runFor(25);
+      }
+    }
+    assertTrue(scenario.write(3) > 200_000);
+    assertEquals(term, scenario.getStatus(3).term());
+  }
+
+  @Test
+  void malformedPayloadClosesTheConnectionAndChangesNothing() {
+    Scenario scenario = new Scenario(3);
+    List<PeerMessage> appends = new ArrayList<>();
+    scenario.network.setDropFilter(
+        (_, _, message) -> Scenario.carriesEntries(message) && appends.add(message));
+    var _ = scenario.startWrite(1);
+    scenario.waitUntil(() -> !appends.isEmpty());
+    PeerMessage.Builder malformed = appends.getFirst().toBuilder();
+    malformed
+        .getAppendBuilder()
+        .addTerms(malformed.getTerm())
+        .addPayloads(ByteString.fromHex("0aff"));
+    var statusBefore = scenario.getStatus(2);
+    assertThrows(
+        UncheckedIOException.class, () -> scenario.network.deliver(1, 2, malformed.build()));
+    assertEquals(statusBefore, scenario.getStatus(2));
+  }
+
+  private static long measureFarthestWriteMillis(UnaryOperator<ConsensusOptions> customizer) {
+    Scenario scenario = new Scenario(ClusterSettings.createReference().withOptions(customizer));
+    scenario.runFor(1500);
+    long startMillis = scenario.getMillis();
+    scenario.write(48);
+    return scenario.getMillis() - startMillis;
+  }
+}

@@ -1,0 +1,151 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.LogAdministration;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.QuorumSize;
+import org.netquorum.model.StateClass;
+
+/**
+ * The steps of scripted tests, on one reservation register. Construction gives a ready cluster that
+ * controller 1 leads. All times are simulated, and all invariants stay active.
+ */
+final class Scenario {
+  static final long KEY = 1;
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  final RegisterWorkload workload = new RegisterWorkload();
+  final SimulatedCluster cluster;
+  final SimulatedNetwork network;
+
+  Scenario(int memberCount) {
+    this(ClusterSettings.create(memberCount));
+  }
+
+  Scenario(ClusterSettings settings) {
+    cluster = new SimulatedCluster(settings, workload, new SplittableRandom(1));
+    network = cluster.getNetwork();
+    waitUntil(cluster::areMembersReady);
+    runFor(300);
+    await(getAdministration(1).transferLeadership(1));
+    write(1);
+    runFor(300);
+  }
+
+  static boolean carriesEntries(PeerMessage message) {
+    return message.getAppend().getPayloadsCount() > 0;
+  }
+
+  SimulatedController getController(int id) {
+    return cluster.getController(id);
+  }
+
+  LogAdministration getAdministration(int id) {
+    return getController(id).getAdministration();
+  }
+
+  LogAdministration.LogStatus getStatus(int id) {
+    return getAdministration(id).getStatus();
+  }
+
+  long getMillis() {
+    return cluster.getEvents().getNanos() / EventQueue.MILLISECOND;
+  }
+
+  void runFor(long durationMillis) {
+    cluster.getEvents().runFor(durationMillis);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertTrue(cluster.getEvents().runUntil(TIMEOUT_MILLIS, condition), "timed out");
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    waitUntil(future::isDone);
+    return future.resultNow();
+  }
+
+  /** Waits for {@code future} to fail with {@code reason}, and returns the message. */
+  String awaitFailure(CompletableFuture<?> future, Reason reason) {
+    cluster.getEvents().runUntil(4 * TIMEOUT_MILLIS, future::isDone);
+    NetquorumException failure = (NetquorumException) future.exceptionNow();
+    assertEquals(reason, failure.getReason());
+    return failure.getMessage();
+  }
+
+  /** Waits for a leader among {@code ids} and returns its id. */
+  int awaitLeader(List<Integer> ids) {
+    waitUntil(() -> ids.stream().anyMatch(id -> getController(id).isLeader()));
+    return ids.stream().filter(id -> getController(id).isLeader()).findFirst().orElseThrow();
+  }
+
+  CompletableFuture<Long> startWrite(int id) {
+    return workload.write(getController(id), StateClass.RESERVATION, KEY);
+  }
+
+  CompletableFuture<Long> startRead(int id) {
+    return workload.read(getController(id), StateClass.RESERVATION, KEY);
+  }
+
+  long write(int id) {
+    return await(startWrite(id));
+  }
+
+  long read(int id) {
+    return await(startRead(id));
+  }
+
+  CompletableFuture<Void> startResize(int id, int write, int read) {
+    return getAdministration(id)
+        .adaptQuorum(StateClass.RESERVATION, new QuorumSize(write, read), "scenario");
+  }
+
+  /** Resizes through controller 1, and waits for the leases. */
+  void resize(int write, int read) {
+    await(startResize(1, write, read));
+    runFor(500);
+  }
+
+  void assertReadRefused(int id) {
+    CompletableFuture<Long> read = startRead(id);
+    waitUntil(read::isDone);
+    assertTrue(read.isCompletedExceptionally(), "the read was answered");
+  }
+
+  /** Writes at one controller and reads at another every 5 ms, for the invariants to check. */
+  void runTraffic(int writerId, int readerId, long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
+      var _ = startWrite(writerId);
+      var _ = startRead(readerId);
+      runFor(5);
+    }
+  }
+
+  /** Writes every 10 ms and returns the time until one of the writes is acknowledged. */
+  long measureWriteGapMillis(int id) {
+    long startMillis = getMillis();
+    long completedCount = workload.getCompletedCount();
+    while (workload.getCompletedCount() == completedCount) {
+      assertTrue(getMillis() - startMillis < TIMEOUT_MILLIS, "no write succeeded");
+      var _ = startWrite(id);
+      runFor(10);
+    }
+    return getMillis() - startMillis;
+  }
+
+  /** Waits for recovery, and checks that every member has every acknowledged write. */
+  void assertRecovers() {
+    network.setDropFilter(null);
+    network.heal();
+    cluster.getControllers().forEach(SimulatedController::start);
+    new Liveness().check(cluster);
+  }
+}

@@ -1,0 +1,116 @@
+package org.netquorum.consensus.simulation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.Member;
+
+/** Controllers, their network and the invariants that watch them. Construction starts them all. */
+public final class SimulatedCluster {
+  private final ClusterSettings settings;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final EventQueue events = new EventQueue();
+  private final DurableCopies copies = new DurableCopies();
+  private final CommittedLogAgreement committedLog = new CommittedLogAgreement();
+  private final List<SimulatedController> controllers = new ArrayList<>();
+  private final SimulatedNetwork network;
+  private final List<Invariant> invariants;
+
+  public SimulatedCluster(ClusterSettings settings, Workload workload, RandomGenerator random) {
+    this.settings = settings;
+    this.workload = workload;
+    this.random = random;
+    int controllerCount = settings.memberCount() + settings.spareCount();
+    network = new SimulatedNetwork(this, controllerCount);
+    invariants =
+        List.of(
+            new SingleLeader(),
+            new MonotonicFrontiers(),
+            committedLog,
+            new MajorityDurability(committedLog, copies),
+            new LeaseIntersection(committedLog, copies));
+    for (int id = 1; id <= controllerCount; id++) {
+      SimulatedController controller = new SimulatedController(this, id);
+      controllers.add(controller);
+      if (id <= settings.memberCount()) {
+        controller.initializeDisk(settings.createMembers(listIds(1, settings.memberCount())));
+      }
+      controller.takeBackup();
+    }
+    controllers.forEach(SimulatedController::start);
+  }
+
+  public static List<Integer> listIds(int firstId, int lastId) {
+    return IntStream.rangeClosed(firstId, lastId).boxed().toList();
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public EventQueue getEvents() {
+    return events;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public List<SimulatedController> getControllers() {
+    return controllers;
+  }
+
+  public SimulatedController getController(int id) {
+    return controllers.get(id - 1);
+  }
+
+  /** Returns the members of the newest configuration that any controller has applied. */
+  public List<SimulatedController> getMembers() {
+    return committedLog.getMemberIds(Long.MAX_VALUE).stream().map(this::getController).toList();
+  }
+
+  /** Returns the running leader of the highest term. */
+  public Optional<SimulatedController> findLeader() {
+    return controllers.stream()
+        .filter(controller -> controller.isRunning() && controller.isLeader())
+        .max(Comparator.comparingLong(leader -> leader.getAdministration().getStatus().term()));
+  }
+
+  /** Returns whether there are members, and all of them are ready. */
+  public boolean areMembersReady() {
+    List<SimulatedController> members = getMembers();
+    return !members.isEmpty()
+        && members.stream().allMatch(member -> member.isRunning() && member.getLog().isReady());
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  Workload getWorkload() {
+    return workload;
+  }
+
+  DurableCopies getCopies() {
+    return copies;
+  }
+
+  List<Invariant> getInvariants() {
+    return invariants;
+  }
+
+  ConsensusOptions createOptions(int id) {
+    List<Member> members = settings.createMembers(listIds(1, controllers.size()));
+    return settings.customizer().apply(ConsensusOptions.create(id, members, null));
+  }
+
+  void scheduleHealthUpdate() {
+    long maxDelayNanos = settings.maxDetectionMillis() * EventQueue.MILLISECOND;
+    events.schedule(random.nextLong(maxDelayNanos / 2, maxDelayNanos + 1), network::updateHealth);
+  }
+}
