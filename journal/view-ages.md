@@ -33,3 +33,7 @@ low. Two seeded bugs fail it. In `EventStormTest` the age p99 is 282 ms.
 - A token with a position per switch would take 100 KB or more at 30,000 switches. One per owner process takes 903 characters
   with 48 controllers. Checking only the owners in the read's scope looked sufficient and is not: a replica
   that lags may not know that the switch has moved.
+- At first a demoted owner stopped reporting. On a real cluster whose partition cut only the controllers, the majority took
+  over the minority's switches within 2 s, and the minority then refused every read. It now keeps reporting, since port
+  status reaches every role. Two owners then observe one switch, and the later epoch may be the one behind, so a session that
+  has read such an overlapping feed waits out the age bound before it accepts the later epoch.

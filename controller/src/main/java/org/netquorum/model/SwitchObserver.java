@@ -22,7 +22,13 @@ public interface SwitchObserver {
   /** This controller owns the switch in {@code epoch} and has no working connection to it. */
   void onUnreachable(int switchIndex, long epoch);
 
-  /** This controller lost ownership, or the switch demoted it. */
+  /**
+   * The switch has another master, which the local log does not name yet. Reports continue, so that
+   * a controller that is cut off from the log can still serve the switches that it reaches.
+   */
+  void onDemoted(int switchIndex);
+
+  /** This controller lost ownership. */
   void onReleased(int switchIndex);
 
   void onPortStatistics(int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes);

@@ -135,6 +135,7 @@ final class MasterSession {
       return;
     }
     passBarrier();
+    monitor.stopReporting();
     monitor.startReporting();
   }
 
@@ -189,17 +190,17 @@ final class MasterSession {
   private void onRefused(String predicate) {
     owned.reportProblem(Problems.Kind.REFUSED_REQUEST, predicate);
     restartAfterDelay();
+    monitor.stopReporting();
     context.observer().onUnreachable(owned.getIndex(), owned.getEpoch());
   }
 
   private void onDemoted() {
     restartAfterDelay();
-    context.observer().onReleased(owned.getIndex());
+    context.observer().onDemoted(owned.getIndex());
   }
 
   private void restartAfterDelay() {
     enterState(State.STOPPED);
-    monitor.stopReporting();
     scheduleInState(REFUSAL_RETRY_NANOS, this::confirmOwnership);
   }
 

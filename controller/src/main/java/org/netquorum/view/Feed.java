@@ -32,6 +32,10 @@ final class Feed {
 
   long changedTick;
   long refreshedTick;
+
+  /** When an overlapping report of this feed last lost to a later epoch, which may be behind it. */
+  long supersededTick = ViewClock.NEVER;
+
   int topologyWriteQuorum = 1;
   int loadWriteQuorum = 1;
 

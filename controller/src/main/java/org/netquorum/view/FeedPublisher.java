@@ -42,11 +42,12 @@ final class FeedPublisher implements SwitchObserver {
   @Override
   public void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos) {
     OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
-    owned.epoch = epoch;
+    owned.setEpoch(epoch);
     owned.reachable = true;
     owned.vouchedNanos = requestNanos;
     owned.excluded = isBehindWatermark(owned);
     owned.replaceUpPorts(upPorts);
+    owned.overlapping = owned.demoted;
     loadPoller.addSwitch(switchIndex, epoch);
     publishReport(owned);
   }
@@ -55,6 +56,7 @@ final class FeedPublisher implements SwitchObserver {
   public void onPortChanged(int switchIndex, int port, boolean up) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null && owned.reachable && owned.setPortUp(port, up, clock.getNanos())) {
+      owned.overlapping = owned.demoted;
       publishReport(owned);
     }
   }
@@ -75,11 +77,19 @@ final class FeedPublisher implements SwitchObserver {
   @Override
   public void onUnreachable(int switchIndex, long epoch) {
     OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
-    owned.epoch = epoch;
+    owned.setEpoch(epoch);
     owned.reachable = false;
     owned.excluded = false;
     loadPoller.removeSwitch(switchIndex);
     publishReport(owned);
+  }
+
+  @Override
+  public void onDemoted(int switchIndex) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null) {
+      owned.demoted = true;
+    }
   }
 
   @Override
@@ -95,6 +105,11 @@ final class FeedPublisher implements SwitchObserver {
   @Override
   public void onPortStatistics(
       int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null && owned.demoted && !owned.overlapping) {
+      owned.overlapping = true;
+      publishReport(owned);
+    }
     loadPoller.recordStatistics(switchIndex, requestNanos, ports, transmittedBytes);
   }
 

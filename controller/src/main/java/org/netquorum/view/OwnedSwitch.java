@@ -12,9 +12,11 @@ import org.netquorum.view.wire.SwitchReport;
 /** What the owner knows about the ports of one switch. */
 final class OwnedSwitch {
   final int index;
-  long epoch;
+  private long epoch;
   boolean reachable;
   boolean excluded;
+  boolean demoted;
+  boolean overlapping;
   long vouchedNanos = ViewClock.NEVER;
 
   /** Includes ports that the inventory may list later. */
@@ -25,6 +27,12 @@ final class OwnedSwitch {
 
   OwnedSwitch(int index) {
     this.index = index;
+  }
+
+  void setEpoch(long newEpoch) {
+    demoted &= newEpoch == epoch;
+    overlapping &= demoted;
+    epoch = newEpoch;
   }
 
   void replaceUpPorts(int[] ports) {
@@ -74,7 +82,8 @@ final class OwnedSwitch {
         .setSwitchIndex(index)
         .setEpoch(epoch)
         .setPorts(ByteString.copyFrom(flags))
-        .setExcluded(excluded);
+        .setExcluded(excluded)
+        .setOverlapping(overlapping);
   }
 
   private int[] getLinks(Inventory inventory) {

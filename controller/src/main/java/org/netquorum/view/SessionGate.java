@@ -59,7 +59,9 @@ final class SessionGate {
 
   private boolean isApplied(Session.Position.Builder position) {
     Feed feed = store.findFeed(position.getStream());
-    return feed != null && feed.sequence >= position.getTopologySequence();
+    return feed != null
+        && feed.sequence >= position.getTopologySequence()
+        && clock.getTicksSince(feed.supersededTick) >= ViewClock.MAX_AGE_TICKS;
   }
 
   private boolean isImplied(Session.Position.Builder position) {

@@ -150,6 +150,7 @@ final class TopologyTable implements LinkStateTable {
       entry = new Entry(feed, report);
       entries[switchIndex] = entry;
     } else if (report.getEpoch() > entry.report.getEpoch()) {
+      recordSupersession(entry.feed, entry.report);
       entry.excludedVouchedNanos = ViewClock.NEVER;
     } else if (report.getEpoch() == entry.report.getEpoch()
         && report.getSequence() >= entry.report.getSequence()) {
@@ -157,6 +158,7 @@ final class TopologyTable implements LinkStateTable {
       entry.excludedVouchedNanos =
           entry.isUnreachable() ? ViewClock.NEVER : entry.getVouchedNanos();
     } else {
+      recordSupersession(feed, report);
       return;
     }
     entry.feed = feed;
@@ -201,6 +203,12 @@ final class TopologyTable implements LinkStateTable {
     }
     oldestVouchedNanos = oldestNanos;
     publishedFreshLinkCount = freshLinkCount;
+  }
+
+  private void recordSupersession(Feed feed, SwitchReport report) {
+    if (report.getOverlapping()) {
+      feed.supersededTick = clock.getTick();
+    }
   }
 
   private void updateLinks(int switchIndex) {

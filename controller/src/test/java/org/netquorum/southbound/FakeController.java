@@ -276,6 +276,11 @@ final class FakeController
   }
 
   @Override
+  public void onDemoted(int switchIndex) {
+    observations.add("demoted " + switchIndex);
+  }
+
+  @Override
   public void onReleased(int switchIndex) {
     observations.add("released " + switchIndex);
   }

@@ -22,6 +22,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.SwitchObserver;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Three regions of three controllers; c1 owns s0 to s3, and c3, c6 and c9 are the relays. */
@@ -93,6 +94,30 @@ class TopologyViewTest {
     assertRefused(
         Reason.STALE_VIEW,
         () -> cluster.readTopology(4, createRequest().setSwitch("s1").setSessionToken(token)));
+  }
+
+  @Test
+  void demotedOwnerKeepsServingAndItsSessionsSurviveTheSlowerNewOwner() {
+    network.setPartition(id -> id <= 3);
+    cluster.getView(1).getObserver().onDemoted(1);
+    cluster.getView(1).getObserver().onDemoted(2);
+    SwitchObserver newOwner = cluster.getView(4).getObserver();
+    for (int index : new int[] {1, 2}) {
+      newOwner.onPortsRead(index, 2, new int[] {1, 2}, network.getNode(4).getNanos());
+    }
+    cluster.toggleLink(1);
+    network.runMillis(5);
+    ViewRequest.Builder request = createRequest().setSwitch("s1").setPort(1);
+    TopologyView first = cluster.readTopology(1, request);
+    assertEquals(LinkStatus.State.DOWN, first.getLinks(0).getState());
+
+    // The new owner has heard neither the event nor any echo, so its UP must never be served.
+    network.setPartition(_ -> false);
+    network.runMillis(150);
+    assertEquals(LinkState.UP, cluster.getState(4, 1));
+    assertRefused(
+        Reason.STALE_VIEW,
+        () -> cluster.readTopology(4, request.setSessionToken(first.getSessionToken())));
   }
 
   @Test
