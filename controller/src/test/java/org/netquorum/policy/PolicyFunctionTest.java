@@ -212,7 +212,7 @@ class PolicyFunctionTest {
   private Map<Integer, Float> measureRoundTrips(int id) {
     Map<Integer, Float> roundTrips = new HashMap<>();
     for (int other = 1; other <= 48; other++) {
-      double millis = SimulatedNetwork.ROUND_TRIP_MILLIS[getRegion(id)][getRegion(other)];
+      double millis = SimulatedNetwork.getRoundTripMillis(getRegion(id), getRegion(other));
       roundTrips.put(
           other, id == other ? 0 : (float) (millis * distanceFactor + random.nextDouble(0.5)));
     }

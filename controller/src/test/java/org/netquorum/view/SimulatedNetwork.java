@@ -20,7 +20,7 @@ public final class SimulatedNetwork {
   static final long MILLISECOND = 1_000_000;
 
   /** Round-trip times in milliseconds between eight regions across the United States. */
-  public static final int[][] ROUND_TRIP_MILLIS = {
+  private static final int[][] ROUND_TRIP_MILLIS = {
     {1, 67, 26, 41, 43, 54, 24, 59},
     {67, 1, 43, 28, 30, 16, 57, 27},
     {26, 43, 1, 17, 23, 30, 21, 40},
@@ -156,6 +156,10 @@ public final class SimulatedNetwork {
             .mapToObj(id -> new Member(id, "r" + getRegion(id), "localhost", 0, 0, 0))
             .toList();
     members.forEach(member -> nodes.add(new Node(member)));
+  }
+
+  public static int getRoundTripMillis(int region, int otherRegion) {
+    return ROUND_TRIP_MILLIS[region][otherRegion];
   }
 
   int getRegion(int controllerId) {
