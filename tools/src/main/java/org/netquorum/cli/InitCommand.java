@@ -1,14 +1,14 @@
 package org.netquorum.cli;
 
-import org.netquorum.backup.BackupRestorer;
-import org.netquorum.backup.Backup;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.backup.Backup;
+import org.netquorum.backup.BackupRestorer;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.init.ClusterDescription;
@@ -49,7 +49,10 @@ final class InitCommand implements Callable<Integer> {
       description = "Writes controllers that will join the cluster already in the directory.")
   boolean add;
 
-  @Option(names = "--restore", paramLabel = "BACKUP", description = "Starts the new cluster with the inventory and reservations of a backup file.")
+  @Option(
+      names = "--restore",
+      paramLabel = "BACKUP",
+      description = "Starts the new cluster with the inventory and reservations of a backup file.")
   @Nullable Path backupFile;
 
   @Override
@@ -77,7 +80,12 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private List<Path> createCluster(List<Member> members) throws IOException {
-    return backupFile == null ? ClusterInitializer.initialize(directory, members, !insecure)
-        : ClusterInitializer.initialize(directory, members, !insecure, new BackupRestorer(Backup.read(backupFile), Instant.now())::initializeData);
+    return backupFile == null
+        ? ClusterInitializer.initialize(directory, members, !insecure)
+        : ClusterInitializer.initialize(
+            directory,
+            members,
+            !insecure,
+            new BackupRestorer(Backup.read(backupFile), Instant.now())::initializeData);
   }
 }

@@ -184,7 +184,8 @@ final class LifecycleCommands {
 
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
-      Path temporary = Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", ".tmp");
+      Path temporary =
+          Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", ".tmp");
       try {
         try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.SYNC)) {
           client.exportBackup(output);
