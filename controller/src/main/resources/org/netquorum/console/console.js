@@ -44,7 +44,7 @@ function createTotal(label, value, detail) {
 function createControllerRow(controller, leader) {
   const detail = !controller.alive ? "down"
     : !controller.confirmed ? "unconfirmed"
-    : `${formatNumber(controller.owned_switch_count)} sw`;
+    : formatNumber(controller.owned_switch_count);
   return createElement("div", {
     class: `controller ${controller.alive && controller.confirmed ? "good" : "bad"}`,
     title: `${controller.api_url}, owns ${controller.owned_switch_count} switches, round trip ${controller.round_trip_ms.toFixed(1)} ms`,
@@ -104,7 +104,7 @@ async function updateQuorums() {
 
 async function updateLinks() {
   const { links } = await fetchJson(`v1/links?fullest=true&page_size=${ROW_COUNT}`);
-  getElement("link-table").replaceChildren(createTable(["From", "To", "Capacity, Mbit/s", "Booked"],
+  getElement("link-table").replaceChildren(createTable(["From", "To", "Mbit/s", "Booked"],
     links.map((link) => {
       const share = (link.reserved_mbps + link.retiring_mbps) / Math.max(1, link.capacity_mbps);
       return [`${link.source}:${link.source_port}`, `${link.target}:${link.target_port}`, formatNumber(link.capacity_mbps),
