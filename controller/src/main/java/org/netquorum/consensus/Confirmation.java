@@ -18,6 +18,7 @@ final class Confirmation implements EntryObserver {
   private final LogStorage storage;
   private ReplicaStatus status;
   private long entryIndex;
+  private boolean confirming;
   private long acceptedUntilNanos;
 
   Confirmation(int localId, long incarnation, Scheduler scheduler, LogStorage storage) {
@@ -57,12 +58,22 @@ final class Confirmation implements EntryObserver {
   }
 
   /** Confirms this incarnation if its entry is within the durable committed prefix. */
-  void confirmThrough(long index) {
-    if (!isConfirmed() && entryIndex > 0 && entryIndex <= index) {
-      if (status.getDamaged()) {
-        storage.markRepaired();
-      }
-      status = status.toBuilder().setConfirmed(true).setDamaged(false).build();
+  void confirmThrough(long index, Runnable onConfirmed) {
+    if (confirming || entryIndex == 0 || entryIndex > index) {
+      return;
+    }
+    confirming = true;
+    Runnable confirm =
+        () -> {
+          status = status.toBuilder().setConfirmed(true).setDamaged(false).build();
+          onConfirmed.run();
+        };
+    if (status.getDamaged()) {
+      // Otherwise a crash would make a disk that others rely on count as damaged again.
+      storage.markRepaired();
+      storage.sync(confirm);
+    } else {
+      confirm.run();
     }
   }
 
@@ -89,7 +100,7 @@ final class Confirmation implements EntryObserver {
 
   @Override
   public void onTruncated(long index) {
-    if (!isConfirmed() && entryIndex >= index) {
+    if (!confirming && entryIndex >= index) {
       entryIndex = 0;
     }
   }

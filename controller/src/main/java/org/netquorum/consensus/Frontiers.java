@@ -112,7 +112,8 @@ final class Frontiers {
   }
 
   void updateConfirmation() {
-    confirmation.confirmThrough(Math.min(commitIndex, log.getDurableIndex()));
+    confirmation.confirmThrough(
+        Math.min(commitIndex, log.getDurableIndex()), applyPacer::requestRun);
   }
 
   void runWhenVisible(int stateClass, long index, Runnable action) {

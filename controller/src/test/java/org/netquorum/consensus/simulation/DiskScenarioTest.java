@@ -41,6 +41,17 @@ class DiskScenarioTest {
   }
 
   @Test
+  void diskIsNoLongerDamagedOnceItsControllerIsReady() {
+    Scenario scenario = new Scenario(3);
+    scenario.getController(2).wipeDisk();
+    scenario.getController(2).start();
+    scenario.waitUntil(scenario.getController(2).getLog()::isReady);
+    scenario.cluster.getControllers().forEach(SimulatedController::crash);
+    scenario.getController(3).wipeDisk();
+    scenario.assertRecovers();
+  }
+
+  @Test
   void emptyDisksNeverFormACluster() {
     Scenario scenario = new Scenario(3);
     for (int id = 2; id <= 3; id++) {

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.Signal;
 
 /** Leaders that die, pause or are cut off. The durations asserted are simulated, hence exact. */
 class ElectionScenarioTest {
@@ -104,6 +106,22 @@ class ElectionScenarioTest {
     scenario.measureWriteGapMillis(48);
     scenario.runFor(500);
     assertEquals(scenario.write(48), scenario.read(24));
+  }
+
+  @Test
+  void onlyOneOfTwoConcurrentCandidatesWinsATerm() {
+    Scenario scenario = new Scenario(3);
+    PeerMessage timeoutNow =
+        PeerMessage.newBuilder()
+            .setTerm(scenario.getStatus(1).term())
+            .setTimeoutNow(Signal.getDefaultInstance())
+            .build();
+    scenario.network.setDropFilter((senderId, receiverId, _) -> senderId != 1 && receiverId != 1);
+    scenario.network.deliver(1, 2, timeoutNow);
+    scenario.network.deliver(1, 3, timeoutNow);
+    scenario.runFor(50);
+    assertTrue(scenario.getController(2).isLeader() ^ scenario.getController(3).isLeader());
+    scenario.assertRecovers();
   }
 
   @Test

@@ -39,7 +39,7 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           vote for an older log ~ RoleManager \
           ~ return termOrder != 0 ~ return true ? 1 : termOrder != 0 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement
           keep a lease for ever ~ ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
@@ -66,7 +66,16 @@ class MutationTest {
           ~ DiskScenarioTest.voteOfAnIncarnationThatBootedDuringTheElectionIsNotCounted ~ but was: <true>
           count an acknowledgement of an older entry ~ AckTable \
           ~ || createdAfterBoot ~ || true \
-          ~ DiskScenarioTest.ackOfAnIncarnationThatBootedAfterTheEntryIsNotCounted ~ expected: <[0-9]+> but
+          ~ DiskScenarioTest.ackOfAnIncarnationThatBootedAfterTheEntryIsNotCounted ~ CommittedLogAgreement
+          vote twice in a term ~ RoleManager \
+          ~ log.getVote().candidateId() == 0 ~ true \
+          ~ ElectionScenarioTest.onlyOneOfTwoConcurrentCandidatesWinsATerm ~ SingleLeader
+          move a visible index backward ~ Frontiers \
+          ~ index > knownVisibleIndexes[stateClass] ~ index > 0 \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MonotonicFrontiers
+          never confirm after a snapshot ~ LeaderRole \
+          ~ ack.getVerifiedIndex() >= peer.confirmationIndex ~ peer.confirmationIndex == 0 \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ Liveness
           """)
   void protocolBugIsCaught(
       String bug,

@@ -136,7 +136,7 @@ public final class SimulatedNetwork {
   /** The regions lie on a line. */
   private long getDelayNanos(int senderId, int receiverId) {
     ClusterSettings settings = cluster.getSettings();
-    int distance = Math.abs(settings.getRegion(senderId) - settings.getRegion(receiverId));
+    long distance = Math.abs(settings.getRegion(senderId) - settings.getRegion(receiverId));
     return REGION_DELAY_NANOS + distance * settings.regionSpacingMillis() * EventQueue.MILLISECOND;
   }
 
