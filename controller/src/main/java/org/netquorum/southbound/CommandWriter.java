@@ -55,6 +55,7 @@ final class CommandWriter {
   private final List<TableEntry> refused = new ArrayList<>();
   private int window = INITIAL_WINDOW;
   private int inFlightCount;
+  private long batchCount;
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private long retryNanos;
   private boolean metersDiffer;
@@ -103,6 +104,11 @@ final class CommandWriter {
   /** Discards all queued commands. */
   void close() {
     closed = true;
+  }
+
+  /** Returns the number of batches sent so far. */
+  long getBatchCount() {
+    return batchCount;
   }
 
   int getInFlightCount() {
@@ -157,6 +163,7 @@ final class CommandWriter {
       boolean backlog = commands.size() == limit;
       batches.add(new Batch(barrierXid, nowNanos, commands, backlog));
       inFlightCount += commands.size();
+      batchCount++;
       monitor.onProbeSent(nowNanos);
     } else if (batches.isEmpty()) {
       differenceWritten = true;
@@ -175,8 +182,10 @@ final class CommandWriter {
       TableEntry entry = queue.remove();
       if (entry.stage == expectedStage) {
         Command command = entry.getNextCommand();
-        entry.stage = command == null ? Stage.IDLE : Stage.IN_FLIGHT;
+        entry.stage = Stage.IDLE;
         if (command != null) {
+          entry.stage =
+              command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
           commands.add(new SentCommand(session.send(command), entry, command));
         }
       }

@@ -31,6 +31,11 @@ final class HopEntry extends TableEntry {
     installed = expected != null && expected.rule().equals(rule) ? expected.rule() : rule;
   }
 
+  @Override
+  boolean hasInstalledRule() {
+    return installed != null;
+  }
+
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;
@@ -44,6 +49,7 @@ final class HopEntry extends TableEntry {
   boolean isInstalled(HopId hop) {
     return expected != null
         && stage != Stage.IN_FLIGHT
+        && stage != Stage.DELETING
         && expected.slot() == hop.getSlot()
         && expected.pathRevision() == hop.getPathRevision()
         && expected.rule().equals(installed);

@@ -71,6 +71,11 @@ final class IngressEntry extends TableEntry {
     installed = rule;
   }
 
+  @Override
+  boolean hasInstalledRule() {
+    return installed != null;
+  }
+
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog.ReadCallback;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
@@ -52,6 +53,7 @@ final class MasterSession {
   private int metersXid;
   private TableContents contents = new TableContents();
   private @Nullable CommandWriter writer;
+  private @Nullable MeterAudit audit;
 
   MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
@@ -87,6 +89,9 @@ final class MasterSession {
       writer.tick(nowNanos);
       commandCount = writer.getInFlightCount();
     }
+    if (audit != null) {
+      audit.tick();
+    }
     monitor.tick(nowNanos, commandCount, state != State.REQUESTING_ROLE);
   }
 
@@ -109,6 +114,12 @@ final class MasterSession {
         metersXid = part.last() ? SwitchSession.NO_XID : metersXid;
         reconcileIfReady();
       }
+      case SwitchMessage.Meters part -> {
+        if (audit != null && audit.findDifference(xid, part)) {
+          readTables();
+        }
+      }
+      case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed.match());
       case ErrorReply error -> onError(xid, error);
       default -> {}
     }
@@ -160,12 +171,31 @@ final class MasterSession {
         && rulesXid == SwitchSession.NO_XID
         && metersXid == SwitchSession.NO_XID
         && owned.hasRecords()) {
+      if (contents.outdated) {
+        readTables();
+        return;
+      }
       TableContents actual = contents;
       enterState(State.WRITING);
       owned.clearProblem(Problems.Kind.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
       owned.getRules().attach(writer, actual);
       writer.scheduleFlush();
+      audit = new MeterAudit(session, writer, owned.getRules().getMeters(), owned.getIndex());
+    }
+  }
+
+  /**
+   * Reconciles again after another writer, such as an operator's tool, deleted one of our rules.
+   */
+  private void onRuleRemoved(FlowMatch match) {
+    if (owned.getRules().isRemovalExpected(match)) {
+      return;
+    }
+    if (state == State.WRITING) {
+      readTables();
+    } else if (state == State.READING_TABLES) {
+      contents.outdated = true;
     }
   }
 
@@ -222,6 +252,7 @@ final class MasterSession {
       owned.getRules().detach();
       writer.close();
       writer = null;
+      audit = null;
     }
   }
 

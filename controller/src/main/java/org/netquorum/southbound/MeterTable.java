@@ -26,6 +26,10 @@ final class MeterTable {
     setUsed(meterId, false);
   }
 
+  int getMeterCount() {
+    return ratesKbps.size();
+  }
+
   long getRate(int meterId) {
     return ratesKbps.getOrDefault(meterId, ABSENT);
   }

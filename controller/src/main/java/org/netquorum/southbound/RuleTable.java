@@ -84,6 +84,18 @@ final class RuleTable {
     return writer != null && entry != null && entry.isInstalled(hop);
   }
 
+  /**
+   * Returns whether our own deletion explains the removal, which a switch may report after the
+   * barrier reply.
+   */
+  boolean isRemovalExpected(FlowMatch match) {
+    TableEntry entry = hops.containsKey(match) ? hops.get(match) : ingresses.get(match);
+    if (entry == null || entry.stage == TableEntry.Stage.DELETING) {
+      return true;
+    }
+    return writer != null && entry.stage != TableEntry.Stage.IN_FLIGHT && !entry.hasInstalledRule();
+  }
+
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   void attach(CommandWriter newWriter, TableContents actual) {
     writer = newWriter;

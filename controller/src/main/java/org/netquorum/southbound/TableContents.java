@@ -14,6 +14,9 @@ final class TableContents {
   final IntArrayList foreignMeterIds = new IntArrayList();
   final List<SwitchMessage.Meter> meters = new ArrayList<>();
 
+  /** Whether a rule was removed during the listing. */
+  boolean outdated;
+
   void add(SwitchMessage.Rules part) {
     rules.addAll(part.rules());
     unrecognizedRules.addAll(part.unrecognizedRules());

@@ -15,10 +15,17 @@ abstract class TableEntry {
     DEFERRED,
     QUEUED,
     IN_FLIGHT,
+    /** In flight, and the command deletes a rule. */
+    DELETING,
     REFUSED
   }
 
   Stage stage = Stage.IDLE;
+
+  /** Returns whether the switch is known to hold a rule of this entry. */
+  boolean hasInstalledRule() {
+    return false;
+  }
 
   /** Returns the next command, or null if the entry has converged or is waiting. */
   abstract @Nullable Command getNextCommand();

@@ -140,7 +140,7 @@ final class DataPlaneFixture {
   /** Commits a reservation along {@code route}, a list of switches, and returns its slot. */
   int reserve(TrafficMatch match, long bandwidthMbps, int... route) {
     int slot = usedSlots.nextClearBit(0);
-    long index = log.size() + 1;
+    long index = log.size() + 1L;
     Demand demand = new Demand(route[0], route[route.length - 1], 1000, match);
     commit(
         slot,

@@ -44,6 +44,7 @@ final class FakeSwitch {
   final List<Connection> connections = new ArrayList<>();
   long generation = -1;
   int restartCount;
+  int listingCount;
   boolean silent;
   long nanosPerCommand;
   Predicate<Command> refusal = _ -> false;
@@ -76,6 +77,14 @@ final class FakeSwitch {
     restartCount++;
   }
 
+  void removeRule(FlowMatch match) {
+    if (rules.remove(match) != null) {
+      connections.stream()
+          .filter(c -> c.role != Role.SLAVE)
+          .forEach(c -> c.reply(0, new SwitchMessage.RuleRemoved(match)));
+    }
+  }
+
   void setPortUp(int port, boolean up) {
     upByPort.put(port, up);
     connections.forEach(c -> c.reply(0, new SwitchMessage.PortStatus(new Port(port, up), false)));
@@ -103,7 +112,7 @@ final class FakeSwitch {
         }
         rules.put(rule.match(), rule);
       }
-      case DeleteRule(FlowMatch match) -> rules.remove(match);
+      case DeleteRule(FlowMatch match) -> removeRule(match);
       case AddMeter(int meterId, long rateKbps) -> {
         if (meterRates.putIfAbsent(meterId, rateKbps) != null) {
           return new ErrorReply(12, 1);
@@ -249,6 +258,7 @@ final class FakeSwitch {
           reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, true));
         }
         case RULES -> {
+          listingCount++;
           for (FlowRule rule : rules.values()) {
             reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), new int[0], false));
           }

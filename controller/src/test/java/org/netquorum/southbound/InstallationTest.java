@@ -40,6 +40,7 @@ class InstallationTest {
     fixture.deactivate(slot, Phase.RELEASED);
     awaitConvergence();
     assertEquals(10, fixture.countExecutedCommands());
+    fixture.switches.forEach(fake -> assertEquals(1, fake.listingCount));
   }
 
   @Test
@@ -174,6 +175,28 @@ class InstallationTest {
     fixture.reserve(null, 100, 0, 1);
     awaitConvergence();
     assertEquals(Map.of(1, 7L, 2, 100_000L), source.meterRates);
+  }
+
+  @Test
+  void rulesDeletedByAnotherWriterAreAddedAgain() {
+    fixture.reserve(MATCH, 100, 0, 1, 2);
+    fixture.reserve(null, 100, 3, 0, 2);
+    awaitConvergence();
+    for (FlowMatch match : List.copyOf(source.rules.keySet())) {
+      source.removeRule(match);
+    }
+    awaitConvergence();
+  }
+
+  @Test
+  void auditFindsADeletedMeterAndIsQuietOtherwise() {
+    fixture.reserve(MATCH, 100, 0, 1, 2);
+    fixture.time.advanceMillis(30_000);
+    assertEquals(1, source.listingCount);
+    source.meterRates.clear();
+    source.rules.clear();
+    fixture.time.advanceMillis(10_000);
+    awaitConvergence();
   }
 
   @Test

@@ -111,7 +111,7 @@ class RandomFaultSimulationTest {
   private static void changeReservation(DataPlaneFixture fixture, RandomGenerator random) {
     List<ReservationRecord> unreleased =
         fixture.records.values().stream().filter(r -> r.phase() != Phase.RELEASED).toList();
-    long bandwidthMbps = 1 + random.nextInt(100);
+    long bandwidthMbps = random.nextLong(1, 101);
     if (unreleased.size() <= random.nextInt(12)) {
       int source = random.nextInt(SWITCH_COUNT);
       int destination = (source + 1 + random.nextInt(SWITCH_COUNT - 1)) % SWITCH_COUNT;

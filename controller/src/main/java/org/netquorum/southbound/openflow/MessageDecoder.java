@@ -9,6 +9,7 @@ import static org.netquorum.southbound.openflow.WireFormat.ECHO_REQUEST;
 import static org.netquorum.southbound.openflow.WireFormat.ERROR;
 import static org.netquorum.southbound.openflow.WireFormat.EXPERIMENTER;
 import static org.netquorum.southbound.openflow.WireFormat.FEATURES_REPLY;
+import static org.netquorum.southbound.openflow.WireFormat.FLOW_REMOVED;
 import static org.netquorum.southbound.openflow.WireFormat.HEADER_BYTES;
 import static org.netquorum.southbound.openflow.WireFormat.HELLO;
 import static org.netquorum.southbound.openflow.WireFormat.HELLO_VERSION_BITMAP;
@@ -80,6 +81,7 @@ final class MessageDecoder {
             body.readInt() == ONF_EXPERIMENTER && body.readInt() == ONF_ROLE_STATUS
                 ? new SwitchMessage.RoleStatus(readRole(body))
                 : Signal.OTHER;
+        case FLOW_REMOVED -> readRemovedRule(body);
         case MULTIPART_REPLY -> readMultipart(body);
         default -> Signal.OTHER;
       };
@@ -113,6 +115,12 @@ final class MessageDecoder {
     ByteBuf port = body.readSlice(PORT_BYTES);
     // Bit 0 is OFPPC_PORT_DOWN in config and OFPPS_LINK_DOWN in state.
     return new Port(port.getInt(0), ((port.getInt(32) | port.getInt(36)) & 1) == 0);
+  }
+
+  private static SwitchMessage readRemovedRule(ByteBuf body) {
+    boolean ours = (body.readLong() & COOKIE_MARKER_MASK) == COOKIE_MARKER;
+    FlowMatch match = ours ? RuleCodec.readMatch(readElement(body.skipBytes(32), 2, 4)) : null;
+    return match == null ? Signal.OTHER : new SwitchMessage.RuleRemoved(match);
   }
 
   private static SwitchMessage readMultipart(ByteBuf body) {

@@ -38,6 +38,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 final class MessageEncoder {
   private static final int FLOW_ADD = 0;
   private static final int FLOW_DELETE_STRICT = 4;
+  private static final int FLAG_SEND_FLOW_REMOVED = 1;
   private static final int METER_ADD = 0;
   private static final int METER_MODIFY = 1;
   private static final int METER_DELETE = 2;
@@ -134,7 +135,8 @@ final class MessageEncoder {
 
   private static void writeFlowModFields(int tableId, int command, int priority, ByteBuf output) {
     output.writeByte(tableId).writeByte(command).writeInt(0).writeShort(priority); // no timeouts
-    output.writeInt(ANY).writeInt(ANY).writeInt(ANY).writeInt(0); // buffer, port, group, flags
+    output.writeInt(ANY).writeInt(ANY).writeInt(ANY); // buffer_id, out_port, out_group
+    output.writeShort(command == FLOW_ADD ? FLAG_SEND_FLOW_REMOVED : 0).writeShort(0);
   }
 
   private static int writeMeter(int command, int meterId, long rateKbps, ByteBuf output) {

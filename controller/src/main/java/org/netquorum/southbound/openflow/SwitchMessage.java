@@ -91,6 +91,9 @@ public sealed interface SwitchMessage {
       boolean last)
       implements SwitchMessage {}
 
+  /** A rule with our cookie and a match of our layout was deleted, by any connection. */
+  record RuleRemoved(FlowMatch match) implements SwitchMessage {}
+
   /** A meter; {@code rateKbps} is 0 unless it has exactly one drop band, in kbit/s. */
   record Meter(int meterId, long rateKbps) {}
 

@@ -12,6 +12,7 @@ final class WireFormat {
   static final int EXPERIMENTER = 4;
   static final int FEATURES_REQUEST = 5;
   static final int FEATURES_REPLY = 6;
+  static final int FLOW_REMOVED = 11;
   static final int PORT_STATUS = 12;
   static final int FLOW_MOD = 14;
   static final int MULTIPART_REQUEST = 18;

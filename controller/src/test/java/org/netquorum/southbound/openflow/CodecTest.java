@@ -28,6 +28,9 @@ import org.projectfloodlight.openflow.protocol.OFFactory;
 import org.projectfloodlight.openflow.protocol.OFFeaturesRequest;
 import org.projectfloodlight.openflow.protocol.OFFlowAdd;
 import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
+import org.projectfloodlight.openflow.protocol.OFFlowModFlags;
+import org.projectfloodlight.openflow.protocol.OFFlowRemoved;
+import org.projectfloodlight.openflow.protocol.OFFlowRemovedReason;
 import org.projectfloodlight.openflow.protocol.OFFlowStatsEntry;
 import org.projectfloodlight.openflow.protocol.OFHello;
 import org.projectfloodlight.openflow.protocol.OFMessage;
@@ -140,6 +143,7 @@ class CodecTest {
             .buildFlowAdd()
             .setXid(5)
             .setCookie(COOKIE)
+            .setFlags(Set.of(OFFlowModFlags.SEND_FLOW_REM))
             .setTableId(TableId.ZERO)
             .setPriority(30_000 + (16 * 33 + 32) * 4 + 3)
             .setMatch(match)
@@ -251,6 +255,18 @@ class CodecTest {
     assertEquals(arp, delete.getMatch());
     assertEquals(3, delete.getPriority());
     assertEquals(TableId.of(2), delete.getTableId());
+  }
+
+  @Test
+  void removalIsDecodedOnlyForOurCookie() throws Exception {
+    OFFlowRemoved.Builder removed =
+        FACTORY
+            .buildFlowRemoved()
+            .setReason(OFFlowRemovedReason.DELETE)
+            .setMatch(listRule(EGRESS).getMatch());
+    assertEquals(SwitchMessage.Signal.OTHER, decode(removed.build()));
+    assertEquals(
+        new SwitchMessage.RuleRemoved(EGRESS.match()), decode(removed.setCookie(COOKIE).build()));
   }
 
   @Test

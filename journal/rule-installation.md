@@ -1,0 +1,65 @@
+# Rule installation: one command per entry at a time
+
+## Problem
+
+An ingress change has dependent parts: a meter must exist before its rule, the old meter may go only
+after the rule has moved, and no path may carry more than its booking in between. OpenFlow lets a switch
+reorder everything between two barriers, and a barrier reply does not mean that the commands succeeded.
+
+## Options
+
+These were compared by reasoning and by counting round trips; only the chosen one was built.
+
+| Option | Switch round trips to reserve a path of n switches | Weakness |
+|---|---|---|
+| Meter and rule in one batch | n | Relies on in-order execution |
+| Meter, barrier, rule, barrier in one write, modifying the meter on a reroute | n | If the rule is refused, a raised meter overbooks the old path |
+| Each rule or meter sends its next command only after the outcome of the last, with a new meter per path | n + 1 | One more write per reservation |
+
+The third is used. Its extra round trip adds no latency, since the meter is written while the hops are being
+confirmed. The next command is computed from the expected and the known state, so reconciliation, retries
+and ordinary changes are one code path. The simulated switch executes each batch in reverse order.
+
+## Fewer writes
+
+System calls dominate on a shared machine, so two kinds of write are avoided. The deletion of a retired hop
+waits for the switch's next batch or probe. A barrier reply vouches for the switch, and postpones its echo.
+Neither gain has been measured by itself.
+
+## Hop confirmations
+
+Confirmations that are only pushed are lost with a connection or an owner. Confirmations that are only
+polled add a WAN round trip to every request. Both are used: push once, and poll from the ingress after
+150 ms. Only the waiting ingress keeps retry state. A confirmation names (slot, path revision), not the
+label, and is sent only when the installed rule equals the expected one. A wrapped label is therefore safe
+without waiting for both ends of a link to reconcile: a leftover rule is overwritten before the confirmation.
+
+## Slow switches
+
+An echo queues behind flow-mods. At 2,000 rules/s, an unbounded burst of 6,000 would delay it by 3 s, so the
+switch would be stale in the view, and then unreachable. A fixed window of 256 would limit a fast switch
+40 ms away to 6,400 rules/s. The window therefore adapts to the barrier latency. In virtual time the age
+stays under 400 ms during that burst, and a switch at 200 rules/s is not declared unreachable.
+
+## Read barrier and committed entries
+
+Transit rules are written at commit, but a read barrier covers only visible entries, so a new owner might
+seem able to delete a rule that it does not know yet. It cannot: ownership is in the same log, and both
+kinds of change reach the switch thread in log order, so the old owner wrote nothing after the entry that
+deposed it.
+
+## Rules deleted by other writers
+
+The first version noticed `ovs-ofctl del-flows` only at the next takeover, and until then reported a
+black hole as installed. Listing all tables periodically would read 1.5 million rules per period. Rules
+now request FLOW_REMOVED, and a removal that our own deletion does not explain starts a reconciliation.
+
+The guess that this also covers `del-meters` was wrong: Open vSwitch 3.1 deleted the ingress rule with its
+meter, and no reconciliation followed within the test's two minutes. OpenFlow 1.3 has no removal reason for
+that case. The meters alone (24 bytes each, 200,000 in all) are now listed every 10 s.
+
+## Codec
+
+The dozen message types are written directly on `ByteBuf`. openflowj had been measured at 2.3 KB of garbage
+per flow-mod, or 345 MB/s at 150,000 flow-mods/s, and throws on the role-status message of Open vSwitch. It
+remains the oracle of the codec test.
