@@ -1,0 +1,164 @@
+/* Bounds, state and properties. */
+
+#ifndef N
+#define N 3 /* Controllers; at most 5. */
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 2
+#endif
+#ifndef MAX_INDEX
+#define MAX_INDEX 2
+#endif
+#ifndef MAX_BOOTS
+#define MAX_BOOTS 0 /* Restarts of all controllers together; at most 3. */
+#endif
+#ifndef RESIZING
+#define RESIZING 1 /* 0 disables configuration entries and leases. */
+#endif
+#ifndef START_RAISED
+#define START_RAISED 0 /* 1 starts at RAISED_W. */
+#endif
+#ifndef RAISED_W
+#define RAISED_W N
+#endif
+#define M (N / 2 + 1)
+#define FALLBACK_R (N - M + 1)
+#define LEASED_R (N - RAISED_W + 1)
+#ifndef S
+#define S (N - M) /* Controllers that may be rolled back and unconfirmed at the same time. */
+#endif
+
+/* A _set variable has one bit per controller. */
+#define SELF _pid
+#define BIT(node_id) (1 << (node_id))
+#define HAS(set, node_id) (((set) >> (node_id)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define ADD(set, node_id, condition) set = set | ((condition) << (node_id))
+#define REMOVE(set, node_id) set = set & ~BIT(node_id)
+
+/* Entry kinds. Only WRITE touches the key that is read. CONFIRM + b names incarnation b. */
+#define WRITE 0
+#define RAISE 1
+#define LOWER 2
+#define CONFIRM 3
+
+/*
+ * A leader only appends, so every log is a prefix of the log of one term. Entry 0 stands for
+ * a snapshot of term 1 that is visible. A log is named by (term_id, length).
+ * An entry is its term * 8 + its kind.
+ */
+#define SLOT(term_id, log_index) ((term_id) * (MAX_INDEX + 1) + (log_index))
+#define SLOT_COUNT ((MAX_TERM + 1) * (MAX_INDEX + 1))
+#define ENTRY(term_id, log_index) entries[SLOT(term_id, log_index)]
+#define TERM_AT(term_id, log_index) (ENTRY(term_id, log_index) / 8)
+#define KIND_AT(term_id, log_index) (ENTRY(term_id, log_index) % 8)
+byte entries[SLOT_COUNT];
+byte term_length[MAX_TERM + 1];
+byte elected_terms = BIT(1);
+
+/* Every acknowledgement ever sent, by (term, index). Any leader or relay may count any of them. */
+byte confirmed_ack_set[SLOT_COUNT];
+byte counted_ack_set[SLOT_COUNT];
+
+/* The highest frontiers that any controller can know; each lies in the log of commit_term. */
+byte commit_term, commit_index, visible_index, visible_write_index;
+
+/* Disks. voted_for is 0 before a vote. Controller 0 starts as the leader of term 1. */
+byte term[N] = 1;
+byte voted_for[N] = 1;
+byte log_term[N], log_length[N];
+
+/* Memory. */
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+byte role[N] = { LEADER, FOLLOWER };
+byte incarnation[N]; /* The boot number while unconfirmed, otherwise 0. */
+byte confirmed_vote_set[N], counted_vote_set[N], booted_before_set[N];
+byte boot_count, rolled_back_set;
+byte once_confirmed_set[MAX_TERM + 1]; /* Only for NAIVE_SUPERSEDED_REPLY. */
+#define IS_CONFIRMED(node_id) (incarnation[node_id] == 0)
+
+/* Leases. A lease runs from its request, and ends at any later step. */
+byte lease_term[N]; /* The term of the leader that was asked, or 0. */
+byte round_reply_set[N];
+byte requested_set, granted_set;
+byte inherited_set[MAX_TERM + 1]; /* Leases that were running when the term's leader was elected. */
+bit lease_was_granted;
+
+/* By log_index: the stale replies to a read that began when the write there became visible. */
+byte stale_reply_set[MAX_INDEX + 1], stale_leased_reply_set[MAX_INDEX + 1];
+
+/* Parameters of the current step; 0 between steps. */
+byte candidate, append_term, append_length, entry_kind;
+
+/* Scratch variables, used only inside a d_step. They become C globals of the verifier. */
+hidden byte term_id, log_index, node_id, peer_id, ack_slot, common_index, found_index;
+hidden byte is_raised, is_stale;
+
+/* The skip keeps the loop's exit from jumping into a following d_step, which Spin rejects. */
+inline select_value(variable, minimum, maximum) {
+  variable = minimum;
+  do
+  :: variable < maximum -> variable++
+  :: break
+  od;
+  skip
+}
+
+/* Sets found_index to the newest entry of the log (source_term, length) that meets condition. */
+#define FIND_NEWEST(source_term, length, condition) \
+  found_index = length; \
+  do \
+  :: found_index > 0 && !(condition(KIND_AT(source_term, found_index))) -> found_index-- \
+  :: else -> break \
+  od
+#define IS_WRITE(kind) (kind == WRITE)
+#define IS_CONFIGURATION(kind) (kind == RAISE || kind == LOWER)
+#define IS_OWN_CONFIRMATION(kind) (kind == CONFIRM + incarnation[SELF])
+
+/* Sets is_raised and found_index from the last configuration at or before index length. */
+inline find_configuration(source_term, length) {
+  FIND_NEWEST(source_term, length, IS_CONFIGURATION);
+  is_raised = (found_index == 0 -> START_RAISED : KIND_AT(source_term, found_index) == RAISE)
+}
+
+/* Derived from the state after every step, because a guard cannot contain a loop. */
+byte raised_set = START_RAISED * (BIT(N) - 1); /* The newest configuration is a raise. */
+byte grantor_terms; /* Terms whose leader may grant leases. */
+byte confirmable_set; /* Unconfirmed controllers that hold their committed confirmation. */
+
+/* A failed assertion prints its expression, so each property has a variable of its name. */
+hidden byte one_leader_per_term, committed_entries_survive, reads_are_linearizable, goal_unreached;
+#define CHECK(property, condition) property = (condition); assert(property)
+
+inline check_properties() {
+  for (term_id : commit_term + 1 .. MAX_TERM) {
+    CHECK(committed_entries_survive,
+          !HAS(elected_terms, term_id) ||
+          ENTRY(term_id, commit_index) == ENTRY(commit_term, commit_index))
+  }
+  for (log_index : 1 .. visible_index) {
+    CHECK(reads_are_linearizable,
+          COUNT(stale_reply_set[log_index]) < FALLBACK_R &&
+          COUNT(stale_leased_reply_set[log_index]) < LEASED_R)
+  }
+
+  /* A REACH_ switch asserts that its goal is unreachable, so the counterexample is a witness. */
+#if defined(REACH_LEASED_READ)
+  /* R leased controllers hold exactly the visible log, so a read of them does not wait. */
+  found_index = 0;
+  for (node_id : 0 .. N - 1) {
+    found_index = found_index + (HAS(granted_set, node_id) && log_length[node_id] == visible_index)
+  }
+  CHECK(goal_unreached, !(visible_write_index > 0 && found_index >= LEASED_R));
+#elif defined(REACH_WRITE_AFTER_LOWERING)
+  find_configuration(commit_term, visible_write_index);
+  CHECK(goal_unreached, !(lease_was_granted && found_index > 0 && !is_raised && commit_term > 1));
+#elif defined(REACH_WRITE_AFTER_RECOVERY)
+  /* At W = N, a write after the confirmation entry needs the restarted controller. */
+  CHECK(goal_unreached,
+        !(visible_write_index == 2 && KIND_AT(commit_term, 1) > CONFIRM && commit_term > 1));
+#endif
+  skip
+}
