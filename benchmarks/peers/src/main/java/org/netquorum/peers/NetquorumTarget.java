@@ -3,6 +3,7 @@ package org.netquorum.peers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
   private final List<String> workloadArguments;
   private final int durationSeconds;
   private int trialCount;
+  private boolean closed;
 
   NetquorumTarget(Path directory, List<String> workloadArguments, int durationSeconds) {
     this.directory = directory;
@@ -43,6 +45,7 @@ final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
   }
 
   void startCluster(Path topologyFile, int memberCount) throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     runCommand(
         directory,
         List.of(),
@@ -93,7 +96,14 @@ final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    runCommand(directory, List.of(), "local", "down", "--directory", clusterDirectory);
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      try {
+        runCommand(directory, List.of(), "local", "down", "--directory", clusterDirectory);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
   }
 }

@@ -74,13 +74,7 @@ public final class PeerComparison implements Callable<Integer> {
     if (topologyFile == null) {
       topologyFile = directory.resolve("topology.json");
       NetquorumTarget.runCommand(
-          directory,
-          List.of(),
-          "topology",
-          "generate",
-          "--switches",
-          switchCount,
-          topologyFile);
+          directory, List.of(), "topology", "generate", "--switches", switchCount, topologyFile);
     }
     Path traceFile = directory.resolve("trace.jsonl");
     NetquorumTarget.runCommand(
