@@ -48,3 +48,10 @@ the same shared machine: etcd 3.4 sustained 1,351 writes/s (p99 47 ms) and ZooKe
 15 ms). The busiest link direction is in 2.8% of the writes, and compare-and-set admits about one
 write per link and commit latency. Just above that rate both collapse into conflicts (etcd: 263 to
 433 writes/s at 1,500 offered), so the limit is contention and not raw commit throughput.
+
+## First finding
+
+With 4 of 9 controllers cut off and no link failed, 182 feasible writes got a final `NO_PATH`.
+Switches connected only to the minority were `UNREACHABLE`, and the path search treated their links
+as down. No check reported it; the outcome counts did. The search now answers `STALE_VIEW`, which the
+client retries, and the check "justified NO_PATH" fails on that history.

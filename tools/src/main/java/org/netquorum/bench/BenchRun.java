@@ -156,7 +156,7 @@ public final class BenchRun {
         monitor.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordEvents);
       }
       long preloadStartMicros = MicrosClock.getMicros();
-      dispatcher.runPreload();
+      dispatcher.runPreload(progress);
       progress.accept(
           "preloaded to %,d reservations in %.1f s"
               .formatted(

@@ -26,6 +26,8 @@ final class Dispatcher {
   private static final long TICK_NANOS = 500_000;
 
   private static final int PRELOAD_WINDOW = 1024;
+  private static final long PRELOAD_STALL_MICROS = 60_000_000;
+  private static final long PROGRESS_INTERVAL_MICROS = 5_000_000;
 
   private record Completion(
       Operation operation, ReservationState waitFor, CompletableFuture<Result> result) {}
@@ -40,6 +42,7 @@ final class Dispatcher {
   private final Map<String, ArrayDeque<Operation>> waitingById = new HashMap<>();
   private int inFlightCount;
   private long writeCount;
+  private long lastAnswerMicros;
 
   Dispatcher(
       Workload workload,
@@ -55,8 +58,19 @@ final class Dispatcher {
   }
 
   /** Runs the untimed operations in a closed loop. */
-  void runPreload() {
+  void runPreload(Consumer<String> progress) {
+    long reportMicros = MicrosClock.getMicros() + PROGRESS_INTERVAL_MICROS;
+    lastAnswerMicros = MicrosClock.getMicros();
     while (true) {
+      if (MicrosClock.getMicros() > reportMicros) {
+        reportMicros += PROGRESS_INTERVAL_MICROS;
+        progress.accept("preloading; outcomes " + measurements.formatUnmeasuredOutcomes());
+        if (MicrosClock.getMicros() - lastAnswerMicros > PRELOAD_STALL_MICROS) {
+          throw new IllegalStateException(
+              "every preload request of the last 60 s failed; outcomes "
+                  + measurements.formatUnmeasuredOutcomes());
+        }
+      }
       Operation operation =
           inFlightCount < Math.min(PRELOAD_WINDOW, options.maxInFlightCount)
               ? workload.pollPreload()
@@ -142,6 +156,9 @@ final class Dispatcher {
       Operation operation = completion.operation();
       Result result = completion.result().join();
       inFlightCount--;
+      if (result.isAnswer()) {
+        lastAnswerMicros = result.endMicros();
+      }
       measurements.recordResult(operation, completion.waitFor(), result);
       notifyWorkload(operation, result.reason());
       if (isOrdered(operation)) {

@@ -73,17 +73,7 @@ final class Measurements {
 
   synchronized void recordResult(Operation operation, ReservationState waitFor, Result result) {
     boolean success = result.reason() == Reason.REASON_UNSPECIFIED;
-    boolean answered =
-        switch (result.reason()) {
-          case REASON_UNSPECIFIED,
-              NOT_FOUND,
-              ALREADY_EXISTS,
-              NO_PATH,
-              NO_CAPACITY,
-              INVALID_ARGUMENT ->
-              true;
-          default -> false;
-        };
+    boolean answered = result.isAnswer();
     Operation.Kind kind = operation.kind();
     Metric metric;
     if (!answered) {
@@ -183,6 +173,10 @@ final class Measurements {
   private Interval getInterval(long micros) {
     return intervalsByIndex.computeIfAbsent(
         micros / intervalMicros, _ -> new Interval(new Statistics(2), new TreeMap<>()));
+  }
+
+  synchronized String formatUnmeasuredOutcomes() {
+    return unmeasuredOutcomeCounts.toString();
   }
 
   synchronized Map<String, Object> toReport() {

@@ -49,7 +49,21 @@ final class RequestSender {
    * @param ageMillis the age label of a topology or load reply, or NaN
    * @param installed the reply is a reservation in the state INSTALLED
    */
-  record Result(Reason reason, long endMicros, double ageMillis, boolean installed) {}
+  record Result(Reason reason, long endMicros, double ageMillis, boolean installed) {
+    /** Returns whether the cluster decided the request, with a success or a definite refusal. */
+    boolean isAnswer() {
+      return switch (reason) {
+        case REASON_UNSPECIFIED,
+            NOT_FOUND,
+            ALREADY_EXISTS,
+            NO_PATH,
+            NO_CAPACITY,
+            INVALID_ARGUMENT ->
+            true;
+        default -> false;
+      };
+    }
+  }
 
   private record Session(String name, String token) {}
 
