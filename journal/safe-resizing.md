@@ -90,8 +90,8 @@ to 1.7 million states.
 | Run once: `START_RAISED=1 N=4` | 435,529 |
 
 `N=5 RAISED_W=4 START_RAISED=1`, the smallest bound with an odd N and R = 2, was stopped after 4
-million states without an error, which proves nothing. So was `N=5 RESIZING=0 MAX_INDEX=1
-MAX_BOOTS=2`, after 30 million.
+million states without an error, which proves nothing. So were `N=5 RESIZING=0 MAX_INDEX=1
+MAX_BOOTS=2`, after 30 million, and `START_RAISED=1 MAX_BOOTS=1 MAX_INDEX=3`, after 16 million.
 
 All 23 searches of the test took 51 and 63 s in two runs on two cores of a busy machine,
 compilation included.

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs Spin on every line of model/checks.txt, two lines at a time. */
@@ -37,8 +38,6 @@ class SpinModelTest {
 
   @TestFactory
   List<DynamicTest> rulesPassAndEachSwitchProducesACounterexample() throws IOException {
-    requireProgram("spin");
-    requireProgram("gcc");
     List<DynamicTest> tests = new ArrayList<>();
     List<String> bound = List.of();
     for (String line : Files.readAllLines(MODEL_DIRECTORY.resolve("checks.txt"))) {
@@ -50,13 +49,13 @@ class SpinModelTest {
         case "bound" -> {
           bound = words.subList(1, words.size());
           Future<String> output = startVerifier(bound);
-          tests.add(DynamicTest.dynamicTest(line, () -> assertExhaustivePass(line, output.get())));
+          tests.add(createTest(line, () -> assertExhaustivePass(line, output.get())));
         }
         case "violates" -> {
           Future<String> output =
               startVerifier(Stream.concat(bound.stream(), Stream.of(words.get(2))).toList());
           tests.add(
-              DynamicTest.dynamicTest(
+              createTest(
                   line.strip(),
                   () -> assertContains(line, output.get(), "assertion violated " + words.get(1))));
         }
@@ -64,6 +63,17 @@ class SpinModelTest {
       }
     }
     return tests;
+  }
+
+  /** Surefire reports a skipped dynamic test, but not a skipped factory. */
+  private static DynamicTest createTest(String name, Executable assertion) {
+    return DynamicTest.dynamicTest(
+        name,
+        () -> {
+          requireProgram("spin");
+          requireProgram("gcc");
+          assertion.execute();
+        });
   }
 
   private static void assertExhaustivePass(String line, String output) {
