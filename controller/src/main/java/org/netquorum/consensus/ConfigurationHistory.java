@@ -28,9 +28,7 @@ final class ConfigurationHistory implements EntryObserver {
     return MemberCodec.mergeMembers(List.of(getNewest().replicas(), getAt(commitIndex).replicas()));
   }
 
-  long getBatchIntervalNanos() {
-    return Timing.getBatchIntervalNanos(getNewest().getMemberCount());
-  }
+  
 
   /** Replaces the history through {@code index} with the configuration of a snapshot. */
   void restore(long index, ConfigurationRecord stored) {

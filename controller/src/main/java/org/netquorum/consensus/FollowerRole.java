@@ -59,7 +59,7 @@ final class FollowerRole implements Role {
     proposalPacer =
         new Pacer(
             replica.scheduler(),
-            replica.configurations()::getBatchIntervalNanos,
+            replica::getBatchIntervalNanos,
             this::sendProposals);
   }
 

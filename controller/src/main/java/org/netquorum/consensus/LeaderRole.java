@@ -57,7 +57,7 @@ final class LeaderRole implements Role {
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
     batchPacer =
         new Pacer(
-            replica.scheduler(), replica.configurations()::getBatchIntervalNanos, this::sendBatch);
+            replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
 
   void start() {

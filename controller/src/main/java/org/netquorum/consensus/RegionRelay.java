@@ -44,7 +44,7 @@ final class RegionRelay {
     noticePacer =
         new Pacer(
             replica.scheduler(),
-            () -> replica.configurations().getBatchIntervalNanos() / 3,
+            () -> replica.getBatchIntervalNanos() / 3,
             this::sendNotice);
   }
 
@@ -66,7 +66,7 @@ final class RegionRelay {
       replica
           .scheduler()
           .schedule(
-              replica.configurations().getBatchIntervalNanos(),
+              replica.getBatchIntervalNanos(),
               () -> {
                 if (batchNumber == timedBatchNumber) {
                   sendAcks();

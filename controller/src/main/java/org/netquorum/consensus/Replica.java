@@ -55,6 +55,11 @@ record Replica(
     return scheduler.getNanos();
   }
 
+  /** Returns the minimum time between batches. A shortage of CPU makes batches larger and rarer. */
+  long getBatchIntervalNanos() {
+    return Timing.getBatchIntervalNanos(configurations.getNewest().getMemberCount(), scheduler.getLagNanos());
+  }
+
   Configuration getAppliedConfiguration() {
     return configurations.getAt(frontiers.getAppliedIndex());
   }

@@ -30,6 +30,11 @@ final class SwitchMonitor {
   private static final long PROBE_PERIOD_NANOS =
       PROBE_PERIOD_TICKS * OwnedSwitches.TICK_NANOS - OwnedSwitches.TICK_NANOS / 2;
 
+  // Probes are the largest fixed cost, so a thread that is short of CPU sends up to 40% fewer.
+  private static final long NORMAL_LAG_NANOS = 700_000;
+  private static final int EXTENSION_PER_LAG = 100;
+  private static final long MAX_PROBE_EXTENSION_NANOS = 100_000_000;
+
   private static final int UNREACHABLE_TICKS = 50 + PROBE_PERIOD_TICKS;
   private static final int DISCONNECT_TICKS = 150;
 
@@ -105,7 +110,8 @@ final class SwitchMonitor {
 
   /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
   void onProbeSent(long nowNanos) {
-    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS;
+    long excessLagNanos = context.scheduler().getLagNanos() - NORMAL_LAG_NANOS;
+    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + Math.clamp(EXTENSION_PER_LAG * excessLagNanos, 0, MAX_PROBE_EXTENSION_NANOS);
   }
 
   void onProbeAnswered(long requestNanos) {

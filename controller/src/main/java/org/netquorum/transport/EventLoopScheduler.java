@@ -21,9 +21,15 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   /** EX_SOFTWARE of sysexits.h. */
   private static final int HALT_STATUS = 70;
 
+  private static final long LAG_SAMPLE_PERIOD_NANOS = 50_000_000;
+
+  /** Keeps one long pause from looking like a lasting shortage of CPU. */
+  private static final long MAX_LAG_SAMPLE_NANOS = 10_000_000;
+
   private final EventLoopGroup group;
   private final EventLoop eventLoop;
   private final Consumer<Throwable> failureHandler;
+  private volatile long lagNanos;
 
   public EventLoopScheduler(String threadName) {
     this(threadName, EventLoopScheduler::haltProcess);
@@ -36,6 +42,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName), SocketTransport.createHandlerFactory());
     eventLoop = group.next();
+ sampleLag(getNanos());
   }
 
   public EventLoop getEventLoop() {
@@ -63,6 +70,15 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     } catch (RejectedExecutionException e) {
       LOGGER.debug("timer discarded: the event loop is shut down", e);
     }
+  }
+
+  @Override
+  public long getLagNanos() { return lagNanos; }
+
+  private void sampleLag(long dueNanos) {
+    long nowNanos = getNanos();
+    lagNanos += (Math.min(nowNanos - dueNanos, MAX_LAG_SAMPLE_NANOS) - lagNanos) / 16;
+    schedule(LAG_SAMPLE_PERIOD_NANOS, () -> sampleLag(nowNanos + LAG_SAMPLE_PERIOD_NANOS));
   }
 
   /** Runs {@code task} now. For channel handlers, whose exceptions Netty would only log. */

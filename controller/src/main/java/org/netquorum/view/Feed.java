@@ -30,6 +30,9 @@ final class Feed {
   /** Whether the topology table currently treats the watermark as fresh. */
   boolean fresh;
 
+  /** Identifies the feed in the topology table; 0 once the feed is removed. */
+  int slot;
+
   long changedTick;
   long refreshedTick;
 

@@ -14,7 +14,8 @@ final class FeedPublisher implements SwitchObserver {
   /** More late switches than this suggest that the delay is in this process, not in them. */
   private static final int MAX_ISOLATED_LATE_COUNT = 16;
 
-  /** Added to twice the mean age; healthy ages are uniform between 0 and twice their mean. */
+  // Margins added to twice the mean age; healthy ages are uniform between 0 and twice their mean.
+  private static final long ISOLATED_MARGIN_NANOS = 100 * ViewClock.MILLISECOND_NANOS;
   private static final long OVERLOAD_MARGIN_NANOS = 200 * ViewClock.MILLISECOND_NANOS;
 
   private static final int DECAY_PERIOD_TICKS = 16;
@@ -164,18 +165,20 @@ final class FeedPublisher implements SwitchObserver {
   private long computeExclusionAgeNanos(long nowNanos) {
     long totalAgeNanos = 0;
     int includedCount = 0;
-    int lateCount = 0;
+    long lateAgeNanos = 0;
+ int lateCount = 0;
     for (OwnedSwitch owned : switches.values()) {
       if (owned.reachable && !owned.excluded) {
         long ageNanos = nowNanos - owned.vouchedNanos;
         totalAgeNanos += ageNanos;
         includedCount++;
-        lateCount += ageNanos > EXCLUSION_AGE_NANOS ? 1 : 0;
+        if (ageNanos > EXCLUSION_AGE_NANOS) { lateAgeNanos += ageNanos; lateCount++; }
       }
     }
-    return lateCount <= MAX_ISOLATED_LATE_COUNT
-        ? EXCLUSION_AGE_NANOS
-        : Math.max(EXCLUSION_AGE_NANOS, 2 * totalAgeNanos / includedCount + OVERLOAD_MARGIN_NANOS);
+    long limitNanos = lateCount <= MAX_ISOLATED_LATE_COUNT
+        ? 2 * (totalAgeNanos - lateAgeNanos) / Math.max(1, includedCount - lateCount) + ISOLATED_MARGIN_NANOS
+        : 2 * totalAgeNanos / includedCount + OVERLOAD_MARGIN_NANOS;
+    return Math.max(EXCLUSION_AGE_NANOS, limitNanos);
   }
 
   private boolean isBehindWatermark(OwnedSwitch owned) {

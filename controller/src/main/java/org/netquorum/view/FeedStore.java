@@ -70,6 +70,9 @@ final class FeedStore {
       return true;
     }
     Feed known = feedsByStream.get(delta.getStream());
+    if (known == null && feeds.size() == TopologyTable.MAX_FEED_COUNT) {
+      throw new IOException("the feed count exceeds " + TopologyTable.MAX_FEED_COUNT);
+    }
     Feed feed = known == null ? addFeed(delta.getStream()) : known;
     if (delta.getFromSequence() > feed.sequence) {
       return false;
@@ -145,7 +148,8 @@ final class FeedStore {
           && clock.getTicksSince(feed.refreshedTick) > RETENTION_TICKS) {
         iterator.remove();
         feedsByStream.remove(feed.stream);
-        feed.getReports().clear();
+        table.removeFeed(feed);
+ feed.getReports().clear();
       }
     }
     table.completeExpiry(oldestNanos);
@@ -177,6 +181,7 @@ final class FeedStore {
     Feed feed = new Feed(stream, clock.getTick());
     feedsByStream.put(stream, feed);
     feeds.add(feed);
+ table.addFeed(feed);
     return feed;
   }
 }

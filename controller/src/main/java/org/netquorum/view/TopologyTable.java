@@ -19,6 +19,10 @@ import org.netquorum.view.wire.SwitchReport;
  * does not have yet.
  */
 final class TopologyTable implements LinkStateTable {
+  static final int MAX_FEED_COUNT = 4095;
+  private static final int FLAG_BITS = 4;
+  private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
+
   /** The effective report of one switch. */
   static final class Entry {
     Feed feed;
@@ -27,12 +31,14 @@ final class TopologyTable implements LinkStateTable {
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVouchedNanos = ViewClock.NEVER;
 
-    private boolean fresh;
+    private boolean excludedFresh;
 
     private Entry(Feed feed, SwitchReport report) {
       this.feed = feed;
       this.report = report;
     }
+
+    boolean isFresh() { return report.getExcluded() ? excludedFresh : feed.fresh; }
 
     boolean isUnreachable() {
       return !report.getPorts().isEmpty() && report.getPorts().byteAt(0) == PortFlags.UNREACHABLE;
@@ -51,14 +57,15 @@ final class TopologyTable implements LinkStateTable {
   private Inventory inventory = Inventory.EMPTY;
   private @Nullable Entry[] entries = new Entry[0];
 
-  /** {@link PortFlags} by directed link. */
-  private byte[] endFlags = new byte[0];
+  /**
+   * By directed link: the {@link PortFlags}, and above them the slot of the feed whose watermark
+   * covers them, or 0. A feed thus becomes stale or fresh at no cost per link, which overload would
+   * multiply. An increment of {@link #changeCount} publishes each change.
+   */
+  private volatile char[] ends = new char[0];
 
-  /** {@link PortFlags} by link. An increment of {@link #changeCount} publishes each change. */
-  private volatile byte[] linkFlags = new byte[0];
-
-  private int freshLinkCount;
-  private volatile int publishedFreshLinkCount;
+  private final boolean[] staleBySlot = new boolean[MAX_FEED_COUNT + 1];
+  private final BitSet usedSlots = new BitSet();
   private volatile long oldestVouchedNanos;
 
   TopologyTable(ViewClock clock) {
@@ -99,17 +106,24 @@ final class TopologyTable implements LinkStateTable {
 
   /** Any thread. */
   int getFreshLinkCount() {
-    return publishedFreshLinkCount;
+    char[] current = ends;
+    int count = 0;
+    for (int link = 0; link < current.length; link += 2) {
+      int flags = getEndFlags(current[link]) | getEndFlags(current[link + 1]);
+      LinkState state = PortFlags.getLinkState(flags);
+      count += state == LinkState.STALE || state == LinkState.UNREACHABLE ? 0 : 1;
+    }
+    return count;
   }
 
   byte getLinkFlags(int directedLink) {
-    byte[] flags = linkFlags;
-    return directedLink >> 1 < flags.length ? flags[directedLink >> 1] : PortFlags.STALE;
+    char[] current = ends;
+    return directedLink < current.length ? (byte) (getEndFlags(current[directedLink]) | getEndFlags(current[directedLink ^ 1])) : PortFlags.STALE;
   }
 
-  boolean isEndStale(int directedLink) {
-    return endFlags[directedLink] == PortFlags.STALE;
-  }
+  boolean isEndStale(int directedLink) { return getEndFlags(ends[directedLink]) == PortFlags.STALE; }
+
+  private int getEndFlags(char end) { return staleBySlot[end >> FLAG_BITS] ? PortFlags.STALE : end & FLAG_MASK; }
 
   Inventory getInventory() {
     return inventory;
@@ -121,19 +135,17 @@ final class TopologyTable implements LinkStateTable {
 
   @Nullable Entry findFreshEntry(int switchIndex) {
     Entry entry = findEntry(switchIndex);
-    return entry != null && entry.fresh ? entry : null;
+    return entry != null && entry.isFresh() ? entry : null;
   }
 
   void setInventory(Inventory grown) {
-    int previousCount = endFlags.length;
+    int previousCount = ends.length;
     inventory = grown;
-    endFlags = Arrays.copyOf(endFlags, grown.getDirectedLinkCount());
-    Arrays.fill(endFlags, previousCount, endFlags.length, PortFlags.STALE);
-    byte[] grownLinkFlags = Arrays.copyOf(linkFlags, endFlags.length / 2);
-    Arrays.fill(grownLinkFlags, previousCount / 2, grownLinkFlags.length, PortFlags.STALE);
-    linkFlags = grownLinkFlags;
+    char[] grownEnds = Arrays.copyOf(ends, grown.getDirectedLinkCount());
+    Arrays.fill(grownEnds, previousCount, grownEnds.length, (char) PortFlags.STALE);
+    ends = grownEnds;
     BitSet affectedSwitches = new BitSet();
-    for (int link = previousCount; link < endFlags.length; link++) {
+    for (int link = previousCount; link < grownEnds.length; link++) {
       affectedSwitches.set(grown.getSource(link));
     }
     affectedSwitches.stream().forEach(this::updateLinks);
@@ -163,8 +175,8 @@ final class TopologyTable implements LinkStateTable {
     }
     entry.feed = feed;
     entry.report = report;
-    entry.fresh = report.getExcluded() ? clock.isFresh(entry.excludedVouchedNanos) : feed.fresh;
-    if (report.getExcluded() && entry.fresh) {
+    entry.excludedFresh = report.getExcluded() && clock.isFresh(entry.excludedVouchedNanos);
+ if (entry.excludedFresh) {
       freshExcludedSwitches.add(switchIndex);
       oldestVouchedNanos = Math.min(oldestVouchedNanos, entry.excludedVouchedNanos);
     } else {
@@ -178,13 +190,22 @@ final class TopologyTable implements LinkStateTable {
     if (fresh) {
       oldestVouchedNanos = Math.min(oldestVouchedNanos, feed.vouchedNanos);
     }
-    for (SwitchReport report : feed.getReports()) {
-      Entry entry = entries[report.getSwitchIndex()];
-      if (entry != null && entry.feed.stream == feed.stream && !entry.report.getExcluded()) {
-        entry.fresh = entry.feed.fresh;
-        updateLinks(report.getSwitchIndex());
-      }
-    }
+    staleBySlot[feed.slot] = !fresh;
+    changeCount.incrementAndGet();
+  }
+
+  /** Requires fewer than {@link #MAX_FEED_COUNT} feeds. */
+  void addFeed(Feed feed) {
+    feed.slot = usedSlots.nextClearBit(1);
+    usedSlots.set(feed.slot);
+    staleBySlot[feed.slot] = true;
+  }
+
+  /** Frees the slot of a stale feed. */
+  void removeFeed(Feed feed) {
+    usedSlots.clear(feed.slot);
+    feed.slot = 0;
+    feed.getReports().forEach(report -> updateLinks(report.getSwitchIndex()));
   }
 
   /** Expires excluded switches; {@code oldestWatermarkNanos} is that of the fresh feeds. */
@@ -197,12 +218,11 @@ final class TopologyTable implements LinkStateTable {
         oldestNanos = Math.min(oldestNanos, entry.excludedVouchedNanos);
       } else {
         iterator.remove();
-        entry.fresh = false;
+        entry.excludedFresh = false;
         updateLinks(switchIndex);
       }
     }
     oldestVouchedNanos = oldestNanos;
-    publishedFreshLinkCount = freshLinkCount;
   }
 
   private void recordSupersession(Feed feed, SwitchReport report) {
@@ -215,22 +235,20 @@ final class TopologyTable implements LinkStateTable {
     if (switchIndex >= inventory.getSwitchCount()) {
       return;
     }
-    Entry entry = findFreshEntry(switchIndex);
-    ByteString ports = entry == null ? ByteString.EMPTY : entry.report.getPorts();
+    Entry entry = findEntry(switchIndex);
+    int slot = entry == null || entry.report.getExcluded() ? 0 : entry.feed.slot;
+    ByteString ports = entry != null && (slot != 0 || entry.isFresh()) ? entry.report.getPorts() : ByteString.EMPTY;
     int[] links = inventory.getOutgoingLinks(switchIndex);
-    byte[] flagsByLink = linkFlags;
+    char[] current = ends;
     boolean changed = false;
     for (int position = 0; position < links.length; position++) {
       int link = links[position];
-      byte flags = position < ports.size() ? ports.byteAt(position) : PortFlags.STALE;
-      if (flags != endFlags[link]) {
-        endFlags[link] = flags;
-        byte previous = flagsByLink[link >> 1];
-        byte combined = (byte) (flags | endFlags[link ^ 1]);
-        flagsByLink[link >> 1] = combined;
-        freshLinkCount += countFreshLink(combined) - countFreshLink(previous);
-        changed |= combined != previous;
-        if ((combined & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
+      char previous = current[link];
+      char end = (char) (position < ports.size() ? slot << FLAG_BITS | (ports.byteAt(position) & FLAG_MASK) : PortFlags.STALE);
+      if (end != previous) {
+        current[link] = end;
+        changed = true;
+        if ((end & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
           recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
           failureCount.incrementAndGet();
         }
@@ -239,10 +257,5 @@ final class TopologyTable implements LinkStateTable {
     if (changed) {
       changeCount.incrementAndGet();
     }
-  }
-
-  private static int countFreshLink(byte flags) {
-    LinkState state = PortFlags.getLinkState(flags);
-    return state == LinkState.STALE || state == LinkState.UNREACHABLE ? 0 : 1;
   }
 }

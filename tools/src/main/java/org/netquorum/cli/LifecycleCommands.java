@@ -136,7 +136,7 @@ final class LifecycleCommands {
               .orElseThrow(() ->
                   new NetquorumException(
                       Reason.NOT_FOUND, "id \"" + id + "\" is not a controller of the cluster"));
-      DrainResponse previous = null;
+      DrainResponse previous = DrainResponse.getDefaultInstance();
       for (int unchangedCount = 0; unchangedCount < MAX_POLLS_WITHOUT_PROGRESS; unchangedCount++) {
         DrainResponse response =
             NetquorumClient.await(
@@ -150,10 +150,8 @@ final class LifecycleCommands {
           return response;
         }
         if (!response.equals(previous)) {
-          command
-              .commandLine()
-              .getErr()
-              .printf(
+          PrintWriter progress = command.commandLine().getErr();
+ progress.printf(
                   "%s owns %d switches%s%n",
                   id, response.getOwnedSwitchCount(), response.getLeader() ? " and leads" : "")
               .flush();
