@@ -28,8 +28,6 @@ final class ConfigurationHistory implements EntryObserver {
     return MemberCodec.mergeMembers(List.of(getNewest().replicas(), getAt(commitIndex).replicas()));
   }
 
-  
-
   /** Replaces the history through {@code index} with the configuration of a snapshot. */
   void restore(long index, ConfigurationRecord stored) {
     byIndex.headMap(index, true).clear();

@@ -57,10 +57,7 @@ final class FollowerRole implements Role {
     relay = new RegionRelay(replica, leaderId, () -> verifiedIndex);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
     proposalPacer =
-        new Pacer(
-            replica.scheduler(),
-            replica::getBatchIntervalNanos,
-            this::sendProposals);
+        new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendProposals);
   }
 
   /** Handles an append; a relay forwards {@code encoded}, the whole message, unchanged. */

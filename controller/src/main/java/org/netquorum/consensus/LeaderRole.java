@@ -55,9 +55,7 @@ final class LeaderRole implements Role {
     membership = new MembershipChanger(replica, leases, this::isReady, this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
-    batchPacer =
-        new Pacer(
-            replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
+    batchPacer = new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
 
   void start() {

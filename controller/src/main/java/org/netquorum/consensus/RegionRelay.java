@@ -42,10 +42,7 @@ final class RegionRelay {
     this.leaderId = leaderId;
     this.verifiedIndex = verifiedIndex;
     noticePacer =
-        new Pacer(
-            replica.scheduler(),
-            () -> replica.getBatchIntervalNanos() / 3,
-            this::sendNotice);
+        new Pacer(replica.scheduler(), () -> replica.getBatchIntervalNanos() / 3, this::sendNotice);
   }
 
   /** Sets the route of a broadcast that itself carried the frontiers {@code carried}. */

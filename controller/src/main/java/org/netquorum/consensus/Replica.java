@@ -57,7 +57,8 @@ record Replica(
 
   /** Returns the minimum time between batches. A shortage of CPU makes batches larger and rarer. */
   long getBatchIntervalNanos() {
-    return Timing.getBatchIntervalNanos(configurations.getNewest().getMemberCount(), scheduler.getLagNanos());
+    return Timing.getBatchIntervalNanos(
+        configurations.getNewest().getMemberCount(), scheduler.getLagNanos());
   }
 
   Configuration getAppliedConfiguration() {

@@ -111,7 +111,10 @@ final class SwitchMonitor {
   /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
   void onProbeSent(long nowNanos) {
     long excessLagNanos = context.scheduler().getLagNanos() - NORMAL_LAG_NANOS;
-    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + Math.clamp(EXTENSION_PER_LAG * excessLagNanos, 0, MAX_PROBE_EXTENSION_NANOS);
+    nextProbeNanos =
+        nowNanos
+            + PROBE_PERIOD_NANOS
+            + Math.clamp(EXTENSION_PER_LAG * excessLagNanos, 0, MAX_PROBE_EXTENSION_NANOS);
   }
 
   void onProbeAnswered(long requestNanos) {

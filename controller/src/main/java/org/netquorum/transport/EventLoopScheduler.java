@@ -42,7 +42,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName), SocketTransport.createHandlerFactory());
     eventLoop = group.next();
- sampleLag(getNanos());
+    sampleLag(getNanos());
   }
 
   public EventLoop getEventLoop() {
@@ -73,7 +73,9 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public long getLagNanos() { return lagNanos; }
+  public long getLagNanos() {
+    return lagNanos;
+  }
 
   private void sampleLag(long dueNanos) {
     long nowNanos = getNanos();

@@ -166,18 +166,23 @@ final class FeedPublisher implements SwitchObserver {
     long totalAgeNanos = 0;
     int includedCount = 0;
     long lateAgeNanos = 0;
- int lateCount = 0;
+    int lateCount = 0;
     for (OwnedSwitch owned : switches.values()) {
       if (owned.reachable && !owned.excluded) {
         long ageNanos = nowNanos - owned.vouchedNanos;
         totalAgeNanos += ageNanos;
         includedCount++;
-        if (ageNanos > EXCLUSION_AGE_NANOS) { lateAgeNanos += ageNanos; lateCount++; }
+        if (ageNanos > EXCLUSION_AGE_NANOS) {
+          lateAgeNanos += ageNanos;
+          lateCount++;
+        }
       }
     }
-    long limitNanos = lateCount <= MAX_ISOLATED_LATE_COUNT
-        ? 2 * (totalAgeNanos - lateAgeNanos) / Math.max(1, includedCount - lateCount) + ISOLATED_MARGIN_NANOS
-        : 2 * totalAgeNanos / includedCount + OVERLOAD_MARGIN_NANOS;
+    long limitNanos =
+        lateCount <= MAX_ISOLATED_LATE_COUNT
+            ? 2 * (totalAgeNanos - lateAgeNanos) / Math.max(1, includedCount - lateCount)
+                + ISOLATED_MARGIN_NANOS
+            : 2 * totalAgeNanos / includedCount + OVERLOAD_MARGIN_NANOS;
     return Math.max(EXCLUSION_AGE_NANOS, limitNanos);
   }
 

@@ -149,7 +149,7 @@ final class FeedStore {
         iterator.remove();
         feedsByStream.remove(feed.stream);
         table.removeFeed(feed);
- feed.getReports().clear();
+        feed.getReports().clear();
       }
     }
     table.completeExpiry(oldestNanos);
@@ -181,7 +181,7 @@ final class FeedStore {
     Feed feed = new Feed(stream, clock.getTick());
     feedsByStream.put(stream, feed);
     feeds.add(feed);
- table.addFeed(feed);
+    table.addFeed(feed);
     return feed;
   }
 }

@@ -38,7 +38,9 @@ final class TopologyTable implements LinkStateTable {
       this.report = report;
     }
 
-    boolean isFresh() { return report.getExcluded() ? excludedFresh : feed.fresh; }
+    boolean isFresh() {
+      return report.getExcluded() ? excludedFresh : feed.fresh;
+    }
 
     boolean isUnreachable() {
       return !report.getPorts().isEmpty() && report.getPorts().byteAt(0) == PortFlags.UNREACHABLE;
@@ -118,12 +120,18 @@ final class TopologyTable implements LinkStateTable {
 
   byte getLinkFlags(int directedLink) {
     char[] current = ends;
-    return directedLink < current.length ? (byte) (getEndFlags(current[directedLink]) | getEndFlags(current[directedLink ^ 1])) : PortFlags.STALE;
+    return directedLink < current.length
+        ? (byte) (getEndFlags(current[directedLink]) | getEndFlags(current[directedLink ^ 1]))
+        : PortFlags.STALE;
   }
 
-  boolean isEndStale(int directedLink) { return getEndFlags(ends[directedLink]) == PortFlags.STALE; }
+  boolean isEndStale(int directedLink) {
+    return getEndFlags(ends[directedLink]) == PortFlags.STALE;
+  }
 
-  private int getEndFlags(char end) { return staleBySlot[end >> FLAG_BITS] ? PortFlags.STALE : end & FLAG_MASK; }
+  private int getEndFlags(char end) {
+    return staleBySlot[end >> FLAG_BITS] ? PortFlags.STALE : end & FLAG_MASK;
+  }
 
   Inventory getInventory() {
     return inventory;
@@ -176,7 +184,7 @@ final class TopologyTable implements LinkStateTable {
     entry.feed = feed;
     entry.report = report;
     entry.excludedFresh = report.getExcluded() && clock.isFresh(entry.excludedVouchedNanos);
- if (entry.excludedFresh) {
+    if (entry.excludedFresh) {
       freshExcludedSwitches.add(switchIndex);
       oldestVouchedNanos = Math.min(oldestVouchedNanos, entry.excludedVouchedNanos);
     } else {
@@ -237,14 +245,21 @@ final class TopologyTable implements LinkStateTable {
     }
     Entry entry = findEntry(switchIndex);
     int slot = entry == null || entry.report.getExcluded() ? 0 : entry.feed.slot;
-    ByteString ports = entry != null && (slot != 0 || entry.isFresh()) ? entry.report.getPorts() : ByteString.EMPTY;
+    ByteString ports =
+        entry != null && (slot != 0 || entry.isFresh())
+            ? entry.report.getPorts()
+            : ByteString.EMPTY;
     int[] links = inventory.getOutgoingLinks(switchIndex);
     char[] current = ends;
     boolean changed = false;
     for (int position = 0; position < links.length; position++) {
       int link = links[position];
       char previous = current[link];
-      char end = (char) (position < ports.size() ? slot << FLAG_BITS | (ports.byteAt(position) & FLAG_MASK) : PortFlags.STALE);
+      char end =
+          (char)
+              (position < ports.size()
+                  ? slot << FLAG_BITS | (ports.byteAt(position) & FLAG_MASK)
+                  : PortFlags.STALE);
       if (end != previous) {
         current[link] = end;
         changed = true;

@@ -151,7 +151,8 @@ final class LifecycleCommands {
         }
         if (!response.equals(previous)) {
           PrintWriter progress = command.commandLine().getErr();
- progress.printf(
+          progress
+              .printf(
                   "%s owns %d switches%s%n",
                   id, response.getOwnedSwitchCount(), response.getLeader() ? " and leads" : "")
               .flush();

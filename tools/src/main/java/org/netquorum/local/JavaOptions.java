@@ -28,7 +28,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
-"-XX:+UseTransparentHugePages",
+                "-XX:+UseTransparentHugePages",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
     if (switchCount < SMALL_SWITCH_COUNT && coreCount < controllerCount) {
