@@ -26,3 +26,10 @@ Leases have no messages of their own. Every acknowledgement is a request, named 
 next append after a later round has confirmed the term; an append that offers no lease revokes it, and acknowledging
 that round returns it. A replica takes lease fields only from a round newer than any it has seen, so a delayed grant
 cannot revive a returned lease.
+
+## A lease must name its members
+
+Because grants travel in heartbeats, they reach a replica whose log lags. The simulator found a stale read from this,
+once in about 70,000 seeds: a replica that still believed in (W, R) = (6, 1) of 6 members took a lease for W = 7 of 8,
+and asked only itself. A grant now carries the membership index and is ignored under any other. A fault that drops
+entries but not heartbeats was added, so that random runs reach such states more often.

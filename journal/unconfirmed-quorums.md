@@ -33,5 +33,5 @@ Disks that report themselves empty or corrupt count toward s even beyond the set
 disks is known to be lost waits for an operator. Accepting the disks advances the term by 1,000, so that a controller
 that was absent cannot win with a term of its own.
 
-One seed in about 10,000 stalled for good: a controller that had joined with an empty disk was confirmed, crashed before
+Four of about 50,000 simulator seeds stalled for good: a controller that had joined with an empty disk was confirmed, crashed before
 its "repaired" marker was synced, and counted as damaged again. Confirmation now waits for that fsync.

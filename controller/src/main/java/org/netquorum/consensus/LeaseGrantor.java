@@ -71,7 +71,9 @@ final class LeaseGrantor {
       }
     }
     if (offered) {
-      long confirmedRound = acks.getConfirmedRound(replica.configurations().getNewest().voters());
+      Configuration configuration = replica.configurations().getNewest();
+      header.setMembershipIndex(configuration.stored().getMembershipIndex());
+      long confirmedRound = acks.getConfirmedRound(configuration.voters());
       holders.values().forEach(holder -> grantNewestRequest(holder, confirmedRound, header));
     }
   }

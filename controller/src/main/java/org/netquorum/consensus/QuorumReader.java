@@ -76,10 +76,11 @@ final class QuorumReader {
       long index = Math.clamp(newestIndex, log.getBaseIndex(), log.getLastIndex());
       reply.addIndexes(index).addTerms(log.getTermAt(index));
     }
+    Configuration newest = replica.configurations().getNewest();
     return reply
         .setConfirmed(true)
-        .setMembershipIndex(replica.configurations().getNewest().stored().getMembershipIndex())
-        .setLeasedWriteQuorum(replica.lease().getWriteQuorum(request.getStateClass()))
+        .setMembershipIndex(newest.stored().getMembershipIndex())
+        .setLeasedWriteQuorum(replica.lease().getWriteQuorum(request.getStateClass(), newest))
         .build();
   }
 
@@ -115,8 +116,9 @@ final class QuorumReader {
   }
 
   private long getIntervalNanos(int stateClass) {
-    int leased = replica.lease().getWriteQuorum(stateClass);
-    int readQuorum = ReadRound.getReadQuorum(replica.getAppliedConfiguration(), stateClass, leased);
+    Configuration configuration = replica.getAppliedConfiguration();
+    int leased = replica.lease().getWriteQuorum(stateClass, configuration);
+    int readQuorum = ReadRound.getReadQuorum(configuration, stateClass, leased);
     return (readQuorum - 1) * INTERVAL_PER_REPLICA_NANOS;
   }
 
@@ -129,7 +131,7 @@ final class QuorumReader {
             stateClass,
             reads,
             configuration,
-            replica.lease().getWriteQuorum(stateClass));
+            replica.lease().getWriteQuorum(stateClass, configuration));
     roundsByNonce.put(round.request.getNonce(), round);
     PeerHealth health = replica.health();
     BitSet confirmed = confirmedIds.get();
@@ -203,7 +205,7 @@ final class QuorumReader {
 
   private boolean completeRound(ReadRound round) {
     int stateClass = round.request.getStateClass();
-    if (!round.isComplete(replica.lease().getWriteQuorum(stateClass))) {
+    if (!round.isComplete(replica.lease().getWriteQuorum(stateClass, round.configuration))) {
       return false;
     }
     roundsByNonce.remove(round.request.getNonce());

@@ -14,6 +14,7 @@ final class ReadLease {
   private final Scheduler scheduler;
   private final int[] writeQuorums = new int[StrongClasses.COUNT];
   private long expiryNanos;
+  private long membershipIndex;
   private long term;
   private long round;
 
@@ -23,9 +24,13 @@ final class ReadLease {
     this.scheduler = scheduler;
   }
 
-  /** Returns the leased write quorum, or 0 without a valid lease. */
-  int getWriteQuorum(int stateClass) {
-    return scheduler.getNanos() < expiryNanos ? writeQuorums[stateClass] : 0;
+  /**
+   * Returns the leased write quorum, or 0 without a valid lease. Grants also reach a controller
+   * that lags, and W says nothing about the members of another configuration.
+   */
+  int getWriteQuorum(int stateClass, Configuration configuration) {
+    boolean sameMembers = configuration.stored().getMembershipIndex() == membershipIndex;
+    return sameMembers && scheduler.getNanos() < expiryNanos ? writeQuorums[stateClass] : 0;
   }
 
   /** Returns the newest round of the current leader; acknowledging it returns what it revoked. */
@@ -45,6 +50,7 @@ final class ReadLease {
     for (LeaseGrant grant : append.getGrantsList()) {
       if (grant.getControllerId() == localId && grant.getIncarnation() == incarnation) {
         granted = true;
+        membershipIndex = append.getMembershipIndex();
         expiryNanos = grant.getRequestNanos() + Timing.LEASE_NANOS;
       }
     }

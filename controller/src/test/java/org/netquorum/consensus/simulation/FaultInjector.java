@@ -23,6 +23,7 @@ final class FaultInjector {
     PARTITION,
     ONE_WAY_PARTITION,
     UNRELIABLE_NETWORK,
+    LAGGING_REPLICAS,
     CLOCK_STEP,
     TRANSFER_LEADERSHIP,
     CHANGE_MEMBERS
@@ -86,6 +87,15 @@ final class FaultInjector {
         network.setFaultProbability(random.nextDouble(0.2));
         scheduleRecovery(() -> network.setFaultProbability(0.002));
       }
+      case LAGGING_REPLICAS -> {
+        // Heartbeats, and with them leases and frontiers, still arrive.
+        List<Integer> laggingIds =
+            random.nextBoolean() ? List.of(target.getId()) : drawSide(target);
+        network.setDropFilter((_, receiverId, message) ->
+            laggingIds.contains(receiverId)
+                && (message.getAppend().getPayloadsCount() > 0 || message.hasChunkReply()));
+        scheduleRecovery(() -> network.setDropFilter(null));
+      }
       case CLOCK_STEP ->
           target.getThread().stepClock(random.nextLong(2000 * EventQueue.MILLISECOND));
       case TRANSFER_LEADERSHIP -> administer(log -> log.transferLeadership(drawTarget().getId()));
@@ -115,6 +125,7 @@ final class FaultInjector {
 
   void endFaults() {
     cluster.getNetwork().heal();
+    cluster.getNetwork().setDropFilter(null);
     cluster.getNetwork().setFaultProbability(0);
     for (SimulatedController controller : cluster.getControllers()) {
       controller.repairDisk();

@@ -58,6 +58,17 @@ class MembershipScenarioTest {
   }
 
   @Test
+  void laggingReaderDoesNotApplyANewLeaseToItsOldMembers() {
+    scenario.resize(3, 1);
+    scenario.network.setDropFilter(
+        (_, receiverId, message) -> receiverId == 3 && Scenario.carriesEntries(message));
+    scenario.await(changeMembers(List.of(1, 2, 3, 4, 5)));
+    scenario.resize(4, 2);
+    scenario.write(1);
+    scenario.assertReadRefused(3);
+  }
+
+  @Test
   void emptyOrRepeatedMembersAreRefused() {
     assertEquals(
         "members must not be empty",

@@ -39,7 +39,7 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           vote for an older log ~ RoleManager \
           ~ return termOrder != 0 ~ return true ? 1 : termOrder != 0 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness
           keep a lease for ever ~ ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
@@ -52,6 +52,9 @@ class MutationTest {
           lease before own-term commit ~ LeaseGrantor \
           ~ replica.hasCommittedInTerm() ~ true \
           ~ ResizingScenarioTest.noLeaseIsGrantedBeforeTheLeaderCommitsInItsTerm ~ request_nanos
+          use a lease of other members ~ ReadLease \
+          ~ return sameMembers && ~ return \
+          ~ MembershipScenarioTest.laggingReaderDoesNotApplyANewLeaseToItsOldMembers ~ LinearizableRegisters
           count copies of an earlier term ~ AckTable \
           ~ replica.log().getTermAt(index) == replica.log().getCurrentTerm() ~ true \
           ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters
