@@ -35,7 +35,9 @@ Relays with direct acknowledgements. Details that keep the cost down:
 - The leader and the followers' proposals are paced at N x 62.5 us, which bounds the cluster at 16,000 fsyncs/s
   whatever N is. An idle leader sends at once.
 - There is no probing state: a rejection rewinds the follower's position and sending resumes at once. Rejections of
-  messages from before the rewind are recognized by their round.
+  messages from before the rewind are recognized by their round. The round alone was not enough: a log that diverged
+  over several terms needs a second rewind within the same round, and one simulator seed repeated the first for ever.
+  A hint before the last rewind now always counts.
 
 Not tried: sending proposals through the relays too. Pacing allows up to 15,700 proposal messages/s at the leader,
 which is over half of what it still handles.

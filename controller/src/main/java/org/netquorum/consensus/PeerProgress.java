@@ -30,6 +30,7 @@ final class PeerProgress {
 
   private final ArrayDeque<Long> catchUpEndIndexes = new ArrayDeque<>();
   private long incarnation;
+  private long rewindIndex;
   private long rewindRound;
   private long lastSentNanos;
   private long lastHeardNanos;
@@ -98,14 +99,18 @@ final class PeerProgress {
     catchUpEndIndexes.removeIf(endIndex -> endIndex <= matchIndex);
   }
 
-  /** Returns whether {@code rejection} concerns a message sent after the last rewind. */
+  /**
+   * Returns whether {@code rejection} concerns a message sent after the last rewind. The first of
+   * those share the round of the rewind; their rejection shows in a hint before its index.
+   */
   boolean isCurrent(Rejection rejection) {
-    return rejection.getRound() > rewindRound;
+    return rejection.getRound() > rewindRound || rejection.getHintIndex() + 1 < rewindIndex;
   }
 
   /** Continues at {@code index}; messages through {@code round} are presumed lost. */
   void rewindTo(long index, long round) {
     nextIndex = index;
+    rewindIndex = index;
     rewindRound = round;
     catchUpEndIndexes.clear();
   }
