@@ -78,6 +78,13 @@ public final class BenchOptions {
   int intervalMillis = 500;
 
   @Option(
+      names = "--start-at-ms",
+      paramLabel = "EPOCH_MS",
+      description =
+          "Starts the warm-up at this Unix time, or after the preload if that ends later. Aligns concurrent bench processes.")
+  long startEpochMillis;
+
+  @Option(
       names = "--skip-audit",
       description =
           "Skips the final comparison of rules and bookings, which needs an idle cluster. For all but the last of concurrent bench processes.")

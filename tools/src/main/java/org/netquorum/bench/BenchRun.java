@@ -166,7 +166,7 @@ public final class BenchRun {
         emulators.setRuleLimit(options.ruleChangesPerSecond);
       }
       restorations.start();
-      originMicros = MicrosClock.getMicros() + START_DELAY_MICROS + workload.getWarmUpMicros();
+      originMicros = Math.max(MicrosClock.getMicros() + START_DELAY_MICROS, options.startEpochMillis * 1000) + workload.getWarmUpMicros();
       measurements.setOrigin(originMicros);
       monitor.scheduleEvery(POLL_INTERVAL_MILLIS, restorations::poll);
       probeThread.scheduleEvery(
@@ -231,6 +231,7 @@ public final class BenchRun {
       }
     }
     Map<String, Object> report = measurements.toReport();
+    report.put("origin_epoch_ms", originMicros / 1000);
     report.put("events", events);
     report.putAll(extras);
     return report;
