@@ -122,7 +122,7 @@ public final class Controller {
     PeerHealth health = network.getHealth();
     log =
         new ConsensusModule(
-            ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks()),
+            createConsensusOptions(config),
             logThread,
             network.openChannel(logThread, CONSENSUS_TOPIC),
             health,
@@ -265,5 +265,17 @@ public final class Controller {
         local.peerPort(),
         local.apiPort(),
         local.openflowPort());
+  }
+
+  /** {@link ConsensusOptions} says what each property gains and why it is off by default. */
+  private static ConsensusOptions createConsensusOptions(ControllerConfig config) {
+    ConsensusOptions options =
+        ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks());
+    if (Boolean.getBoolean("netquorum.directFanOut")) {
+      options = options.withDirectFanOut();
+    }
+    return Boolean.getBoolean("netquorum.commitNoticesOnly")
+        ? options.withCommitNoticesOnly()
+        : options;
   }
 }
