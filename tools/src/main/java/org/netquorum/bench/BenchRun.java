@@ -166,7 +166,9 @@ public final class BenchRun {
         emulators.setRuleLimit(options.ruleChangesPerSecond);
       }
       restorations.start();
-      originMicros = Math.max(MicrosClock.getMicros() + START_DELAY_MICROS, options.startEpochMillis * 1000) + workload.getWarmUpMicros();
+      originMicros =
+          Math.max(MicrosClock.getMicros() + START_DELAY_MICROS, options.startEpochMillis * 1000)
+              + workload.getWarmUpMicros();
       measurements.setOrigin(originMicros);
       monitor.scheduleEvery(POLL_INTERVAL_MILLIS, restorations::poll);
       probeThread.scheduleEvery(

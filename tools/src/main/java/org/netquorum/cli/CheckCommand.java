@@ -4,12 +4,15 @@ import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.netquorum.checker.Finding;
 import org.netquorum.checker.HistoryChecker;
 import org.netquorum.history.History;
 import org.netquorum.history.HistoryFile;
+import org.netquorum.history.Partitions;
+import org.netquorum.history.wire.Entry;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,6 +40,13 @@ public final class CheckCommand implements Callable<Integer> {
           "The largest clock error of the hosts of bench and the emulators, if there are several.")
   private double clockErrorMillis;
 
+  @Option(
+      names = "--partition",
+      paramLabel = "FROM_MS-UNTIL_MS=ID,...",
+      description =
+          "Controllers that were cut off from the others between these Unix times, by a fault from outside bench. Repeatable.")
+  private List<String> partitions = new ArrayList<>();
+
   @Option(names = "--print", description = "Prints each entry as one line instead of checking.")
   private boolean print;
 
@@ -50,8 +60,11 @@ public final class CheckCommand implements Callable<Integer> {
       }
       return 0;
     }
+    List<Entry> faults =
+        partitions.stream().map(Partitions::parsePartition).flatMap(List::stream).toList();
     List<Finding> findings =
-        HistoryChecker.checkHistory(History.read(files, Math.round(clockErrorMillis * 1000)));
+        HistoryChecker.checkHistory(
+            History.read(files, Math.round(clockErrorMillis * 1000), faults));
     findings.forEach(output::println);
     long violationCount = findings.stream().mapToLong(Finding::getViolationCount).sum();
     output.println(violationCount == 0 ? "No violation." : violationCount + " violations.");

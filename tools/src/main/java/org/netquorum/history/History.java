@@ -39,8 +39,10 @@ public final class History {
    * Reads and merges the files of {@code bench} processes that ran together on one cluster.
    *
    * @param clockErrorMicros the largest error of any host's clock; widens each interval
+   * @param externalEntries events that no {@code bench} process recorded
    */
-  public static History read(List<Path> files, long clockErrorMicros) throws IOException {
+  public static History read(List<Path> files, long clockErrorMicros, List<Entry> externalEntries)
+      throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (Path file : files) {
       int headerIndex = entries.size();
@@ -53,6 +55,7 @@ public final class History {
         throw new IOException(file + ": topology or controllers differ from " + files.getFirst());
       }
     }
+    entries.addAll(externalEntries);
     if (clockErrorMicros > 0) {
       entries.replaceAll(entry ->
           entry.toBuilder()
@@ -61,6 +64,10 @@ public final class History {
               .build());
     }
     return new History(entries);
+  }
+
+  public static History read(List<Path> files, long clockErrorMicros) throws IOException {
+    return read(files, clockErrorMicros, List.of());
   }
 
   public NetworkIndex getNetwork() {
