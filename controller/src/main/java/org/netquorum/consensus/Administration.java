@@ -128,7 +128,9 @@ final class Administration implements LogAdministration {
     return submit(
         AdminRequest.newBuilder()
             .setChangeMembers(
-                MembershipRecord.newBuilder().addAllMembers(MemberCodec.encodeMembers(newMembers))),
+                MembershipRecord.newBuilder()
+                    .addAllMembers(MemberCodec.encodeMembers(newMembers))
+                    .addAllPreviousIds(getMemberIds())),
         MembershipChanger.CATCH_UP_TIMEOUT_NANOS + TIMEOUT_NANOS);
   }
 

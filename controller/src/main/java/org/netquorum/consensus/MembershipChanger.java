@@ -76,6 +76,16 @@ final class MembershipChanger {
       newCall.fail(Reason.INVALID_ARGUMENT, violation.get());
       return;
     }
+    // The new members were derived from the sender's; an older list would undo another change.
+    if (!newCall
+        .request()
+        .getChangeMembers()
+        .getPreviousIdsList()
+        .equals(replica.configurations().getNewest().voterIds())) {
+      newCall.fail(
+          Reason.OVERLOADED, "this controller has not yet applied the last membership change");
+      return;
+    }
     call = newCall;
     step = Step.REVOKING_LEASES;
     deadlineNanos = replica.getNanos() + CATCH_UP_TIMEOUT_NANOS;

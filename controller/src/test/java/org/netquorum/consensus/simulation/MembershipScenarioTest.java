@@ -69,6 +69,26 @@ class MembershipScenarioTest {
   }
 
   @Test
+  void changeDerivedFromOutdatedMembersIsRefused() {
+    int leaderId = scenario.awaitLeader(List.of(1, 2, 3));
+    int laggingId = leaderId % 3 + 1;
+    scenario.network.setDropFilter(
+        (_, receiverId, message) -> receiverId == laggingId && Scenario.carriesEntries(message));
+    scenario.await(
+        scenario
+            .getAdministration(leaderId)
+            .changeMembers(settings.createMembers(List.of(1, 2, 3, 4))));
+    scenario.awaitFailure(
+        scenario
+            .getAdministration(laggingId)
+            .changeMembers(settings.createMembers(List.of(1, 2, 3, 5))),
+        Reason.OVERLOADED);
+    assertEquals(
+        settings.createMembers(List.of(1, 2, 3, 4)),
+        scenario.getController(leaderId).getLog().getMembers());
+  }
+
+  @Test
   void emptyOrRepeatedMembersAreRefused() {
     assertEquals(
         "members must not be empty",
