@@ -13,6 +13,12 @@ public final class BackupRestorer {
   /** More epochs than the old cluster can have issued after the backup. */
   private static final long EPOCH_MARGIN = 1L << 32;
 
+  /**
+   * More log entries than the old cluster can have appended after the backup. Revisions, rule
+   * cookies and the resume indexes of watchers are log indexes, and must not get a second meaning.
+   */
+  private static final long INDEX_MARGIN = 1L << 36;
+
   private final Backup backup;
   private final long epochFloor;
 
@@ -34,7 +40,7 @@ public final class BackupRestorer {
             ClusterBootstrap.initializeFromSnapshot(
                 storage,
                 config.members(),
-                backup.index(),
+                backup.index() + INDEX_MARGIN,
                 List.of(
                     backup.reservations(), OwnershipStateMachine.createEmptySnapshot(epochFloor)),
                 onDurable));

@@ -99,7 +99,8 @@ abstract class ChangeFeed<T, M> {
     while (!stream.isCancelled() && logThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
       long afterIndex = index;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
-      logThread.execute(() -> readUpdate(afterIndex, pending));
+      boolean mayWait = logThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
+      logThread.execute(() -> readUpdate(afterIndex, mayWait, pending));
       Update<T> update =
           pending
               .completeOnTimeout(
@@ -140,13 +141,18 @@ abstract class ChangeFeed<T, M> {
     } while (offset < changes.size() && !stream.isCancelled());
   }
 
-  private void readUpdate(long afterIndex, CompletableFuture<Update<T>> result) {
-    if (!log.isReady() || hasGap) {
+  /**
+   * An {@code afterIndex} ahead of the log is awaited while {@code mayWait}, since this controller
+   * may lag. After that it is taken for an index of another cluster, which gets the full state.
+   */
+  private void readUpdate(long afterIndex, boolean mayWait, CompletableFuture<Update<T>> result) {
+    boolean isAhead = afterIndex > log.getAppliedIndex();
+    if (!log.isReady() || hasGap || (isAhead && mayWait)) {
       result.complete(Update.createUnavailable());
       return;
     }
     ChangeBuffer.Batch<T> batch =
-        afterIndex <= 0
+        afterIndex <= 0 || isAhead
             ? null
             : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
     if (batch != null) {
