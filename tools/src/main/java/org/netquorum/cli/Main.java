@@ -110,7 +110,8 @@ public final class Main {
         failure instanceof CompletionException
             || failure instanceof ExecutionException
             || failure instanceof UncheckedIOException;
-    if (wrapper && cause != null) {
+    // A wrapper with its own message adds context, such as the directory of a failed write.
+    if (wrapper && cause != null && cause.toString().equals(failure.getMessage())) {
       return describeFailure(cause);
     }
     return switch (failure) {

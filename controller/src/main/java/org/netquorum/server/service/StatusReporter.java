@@ -94,6 +94,10 @@ public final class StatusReporter {
 
   private void addQuorumProblems(
       ClusterStatus.Builder status, LogAdministration.LogStatus logStatus) {
+    if (log.getMembers().stream().noneMatch(member -> member.id() == config.id())) {
+      status.addProblems("this controller is not a member; if it was removed, stop its process");
+      return;
+    }
     int memberCount = status.getControllersCount();
     List<String> silentIds =
         status.getControllersList().stream()
