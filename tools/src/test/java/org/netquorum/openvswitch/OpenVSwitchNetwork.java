@@ -2,18 +2,15 @@ package org.netquorum.openvswitch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
+import org.netquorum.operations.Prerequisites;
 
 /**
  * Open vSwitch with the userspace datapath, and its hosts, in private network namespaces. The
@@ -21,8 +18,6 @@ import java.util.stream.Stream;
  */
 final class OpenVSwitchNetwork implements AutoCloseable {
   static final String SWITCHES = "switches";
-  private static final List<String> PROGRAMS =
-      List.of("ip", "ethtool", "ovs-vswitchd", "ovsdb-server", "ovs-vsctl", "ovs-ofctl");
 
   private final Path directory;
   private final String namespacePrefix = "nq-" + UUID.randomUUID().toString().substring(0, 8) + "-";
@@ -35,22 +30,8 @@ final class OpenVSwitchNetwork implements AutoCloseable {
 
   /** Skips the test without root or a program; fails it instead if {@code CI} is true. */
   static void requirePrerequisites() {
-    List<String> missing = new ArrayList<>();
-    if (!System.getProperty("user.name").equals("root")) {
-      missing.add("root");
-    }
-    for (String program : PROGRAMS) {
-      if (Stream.of(System.getenv("PATH").split(File.pathSeparator))
-          .noneMatch(entry -> Files.isExecutable(Path.of(entry, program)))) {
-        missing.add(program);
-      }
-    }
-    String message = "the Open vSwitch tests need " + String.join(", ", missing);
-    assertTrue(missing.isEmpty() || !"true".equals(System.getenv("CI")), message);
-    if (!missing.isEmpty()) {
-      System.err.println("SKIPPED: " + message);
-    }
-    assumeTrue(missing.isEmpty(), message);
+    Prerequisites.requireRoot(
+        "ip", "ethtool", "ovs-vswitchd", "ovsdb-server", "ovs-vsctl", "ovs-ofctl");
   }
 
   void start() {

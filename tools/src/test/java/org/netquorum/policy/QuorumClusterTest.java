@@ -3,6 +3,7 @@ package org.netquorum.policy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.operations.Polling.waitUntil;
 
 import java.io.IOException;
 import java.net.URI;
@@ -10,8 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,7 +67,7 @@ class QuorumClusterTest {
 
   @Test
   void readsRaiseTheWriteQuorumAndAFailureLowersIt() throws Exception {
-    Supplier<Quorum> readAndGetQuorum =
+    Callable<Quorum> readAndGetQuorum =
         () -> {
           Stream.generate(() ->
                   connect("c4").getOwnerAsync(GetOwnerRequest.newBuilder().setId("a").build()))
@@ -138,21 +138,5 @@ class QuorumClusterTest {
         .filter(quorum -> quorum.getClass_().equals(className))
         .findFirst()
         .orElseThrow();
-  }
-
-  /** Retries {@code request}, also after a failure, until the test's timeout. */
-  private static <T> T waitUntil(Supplier<T> request, Predicate<T> condition)
-      throws InterruptedException {
-    while (true) {
-      try {
-        T result = request.get();
-        if (condition.test(result)) {
-          return result;
-        }
-      } catch (NetquorumException failure) {
-        assertTrue(failure.getReason() != Reason.INVALID_ARGUMENT, failure.getMessage());
-      }
-      Thread.sleep(20);
-    }
   }
 }

@@ -1,0 +1,85 @@
+package org.netquorum.operations;
+
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.ControllerStatus;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.local.FaultInjector.Fault;
+
+class MembershipTest extends ClusterUnderLoad {
+  @Test
+  void controllersAreAddedRemovedAndReplacedUnderLoad() throws Exception {
+    addController("c4");
+    assertMembers("c1", "c2", "c3", "c4");
+    cluster.runCommand("add-controller", cluster.getConfigFile("c4")).assertSuccess();
+
+    String leader = cluster.client.getStatus().getLeader();
+    List<String> remaining = new ArrayList<>(TestCluster.CONTROLLERS);
+    String removed = remaining.contains(leader) ? leader : "c3";
+    remaining.remove(removed);
+    cluster.runCommand("remove-controller", removed).assertSuccess();
+    assertMembers(remaining.get(0), remaining.get(1), "c4");
+    waitUntil(
+        () -> cluster.connect(removed).getStatus(),
+        status ->
+            !status.getReady() && status.getProblemsList().toString().contains("not a member"));
+    cluster.injectFault(Fault.KILL, removed);
+
+    String lost = remaining.removeLast();
+    cluster.injectFault(Fault.WIPE_DISK, lost);
+    load.waitForWrites();
+    cluster.runCommand("remove-controller", "c4").assertFailure("no majority");
+    cluster.runCommand("remove-controller", "c9").assertFailure("c9 is not a controller");
+    cluster.runCommand("remove-controller", lost).assertSuccess();
+    addController("c5");
+    assertMembers(remaining.getFirst(), "c4", "c5");
+    cluster.waitUntilHealthy(remaining);
+    assertRecovered(remaining.getFirst());
+    try (NetquorumClient client =
+        NetquorumClient.newBuilder(List.of(cluster.getUrl("c5"))).build()) {
+      load.assertNoWriteLost(client);
+    }
+  }
+
+  @Test
+  void eachControllerIsDrainedAndRestartedUnderLoad() throws Exception {
+    for (String id : TestCluster.CONTROLLERS) {
+      cluster.runCommand("drain", id).assertSuccess();
+      assertNotEquals(id, cluster.connect(id).getStatus().getLeader());
+      TestCluster.listOwners(cluster.client)
+          .values()
+          .forEach(owner -> assertNotEquals(id, owner.getController()));
+      cluster.injectFault(Fault.KILL, id);
+      assertTrue(
+          CommandResult.runCommand("verify", cluster.getDataDirectory(id))
+              .assertSuccess()
+              .contains("CLEAN"));
+      load.waitForWrites();
+      cluster.injectFault(Fault.RESTART, id);
+      cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+    }
+    cluster.runCommand("drain", "c9").assertFailure("\"c9\" is not a controller");
+    assertRecovered("c3");
+  }
+
+  private void addController(String id) throws Exception {
+    cluster.runCommand("init", "--add", TestCluster.writeDescription(directory)).assertSuccess();
+    cluster.startController(id, List.of());
+    cluster.runCommand("add-controller", cluster.getConfigFile(id)).assertSuccess();
+  }
+
+  private void assertMembers(String... expectedIds) throws Exception {
+    waitUntil(
+        () ->
+            cluster.connect(expectedIds[0]).getStatus().getControllersList().stream()
+                .map(ControllerStatus::getId)
+                .toList(),
+        List.of(expectedIds)::equals);
+    load.waitForWrites();
+  }
+}

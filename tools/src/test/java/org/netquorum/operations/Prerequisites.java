@@ -1,0 +1,35 @@
+package org.netquorum.operations;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The privileges and system programs that some tests need. */
+public final class Prerequisites {
+  private Prerequisites() {}
+
+  /** Skips the test without root or a program; fails it instead if {@code CI} is true. */
+  public static void requireRoot(String... programs) {
+    List<String> missing = new ArrayList<>();
+    if (!System.getProperty("user.name").equals("root")) {
+      missing.add("root");
+    }
+    for (String program : programs) {
+      if (Stream.of(System.getenv("PATH").split(":", -1))
+          .noneMatch(entry -> Files.isExecutable(Path.of(entry, program)))) {
+        missing.add(program);
+      }
+    }
+    String message = "this test needs " + String.join(", ", missing);
+    assertTrue(missing.isEmpty() || !"true".equals(System.getenv("CI")), message);
+    if (!missing.isEmpty()) {
+      System.err.println("SKIPPED: " + message);
+    }
+    assumeTrue(missing.isEmpty(), message);
+  }
+}

@@ -1,0 +1,92 @@
+package org.netquorum.operations;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.Watch;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.local.FaultInjector.Fault;
+
+class WatchTest extends ClusterUnderLoad {
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "PAUSE", "PARTITION"})
+  void watchesResumeWithoutAGapWhenTheirControllerFails(Fault fault) throws Exception {
+    String failed = TestCluster.listOwners(cluster.client).get("a").getController();
+    String survivor = failed.equals("c1") ? "c2" : "c1";
+    try (NetquorumClient client =
+            ClusterFile.read(cluster.directory).createClientBuilder().build();
+        WatchReplica replica =
+            new WatchReplica(client.withPreferredControllers(List.of(cluster.getUrl(failed))));
+        EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(cluster.directory))) {
+      waitUntil(
+          () -> List.of(replica.reservations, replica.owners, replica.links),
+          maps -> maps.stream().noneMatch(Map::isEmpty));
+      assertEquals(LinkStatus.State.UP, replica.links.get("ab"));
+
+      cluster.injectFault(fault, failed);
+      emulators.setLinkUp("a", 1, false).get();
+      waitUntil(() -> replica.links.get("ab"), LinkStatus.State.DOWN::equals);
+      waitUntil(() -> replica.owners.get("a").getController(), id -> !id.equals(failed));
+      load.waitForWrites();
+      assertRecovered(survivor);
+      replica.waitUntilEqual(cluster.connect(survivor));
+    }
+  }
+
+  @Test
+  void resumeIndexAheadOfTheLogGetsTheFullState() throws Exception {
+    CompletableFuture<ReservationEvents> firstEvents = new CompletableFuture<>();
+    try (Watch _ = cluster.client.watchReservations(1L << 40, firstEvents::complete)) {
+      assertTrue(firstEvents.get().getReset());
+    }
+  }
+
+  @Test
+  void watcherThatNeverReadsDelaysNeitherWritesNorOtherWatchers() throws Exception {
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    NetquorumClient client = cluster.connect("c1");
+    Set<String> observedIds = ConcurrentHashMap.newKeySet();
+    try (Watch _ =
+            client.watchReservations(
+                0,
+                events -> {
+                  unblocked.join();
+                  if (events.getReset()) {
+                    observedIds.clear();
+                  }
+                  events.getReleasedIdsList().forEach(observedIds::remove);
+                  events.getChangedList().forEach(changed -> observedIds.add(changed.getId()));
+                });
+        WatchReplica replica = new WatchReplica(client)) {
+      // About 2 MiB of events, on the connection that also carries these writes.
+      for (int batch = 0; batch < 50; batch++) {
+        String prefix = batch + "-".repeat(120);
+        IntStream.range(0, 200)
+            .mapToObj(
+                index -> client.reserveAsync(TestCluster.createRequest(prefix + index).build()))
+            .toList()
+            .forEach(NetquorumClient::await);
+      }
+      Set<String> expectedIds = load.assertNoWriteLost(client).keySet();
+      replica.waitUntilEqual(client);
+      unblocked.complete(null);
+      waitUntil(() -> observedIds.equals(expectedIds), equal -> equal);
+    } finally {
+      unblocked.complete(null);
+    }
+  }
+}
