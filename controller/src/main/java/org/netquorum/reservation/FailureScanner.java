@@ -42,6 +42,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private long polledFailureCount;
   private long nextRescanNanos;
   private int runningScanCount;
+  private int linkQuarter;
   private boolean needsScan;
   private boolean foundAffected;
 
@@ -153,11 +154,13 @@ final class FailureScanner implements ReservationTable.Listener {
     return false;
   }
 
+  /** Checks a quarter of the links, for failures that the view reported while they were stale. */
   private boolean hasFailedLink() {
     LinkBookings bookings = state.getBookings();
-    int linkCount = bookings.getInventory().getDirectedLinkCount();
-    for (int link = 0; link < linkCount; link += 2) {
-      if (isFailedAndReserved(bookings, link)) {
+    int linkCount = bookings.getInventory().getDirectedLinkCount() / 2;
+    linkQuarter = (linkQuarter + 1) % 4;
+    for (int link = linkQuarter * linkCount / 4; link < (linkQuarter + 1) * linkCount / 4; link++) {
+      if (isFailedAndReserved(bookings, 2 * link)) {
         return true;
       }
     }

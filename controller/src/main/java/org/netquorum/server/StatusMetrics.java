@@ -17,7 +17,7 @@ import org.netquorum.server.service.StatusReporter;
 import org.netquorum.view.NetworkView;
 
 /**
- * Exports the status as Prometheus gauges. A scrape reads a copy that is at most one second old.
+ * Exports the status as Prometheus gauges. A scrape reads a copy that is at most five seconds old.
  */
 final class StatusMetrics {
   private static final Map<String, ToDoubleFunction<ClusterStatus>> GAUGES =
@@ -66,7 +66,7 @@ final class StatusMetrics {
     AtomicReference<ClusterStatus> latest =
         new AtomicReference<>(ClusterStatus.getDefaultInstance());
     logThread.execute(
-        () -> logThread.repeat(1_000_000_000L, () -> latest.set(reporter.getStatus())));
+        () -> logThread.repeat(5_000_000_000L, () -> latest.set(reporter.getStatus())));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     GAUGES.forEach((name, getValue) ->
         Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))

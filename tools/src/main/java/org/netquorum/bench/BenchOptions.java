@@ -72,6 +72,13 @@ public final class BenchOptions {
   int threadCount = 3;
 
   @Option(
+      names = "--controllers-per-region",
+      paramLabel = "N",
+      description =
+          "Sends a region's requests to N of its controllers while they answer. Default: all.")
+  int controllersPerRegion = Integer.MAX_VALUE;
+
+  @Option(
       names = "--interval-ms",
       paramLabel = "N",
       description = "Resolution of the timeline. Default: ${DEFAULT-VALUE}.")
@@ -95,6 +102,7 @@ public final class BenchOptions {
     requireRange("--timeout", timeoutSeconds, 0.001, 3600);
     requireRange("--max-in-flight", maxInFlightCount, 1, 1_000_000);
     requireRange("--threads", threadCount, 1, 64);
+    requireRange("--controllers-per-region", controllersPerRegion, 1, Integer.MAX_VALUE);
     requireRange("--interval-ms", intervalMillis, 10, 3_600_000);
     requireRange("--flap-links", flappingLinkCount, 0, Integer.MAX_VALUE);
     requireRange("--rule-limit", ruleChangesPerSecond, 0, Integer.MAX_VALUE);

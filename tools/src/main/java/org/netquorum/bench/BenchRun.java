@@ -79,7 +79,9 @@ public final class BenchRun {
     FaultSchedule faults =
         FaultSchedule.read(options.faultsFile, cluster.controllers(), workloadOptions.seed);
     Duration timeout = Duration.ofMillis(Math.round(options.timeoutSeconds * 1000));
-    try (ClusterClients clients = new ClusterClients(cluster, timeout, options.threadCount);
+    try (ClusterClients clients =
+            new ClusterClients(
+                cluster, timeout, options.threadCount, options.controllersPerRegion);
         EmulatorClient emulators = EmulatorClient.connect(cluster);
         HistoryFile history = HistoryFile.create(options.historyFile)) {
       BenchRun run = new BenchRun(options, workloadOptions, clients, emulators, history, progress);

@@ -23,7 +23,9 @@ final class ClusterClients implements AutoCloseable {
   private final Map<String, NetquorumClient> clientsByRegion = new LinkedHashMap<>();
   private final Map<String, NetquorumClient> clientsByController = new HashMap<>();
 
-  ClusterClients(ClusterFile cluster, Duration timeout, int threadCount) throws IOException {
+  /** A region's client prefers the first {@code preferredCount} controllers of the region. */
+  ClusterClients(ClusterFile cluster, Duration timeout, int threadCount, int preferredCount)
+      throws IOException {
     Map<String, List<URI>> urlsByRegion = new LinkedHashMap<>();
     for (ControllerEntry controller : cluster.controllers()) {
       URI url = URI.create(controller.apiUrl());
@@ -31,8 +33,9 @@ final class ClusterClients implements AutoCloseable {
       urlsByRegion.computeIfAbsent(controller.region(), _ -> new ArrayList<>()).add(url);
     }
     client = cluster.createClientBuilder().setThreadCount(threadCount).build().withTimeout(timeout);
-    urlsByRegion.forEach(
-        (region, urls) -> clientsByRegion.put(region, client.withPreferredControllers(urls)));
+    urlsByRegion.forEach((region, urls) ->
+        clientsByRegion.put(
+            region, client.withPreferredControllers(urls.stream().limit(preferredCount).toList())));
     idsByUrl.forEach((url, id) ->
         clientsByController.put(
             id, client.withController(url).withSingleAttempt().withTimeout(PROBE_TIMEOUT)));

@@ -132,7 +132,11 @@ class BenchClusterTest {
   void concurrentRequestsThroughAllControllersAdmitExactlyAsManyAsFit() throws IOException {
     startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
     try (ClusterClients clients =
-        new ClusterClients(ClusterFile.read(getClusterDirectory()), Duration.ofSeconds(60), 2)) {
+        new ClusterClients(
+            ClusterFile.read(getClusterDirectory()),
+            Duration.ofSeconds(60),
+            2,
+            Integer.MAX_VALUE)) {
       // The delay bound excludes the detour, and the client sends to the controllers in turn.
       ReserveRequest.Builder request =
           ReserveRequest.newBuilder()

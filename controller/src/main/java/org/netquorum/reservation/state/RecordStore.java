@@ -35,6 +35,10 @@ final class RecordStore {
   private final BitSet usedSlots = new BitSet();
   private @Nullable ReservationRecord[] records = new ReservationRecord[1024];
   private volatile LinkBookings bookings = new LinkBookings(Inventory.EMPTY, null);
+
+  /** No slot below this one is free. */
+  private int firstFreeSlotBound;
+
   private int downCount;
   private int unsettledCount;
 
@@ -71,7 +75,8 @@ final class RecordStore {
   }
 
   int findFreeSlot() {
-    return usedSlots.nextClearBit(0);
+    firstFreeSlotBound = usedSlots.nextClearBit(firstFreeSlotBound);
+    return firstFreeSlotBound;
   }
 
   ReservationCounts getCounts() {
@@ -86,6 +91,9 @@ final class RecordStore {
     }
     records[slot] = after;
     usedSlots.set(slot, after != null);
+    if (after == null) {
+      firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
+    }
     boolean sameBookings =
         before != null
             && after != null
