@@ -59,7 +59,7 @@ public final class BenchRun {
     this.emulators = emulators;
     this.history = history;
     this.progress = progress;
-    network = new NetworkIndex(clients.getBulkClient().getInventory());
+    network = new NetworkIndex(clients.getBulkClient(workloadOptions.regions).getInventory());
     reservations = new LiveReservations(network);
     partitions = new Partitions(clients.getControllerIds());
     if (network.getSwitchCount() == 0) {
@@ -112,7 +112,7 @@ public final class BenchRun {
     history.append(startMicros, startMicros, Entry.newBuilder().setHeader(header));
     List<String> ownIds = new ArrayList<>();
     clients
-        .getBulkClient()
+        .getBulkClient(workloadOptions.regions)
         .forEachReservation(reservation -> {
           if (reservation.getId().startsWith(header.getIdPrefix())) {
             ReservationValue value = network.toValue(reservation);
@@ -147,7 +147,8 @@ public final class BenchRun {
         new Prober(clients, network, sender, reservations, measurements, runPrefix + "probe-");
     Dispatcher dispatcher =
         new Dispatcher(workload, sender, networkEvents::applyOperation, measurements, options);
-    FinalAudit audit = new FinalAudit(clients.getBulkClient(), network, emulators, history);
+    FinalAudit audit =
+        new FinalAudit(clients.getBulkClient(workloadOptions.regions), network, emulators, history);
     Map<String, Object> extras = new LinkedHashMap<>();
 
     try (EventScheduler monitor = new EventScheduler("bench-monitor");

@@ -46,6 +46,13 @@ final class ClusterClients implements AutoCloseable {
     return client.withTimeout(BULK_TIMEOUT);
   }
 
+  /** Returns a client for listings that prefers the first of {@code localRegions}, if any. */
+  NetquorumClient getBulkClient(List<String> localRegions) {
+    return localRegions.isEmpty()
+        ? getBulkClient()
+        : getRegionClient(localRegions.getFirst()).withTimeout(BULK_TIMEOUT);
+  }
+
   /** Returns a client that prefers the region's controllers; without any, it uses all. */
   NetquorumClient getRegionClient(String region) {
     return clientsByRegion.getOrDefault(region, client);
