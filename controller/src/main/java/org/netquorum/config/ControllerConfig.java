@@ -39,4 +39,10 @@ public record ControllerConfig(
   public Member getLocalMember() {
     return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();
   }
+
+  /** Returns the URL of a member's API; all members use TLS if this one does. */
+  public String getApiUrl(Member member) {
+    String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
+    return (credentials == null ? "http://" : "https://") + host + ":" + member.apiPort();
+  }
 }

@@ -3,7 +3,9 @@ package org.netquorum.cli;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
@@ -25,6 +27,11 @@ abstract class ClientCommand<R extends Message> implements Callable<Integer> {
   abstract R sendRequest(NetquorumClient client) throws IOException;
 
   abstract void printResponse(R response, PrintWriter output);
+
+  /** Returns a new client of one controller, which the options need not list. */
+  final NetquorumClient connectController(String apiUrl) throws IOException {
+    return options.connect(List.of(URI.create(apiUrl)));
+  }
 
   int getExitCode(R response) {
     return 0;

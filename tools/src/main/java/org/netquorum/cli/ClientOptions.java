@@ -80,6 +80,11 @@ final class ClientOptions {
     if (selectedUrls.isEmpty()) {
       throw new ParameterException(command.commandLine(), "--directory or --url is required");
     }
+    return connect(selectedUrls);
+  }
+
+  /** Uses the credentials that {@link #connect()} has resolved. */
+  NetquorumClient connect(List<URI> selectedUrls) throws IOException {
     return NetquorumClient.newBuilder(selectedUrls)
         .setThreadCount(1)
         .setAuthorityCertificate(authorityFile)

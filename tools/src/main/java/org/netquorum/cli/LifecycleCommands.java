@@ -3,7 +3,6 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
@@ -22,6 +22,7 @@ import org.netquorum.backup.Backup;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ConfigFile;
+import org.netquorum.config.ControllerConfig;
 import org.netquorum.model.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,7 +51,21 @@ final class LifecycleCommands {
 
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
-      Member member = ConfigFile.read(configFile).getLocalMember();
+      ControllerConfig config = ConfigFile.read(configFile);
+      Member member = config.getLocalMember();
+      String clusterId = client.getStatus().getClusterId();
+      if (!clusterId.equals(config.clusterId())) {
+        throw new IllegalArgumentException(
+            "%s has cluster_id %s, but the cluster has %s; create it with \"init --add\""
+                .formatted(configFile, config.clusterId(), clusterId));
+      }
+      try (NetquorumClient added = connectController(config.getApiUrl(member))) {
+        added.getStatus();
+      } catch (NetquorumException failure) {
+        throw new IOException(
+            "start " + Member.formatId(member.id()) + " before adding it: " + failure.getMessage(),
+            failure);
+      }
       AddControllerRequest request =
           AddControllerRequest.newBuilder()
               .setId(Member.formatId(member.id()))
@@ -127,24 +142,28 @@ final class LifecycleCommands {
     boolean cancel;
 
     @Override
-    DrainResponse sendRequest(NetquorumClient client) {
-      URI url =
+    DrainResponse sendRequest(NetquorumClient client) throws IOException {
+      String url =
           client.getStatus().getControllersList().stream()
               .filter(controller -> controller.getId().equals(id))
-              .map(controller -> URI.create(controller.getApiUrl()))
+              .map(ControllerStatus::getApiUrl)
               .findFirst()
               .orElseThrow(() ->
                   new NetquorumException(
                       Reason.NOT_FOUND, "id \"" + id + "\" is not a controller of the cluster"));
+      try (NetquorumClient controller = connectController(url)) {
+        return waitUntilDrained(controller);
+      }
+    }
+
+    private DrainResponse waitUntilDrained(NetquorumClient controller) {
       DrainResponse previous = DrainResponse.getDefaultInstance();
       for (int unchangedCount = 0; unchangedCount < MAX_POLLS_WITHOUT_PROGRESS; unchangedCount++) {
         DrainResponse response =
             NetquorumClient.await(
-                    client
-                        .withController(url)
-                        .call(
-                            ClusterServiceGrpc.getDrainMethod(),
-                            DrainRequest.newBuilder().setCancel(cancel).build()))
+                    controller.call(
+                        ClusterServiceGrpc.getDrainMethod(),
+                        DrainRequest.newBuilder().setCancel(cancel).build()))
                 .value();
         if (cancel || response.equals(DrainResponse.getDefaultInstance())) {
           return response;

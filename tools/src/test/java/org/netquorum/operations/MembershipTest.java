@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ControllerStatus;
-import org.netquorum.client.NetquorumClient;
 import org.netquorum.local.FaultInjector.Fault;
 
 class MembershipTest extends ClusterUnderLoad {
@@ -17,6 +16,9 @@ class MembershipTest extends ClusterUnderLoad {
     addController("c4");
     assertMembers("c1", "c2", "c3", "c4");
     cluster.runCommand("add-controller", cluster.getConfigFile("c4")).assertSuccess();
+
+    cluster.runCommand("drain", "c4").assertSuccess();
+    cluster.runCommand("drain", "c4", "--cancel").assertSuccess();
 
     String leader = cluster.client.getStatus().getLeader();
     List<String> remaining = new ArrayList<>(TestCluster.CONTROLLERS);
@@ -32,18 +34,24 @@ class MembershipTest extends ClusterUnderLoad {
 
     String lost = remaining.removeLast();
     cluster.injectFault(Fault.WIPE_DISK, lost);
-    load.waitForWrites();
+    for (String id : List.of(remaining.getFirst(), "c4")) {
+      waitUntil(
+          () -> cluster.connect(id).getStatus().getProblemsList(),
+          problems -> problems.contains("no answer from " + lost));
+    }
+    cluster.runCommand("drain", "c4").assertFailure("no majority");
     cluster.runCommand("remove-controller", "c4").assertFailure("no majority");
     cluster.runCommand("remove-controller", "c9").assertFailure("c9 is not a controller");
     cluster.runCommand("remove-controller", lost).assertSuccess();
     addController("c5");
     assertMembers(remaining.getFirst(), "c4", "c5");
+
+    // The disk of the last founding member is replaced. Its config lists no other current member.
+    cluster.injectFault(Fault.WIPE_DISK, remaining.getFirst());
+    cluster.injectFault(Fault.RESTART, remaining.getFirst());
     cluster.waitUntilHealthy(remaining);
     assertRecovered(remaining.getFirst());
-    try (NetquorumClient client =
-        NetquorumClient.newBuilder(List.of(cluster.getUrl("c5"))).build()) {
-      load.assertNoWriteLost(client);
-    }
+    load.assertNoWriteLost(cluster.connect("c5"));
   }
 
   @Test
@@ -69,8 +77,13 @@ class MembershipTest extends ClusterUnderLoad {
 
   private void addController(String id) throws Exception {
     cluster.runCommand("init", "--add", TestCluster.writeDescription(directory)).assertSuccess();
+    cluster
+        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 2)
+        .assertFailure("start " + id + " before adding it");
     cluster.startController(id, List.of());
-    cluster.runCommand("add-controller", cluster.getConfigFile(id)).assertSuccess();
+    cluster
+        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60)
+        .assertSuccess();
   }
 
   private void assertMembers(String... expectedIds) throws Exception {

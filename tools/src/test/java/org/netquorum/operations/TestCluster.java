@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import org.netquorum.api.SwitchOwner;
 import org.netquorum.cli.Main;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.ConfigFile;
+import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
@@ -54,8 +56,11 @@ final class TestCluster implements AutoCloseable {
   static final List<String> SWITCHES = List.of("a", "b", "c", "d", "e");
   static final List<String> CONTROLLERS = List.of("c1", "c2", "c3");
 
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   final Path directory;
   final NetquorumClient client;
+  private final Map<URI, NetquorumClient> clientsByUrl = new HashMap<>();
   private final List<Process> processes = new ArrayList<>();
 
   /** Creates a cluster in {@code directory}, or restarts the one that is there. */
@@ -66,7 +71,7 @@ final class TestCluster implements AutoCloseable {
         LocalCluster.start(directory, topologyFile, CONTROLLERS.size(), null, _ -> {})
             .createClientBuilder()
             .build()
-            .withTimeout(Duration.ofSeconds(60));
+            .withTimeout(TIMEOUT);
   }
 
   static ReserveRequest.Builder createRequest(String id) {
@@ -175,13 +180,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   URI getUrl(String id) throws IOException {
-    return URI.create(
-        "http://127.0.0.1:" + ConfigFile.read(getConfigFile(id)).getLocalMember().apiPort());
+    ControllerConfig config = ConfigFile.read(getConfigFile(id));
+    return URI.create(config.getApiUrl(config.getLocalMember()));
   }
 
-  /** Returns a client that uses only the controller {@code id}, which must be c1, c2 or c3. */
+  /** Returns a client that uses only the controller {@code id}. */
   NetquorumClient connect(String id) throws IOException {
-    return client.withController(getUrl(id));
+    return clientsByUrl
+        .computeIfAbsent(
+            getUrl(id), url -> NetquorumClient.newBuilder(List.of(url)).setThreadCount(1).build())
+        .withTimeout(TIMEOUT);
   }
 
   /** Starts the {@code controller} command, as on a real host. {@link #close} kills it. */
@@ -240,6 +248,7 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     client.close();
+    clientsByUrl.values().forEach(NetquorumClient::close);
     for (Process process : processes) {
       process.descendants().forEach(ProcessHandle::destroyForcibly);
       process.destroyForcibly().onExit().join();

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.Watch;
 import org.netquorum.emulator.ClusterFile;
@@ -71,6 +72,8 @@ class WatchTest extends ClusterUnderLoad {
                   events.getReleasedIdsList().forEach(observedIds::remove);
                   events.getChangedList().forEach(changed -> observedIds.add(changed.getId()));
                 });
+        Watch _ = client.watchOwners(0, _ -> unblocked.join());
+        Watch _ = client.watchTopology(ViewRequest.getDefaultInstance(), _ -> unblocked.join());
         WatchReplica replica = new WatchReplica(client)) {
       // About 2 MiB of events, on the connection that also carries these writes.
       for (int batch = 0; batch < 50; batch++) {

@@ -68,17 +68,7 @@ public final class Lifecycle {
       throw new NetquorumException(
           Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
-    long liveCount = remaining.stream().filter(member -> health.isAlive(member.id())).count();
-    if (liveCount <= remaining.size() / 2) {
-      throw Arguments.createError(
-          "without id "
-              + Member.formatId(id)
-              + ", "
-              + liveCount
-              + " of "
-              + remaining.size()
-              + " controllers answer, which is no majority");
-    }
+    requireMajorityWithout(id, remaining.size());
     return administration.changeMembers(remaining);
   }
 
@@ -87,12 +77,28 @@ public final class Lifecycle {
   }
 
   DrainResponse setDraining(boolean draining) {
+    // With fewer than 3 members, no controller can ever be stopped without losing the majority.
+    if (draining && !isDraining && log.getMembers().size() >= 3) {
+      requireMajorityWithout(log.getLocalId(), log.getMembers().size());
+    }
     isDraining = draining;
     ownership.setDraining(draining);
     return DrainResponse.newBuilder()
         .setLeader(log.getLeaderId() == log.getLocalId())
         .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
         .build();
+  }
+
+  private void requireMajorityWithout(int id, int memberCount) {
+    long liveCount =
+        log.getMembers().stream()
+            .filter(member -> member.id() != id && health.isAlive(member.id()))
+            .count();
+    if (liveCount <= memberCount / 2) {
+      throw Arguments.createError(
+          "without id %s, %d of %d controllers answer, which is no majority"
+              .formatted(Member.formatId(id), liveCount, memberCount));
+    }
   }
 
   private void yieldLeadership() {

@@ -72,16 +72,11 @@ public final class StatusReporter {
             .setPendingReservationCount(counts.unsettled())
             .setViewAgeMs(view.getAgeMillis());
     for (Member member : log.getMembers()) {
-      String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
       status.addControllers(
           ControllerStatus.newBuilder()
               .setId(Member.formatId(member.id()))
               .setRegion(member.region())
-              .setApiUrl(
-                  (config.credentials() == null ? "http://" : "https://")
-                      + host
-                      + ":"
-                      + member.apiPort())
+              .setApiUrl(config.getApiUrl(member))
               .setAlive(health.isAlive(member.id()))
               .setConfirmed(logStatus.confirmedIds().contains(member.id()))
               .setOwnedSwitchCount(ownedCounts[member.id()])
