@@ -26,6 +26,8 @@ final class RetryingCall<Q, R> {
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final long FAILOVER_BACKOFF_MILLIS = 5;
+  private static final long OVERLOAD_BACKOFF_MILLIS = 100;
 
   enum Kind {
     READ,
@@ -82,7 +84,10 @@ final class RetryingCall<Q, R> {
   private void handleFailure(Endpoint endpoint, NetquorumException failure) {
     Reason reason = failure.getReason();
     outcomeUnknown |= reason == Reason.OUTCOME_UNKNOWN && kind != Kind.READ;
-    long maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L << Math.min(attemptCount, 10));
+    // Quick retries suit a failed controller, but would add to an overload.
+    long baseMillis =
+        reason == Reason.OVERLOADED ? OVERLOAD_BACKOFF_MILLIS : FAILOVER_BACKOFF_MILLIS;
+    long maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, baseMillis << Math.min(attemptCount, 10));
     long backoffNanos =
         TimeUnit.MILLISECONDS.toNanos(
             ThreadLocalRandom.current().nextLong(maxBackoffMillis / 2, maxBackoffMillis));

@@ -42,6 +42,7 @@ final class WriteCoordinator implements CommandListener {
   private static final long RESEND_NANOS = 1_000_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
   private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
+  private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
 
   /**
    * A tombstone that a request meets this soon after its arrival precedes it or is concurrent with
@@ -192,7 +193,9 @@ final class WriteCoordinator implements CommandListener {
       }
       case PathResult.StaleView _ -> {
         if (getAgeNanos(write) < STALE_VIEW_TIMEOUT_NANOS) {
-          scheduler.schedule(5 * RETRY_NANOS, () -> startAttempt(write));
+          // A search that meets stale links is long, and overload is a common cause of them.
+          scheduler.schedule(
+              STALE_VIEW_RETRY_NANOS + getAgeNanos(write) / 2, () -> startAttempt(write));
         } else {
           write.fail(
               log.isReady()
