@@ -1,0 +1,272 @@
+"""One function per promise. Each yields (holds, evidence) for every piece of evidence."""
+
+import bisect
+import collections
+import itertools
+
+import linearizability
+import network
+
+WRITES = ("reserve", "resize", "release")
+MAX_AGE_MS = 500
+HTTP_STATUSES = {
+    "INVALID_ARGUMENT": (400, 405, 413), "NOT_FOUND": (404,), "ALREADY_EXISTS": (409,),
+    "NO_PATH": (409,), "NO_CAPACITY": (409,), "OVERLOADED": (429,), "NO_QUORUM": (503,),
+    "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,)}
+CHECKS = {}
+
+
+def register_check(name):
+    return lambda function: CHECKS.setdefault(name, function)
+
+
+def select_events(events, *ops):
+    return [event for event in events if event["op"] in ops and event["outcome"] == "OK"]
+
+
+def group_events(events, get_key):
+    groups = collections.defaultdict(list)
+    for event in events:
+        groups[get_key(event)].append(event)
+    return groups.values()
+
+
+def pair_with_maximum(events, get_version):
+    """Pairs each event with the highest-version event that ended before it started."""
+    events = sorted(events, key=lambda event: event["end"])
+    ends = [event["end"] for event in events]
+    maxima = list(itertools.accumulate(events, lambda a, b: max(a, b, key=get_version)))
+    for event in events:
+        if count := bisect.bisect_left(ends, event["start"]):
+            yield maxima[count - 1], event
+
+
+def get_directions(events):
+    return network.index_directions(select_events(events, "inventory")[0]["reply"])
+
+
+def compare_listings(events, listings):
+    """A reservation marked `permanent` is never changed, so every later listing must hold it."""
+    writes = [event for event in select_events(events, "reserve") if event.get("permanent")]
+    for listing in listings:
+        values = {each["id"]: linearizability.get_value(each)
+                  for each in listing["reply"]["reservations"]}
+        for write in writes:
+            if write["end"] < listing["start"]:
+                yield (values.get(write["id"]) == linearizability.get_value(write["request"]),
+                       {"missing": write, "listing_start": listing["start"]})
+
+
+@register_check("P1 acknowledged reservations survive")
+def check_durability(events):
+    return compare_listings(events, select_events(events, "listing"))
+
+
+@register_check("P2 each reservation id is linearizable")
+def check_linearizability(events):
+    finals = [(listing, {each["id"]: each for each in listing["reply"]["reservations"]})
+              for listing in select_events(events, "listing") if listing.get("final")]
+    operations = [event for event in events if event["op"] in (*WRITES, "get")]
+    for group in group_events(operations, lambda event: event["id"]):
+        reservation_id = group[0]["id"]
+        for listing, contents in finals:
+            group.append({**listing, "op": "get", "id": reservation_id,
+                          "reply": contents.get(reservation_id),
+                          "outcome": "OK" if reservation_id in contents else "NOT_FOUND"})
+        violation = linearizability.find_violation(group)
+        for event in group:
+            yield event is not violation, event
+
+
+@register_check("P2 revisions and INSTALLED never go backwards")
+def check_revisions(events):
+    def get_version(event):
+        return event["reply"]["revision"], event["reply"]["state"] == "INSTALLED"
+
+    # A write that waits only for COMMITTED reports no installation state.
+    replies = [event for event in select_events(events, "reserve", "resize", "get")
+               if event["request"].get("wait_for") != "COMMITTED"]
+    for group in group_events(replies, lambda event: event["id"]):
+        for earlier, later in pair_with_maximum(group, get_version):
+            yield get_version(earlier) <= get_version(later), [earlier, later]
+
+
+@register_check("P2 bookings never exceed capacity")
+def check_capacity(events):
+    directions = get_directions(events)
+    for event in select_events(events, "links"):
+        for link in event["reply"]["links"]:
+            reserved, retiring = link["reserved_mbps"], link["retiring_mbps"]
+            yield min(reserved, retiring) >= 0 and reserved + retiring <= link["capacity_mbps"], link
+    for event in select_events(events, "page"):
+        for direction, booked in network.sum_bookings(event["reply"]["reservations"]).items():
+            if direction in directions:
+                yield booked <= directions[direction]["capacity_mbps"], [direction, booked]
+
+
+@register_check("P3 one owner per epoch")
+def check_owner_uniqueness(events):
+    owners = {}
+    for event in select_events(events, "owner", "master"):
+        reply = event["reply"]
+        first = owners.setdefault((reply["switch"], reply["epoch"]), event)
+        yield first["reply"]["controller"] == reply["controller"], [first, event]
+
+
+@register_check("P1-P3 epochs never go backwards")
+def check_epochs(events):
+    for group in group_events(select_events(events, "owner"), lambda e: e["reply"]["switch"]):
+        for earlier, later in pair_with_maximum(group, lambda event: event["reply"]["epoch"]):
+            yield earlier["reply"]["epoch"] <= later["reply"]["epoch"], [earlier, later]
+
+
+@register_check("P3 switches accept commands only from the newest epoch")
+def check_fencing(events):
+    for event in select_events(events, "command"):
+        yield event["epoch"] is not None and event["epoch"] == event["newest_epoch"], event
+
+
+@register_check("P4 replies are labeled and at most 500 ms old")
+def check_age_labels(events):
+    for event in select_events(events, "topology", "load"):
+        yield 0 <= event["reply"].get("age_ms", -1) <= MAX_AGE_MS, event
+
+
+def list_link_observations(events):
+    """Yields (read, link, is up, changes of that link); changes alternate, starting with down."""
+    changes = collections.defaultdict(list)
+    for event in select_events(events, "network"):
+        for direction in event["directions"]:
+            changes[tuple(direction)].append(event)
+    for read in select_events(events, "topology"):
+        for link in read["reply"]["links"]:
+            direction = network.get_direction(link)
+            if link["state"] in ("UP", "DOWN") and direction in changes:
+                yield read, direction, link["state"] == "UP", changes[direction]
+
+
+@register_check("P4 link states are as new as their age label")
+def check_age_truth(events):
+    for read, direction, is_up, changes in list_link_observations(events):
+        oldest_time = read["start"] - read["reply"]["age_ms"] / 1000
+        change_count = sum(change["end"] < oldest_time for change in changes)
+        if change_count == sum(change["start"] < read["end"] for change in changes):
+            yield is_up == (change_count % 2 == 0), [direction, read]
+
+
+@register_check("P4 a session never goes backwards")
+def check_sessions(events):
+    seen_counts = collections.Counter()
+    for read, direction, is_up, changes in list_link_observations(events):
+        key = read["session"], direction
+        seen_counts[key] += is_up != (seen_counts[key] % 2 == 0)
+        started_count = sum(change["start"] < read["end"] for change in changes)
+        yield seen_counts[key] <= started_count, [direction, read]
+        seen_counts[key] = min(seen_counts[key], started_count)
+    # A switch failure resets its counters. Without fault records, any switch may have failed.
+    changes = select_events(events, "network")
+    failed_switches = {change["switch"] for change in changes if change["port"] is None}
+    byte_counts = {}
+    for read in select_events(events, "load") if changes else []:
+        for link in read["reply"]["links"]:
+            key = read["session"], network.get_direction(link)
+            if link["source"] not in failed_switches:
+                yield link["transmitted_bytes"] >= byte_counts.get(key, 0), [key, read]
+                byte_counts[key] = link["transmitted_bytes"]
+
+
+@register_check("P5 a minority decides no write")
+def check_minority(events):
+    for interval in select_events(events, "minority"):
+        for event in events:
+            if (event["op"] in WRITES and event["url"] in interval["urls"]
+                    and interval["start"] < event["start"] and event["end"] < interval["end"]):
+                yield event["outcome"] not in linearizability.DECISIVE_OUTCOMES, event
+
+
+@register_check("P6 an old or empty disk catches up before it answers")
+def check_catch_up(events):
+    listings = select_events(events, "listing")
+    for restart in select_events(events, "rollback"):
+        later = [listing for listing in listings
+                 if listing.get("url") == restart["url"] and listing["start"] > restart["start"]]
+        yield from compare_listings(events, later[:3])
+
+
+@register_check("API paths are connected and within max_delay_us")
+def check_paths(events):
+    directions = get_directions(events)
+    for event in select_events(events, "reserve", "resize", "get"):
+        reply, path = event["reply"], event["reply"]["path"]
+        if reply["state"] == "DOWN":
+            yield not path, event
+            continue
+        links = [directions.get(each) for each in network.list_path_directions(reply)]
+        switches = [hop["switch"] for hop in path]
+        yield (bool(links) and None not in links and len(set(switches)) == len(switches)
+               and (switches[0], switches[-1]) == (reply["source"], reply["destination"])
+               and all((link["target"], link["target_port"]) == (hop["switch"], hop["in_port"])
+                       for link, hop in zip(links, path[1:]))
+               and sum(link["delay_us"] for link in links) == reply["delay_us"]
+               <= reply["max_delay_us"]), event
+
+
+@register_check("API NO_PATH means that no path meets the bound")
+def check_no_path(events):
+    changes = select_events(events, "network")
+    directions = get_directions(events)
+    # Without fault records, any link may have been down.
+    for event in events if changes else []:
+        if event["op"] == "reserve" and event["outcome"] == "NO_PATH":
+            # A failure excuses a refusal until the view has aged out and damping has ended.
+            excluded = {tuple(direction) for down, up in zip(changes[::2], changes[1::2])
+                        if down["start"] < event["end"] and event["start"] < up["end"] + 9
+                        for direction in down["directions"]}
+            request = event["request"]
+            yield network.find_minimum_delay(
+                [link for key, link in directions.items() if key not in excluded],
+                request["source"], request["destination"]) > request["max_delay_us"], event
+
+
+@register_check("API a listing has each permanent reservation once")
+def check_paging(events):
+    permanent_ids = {event["id"] for event in events if event.get("permanent")}
+    for listing in select_events(events, "listing"):
+        ids = [each["id"] for each in listing["reply"]["reservations"] if each["id"] in permanent_ids]
+        yield len(ids) == len(set(ids)), {"listing_start": listing["start"]}
+
+
+@register_check("API errors have a documented reason, status and message")
+def check_errors(events):
+    for event in events:
+        if event.get("status", 0) not in (0, 200) and event["op"] != "health":
+            yield (event["status"] in HTTP_STATUSES.get(event["outcome"], ())
+                   and bool(event["reply"].get("message"))), event
+
+
+@register_check("API quorums of strong classes intersect")
+def check_quorums(events):
+    for event in select_events(events, "quorums"):
+        for quorum in event["reply"]["quorums"]:
+            if quorum["class"] in ("reservation", "ownership"):
+                count, write_quorum = event["controller_count"], quorum["write_quorum"]
+                yield 2 * write_quorum > count < write_quorum + quorum["read_quorum"], quorum
+
+
+@register_check("Probes and final state match their expected values")
+def check_expectations(events):
+    for event in select_events(events, "expectation"):
+        yield event["actual"] == event["expected"], event
+
+
+def run_checks(events):
+    """Returns {check name: (evidence count, violations)}."""
+    results = {}
+    for name, check in CHECKS.items():
+        evidence_count, violations = 0, []
+        for holds, evidence in check(events):
+            evidence_count += 1
+            if not holds:
+                violations.append(evidence)
+        results[name] = evidence_count, violations
+    return results

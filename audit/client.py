@@ -1,0 +1,105 @@
+"""An HTTP/JSON client that records every request and reply. It never retries."""
+
+import http.client
+import json
+import ssl
+import threading
+import time
+import urllib.parse
+
+TIMEOUT_SECONDS = 8
+
+
+class Recorder:
+    """Sends requests and appends one event per request to `events`.
+
+    An event has `op`, `url`, `id`, `request`, `start`, `end`, `status`, `reply` and `outcome`.
+    The outcome is OK, an error reason, NOT_SENT (no connection) or NO_REPLY (it may take effect).
+    """
+
+    def __init__(self, urls, token=None, authority=None):
+        self.urls = urls
+        self.events = []
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._tls_context = ssl.create_default_context(cafile=authority)
+        self._thread_state = threading.local()
+
+    def record_event(self, op, **fields):
+        now = time.monotonic()
+        event = {"op": op, "start": now, "end": now, "outcome": "OK", **fields}
+        self.events.append(event)
+        return event
+
+    def record_expectation(self, name, actual, expected, detail=None):
+        self.record_event("expectation", name=name, actual=actual, expected=expected, detail=detail)
+
+    def send_request(self, op, url, method, path, request=None, **fields):
+        """`request` is the query of a GET or DELETE, and otherwise the body (JSON or bytes)."""
+        body = None
+        if method in ("GET", "DELETE"):
+            path += "?" + urllib.parse.urlencode(request) if request else ""
+        elif isinstance(request, bytes):
+            body, request = request, {"raw": request[:200].decode("latin-1")}
+        else:
+            body = json.dumps(request).encode()
+        event = {"op": op, "url": url, "request": request or {}, "start": time.monotonic(),
+                 "outcome": "NOT_SENT", "status": 0, "reply": {}, **fields}
+        connections = vars(self._thread_state)
+        connection, last_use = connections.pop(url, (None, 0))
+        try:
+            if event["start"] - last_use > 5:
+                connection = self._open_connection(url)
+            event["outcome"] = "NO_REPLY"
+            connection.request(method, path, body, self._headers)
+            response = connection.getresponse()
+            text = response.read().decode()
+            is_json = "json" in response.getheader("Content-Type", "")
+            reply = json.loads(text) if is_json else {"text": text[:200]}
+            event.update(status=response.status, reply=reply,
+                         outcome="OK" if response.status == 200 else reply.get("reason", "NO_REASON"))
+            connections[url] = connection, time.monotonic()
+        except (OSError, http.client.HTTPException) as error:
+            event["reply"] = {"message": repr(error)}
+        event["end"] = time.monotonic()
+        self.events.append(event)
+        return event
+
+    def _open_connection(self, url):
+        address = urllib.parse.urlsplit(url)
+        if address.scheme == "https":
+            connection = http.client.HTTPSConnection(
+                address.netloc, timeout=TIMEOUT_SECONDS, context=self._tls_context)
+        else:
+            connection = http.client.HTTPConnection(address.netloc, timeout=TIMEOUT_SECONDS)
+        connection.connect()
+        return connection
+
+    def call_reservation(self, op, url, reservation_id, request=None, **fields):
+        method = {"reserve": "PUT", "resize": "PATCH", "release": "DELETE", "get": "GET"}[op]
+        path = "/v1/reservations/" + urllib.parse.quote(reservation_id, safe="")
+        return self.send_request(op, url, method, path, request, id=reservation_id, **fields)
+
+    def read_path(self, op, url, path, query=None, **fields):
+        return self.send_request(op, url, "GET", path, query, **fields)
+
+    def list_reservations(self, choose_url, page_size, **fields):
+        """Reads all pages and records them as one `listing` event; returns None after an error."""
+        start, reservations, token = time.monotonic(), [], ""
+        while True:
+            page = self.read_path("page", choose_url(), "/v1/reservations",
+                                  {"page_size": page_size, "page_token": token})
+            if page["outcome"] != "OK":
+                return None
+            reservations += page["reply"]["reservations"]
+            token = page["reply"]["next_page_token"]
+            if not token:
+                return self.record_event(
+                    "listing", start=start, reply={"reservations": reservations}, **fields)
+
+
+def wait_until(get_result, timeout_seconds):
+    """Returns the first true result of `get_result`, or its last result at the timeout."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := get_result()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return result
