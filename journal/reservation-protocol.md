@@ -23,7 +23,7 @@ proof. Without that rule a large cut on busy links could fail its check for ever
 A first version of the rule rejected every attempt older than a tombstone. That refuses a client that
 releases an id on one controller and at once reserves it on another, which has not applied the release.
 A controller now moves the attempt past the tombstone if the request is under 1 s old and its caller still
-waits. `request_id` closes the remaining case, a request that sat unread in a paused controller's socket.
+waits. It does not do so just after a pause of its own, when the request may have been unread in its socket.
 
 Tombstones for successful resizes were dropped: N concurrent resizes of one id would take N rounds.
 
@@ -35,7 +35,8 @@ Tombstones for successful resizes were dropped: N concurrent resizes of one id w
 | Reply on a direct notice from the ingress owner | 48 + 33 + 33 = 114 ms; chosen when the retirement frees nothing |
 
 A read elsewhere could then show `COMMITTED` after the write said `INSTALLED`. Instead of a query protocol,
-a read of an unsettled record waits up to 250 ms for the logged retirement.
+a read of an unsettled record waits for the logged retirement: up to 2 s, or 250 ms in a listing
+([the audit](promise-audit.md) showed that 250 ms does not cover a failover).
 
 Releases and shrinks do wait for the retirement. Otherwise a client that releases and then reserves the same
 capacity is refused, or gets a longer path, because of its own lingering booking.

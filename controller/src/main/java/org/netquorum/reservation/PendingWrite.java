@@ -35,6 +35,9 @@ final class PendingWrite {
   /** A refusal of this write was applied, so the local state is at least as new as the request. */
   boolean passedBarrier;
 
+  /** The request may be much older than {@code arrivalNanos}. */
+  boolean mayBeDelayed;
+
   boolean decided;
 
   PendingWrite(

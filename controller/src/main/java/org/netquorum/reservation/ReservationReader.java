@@ -20,10 +20,13 @@ import org.netquorum.reservation.state.ReservationStateMachine;
  */
 public final class ReservationReader {
   /**
-   * A write's caller may already know that its record is installed, so a read briefly awaits that
-   * news.
+   * A write's caller may already know that its record is installed, so a read waits for the logged
+   * confirmation. The timeout covers an election and a change of the ingress owner.
    */
-  private static final long INSTALL_TIMEOUT_NANOS = 250_000_000L;
+  private static final long INSTALL_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** Shorter, because one record with an unreachable ingress delays its whole page. */
+  private static final long PAGE_INSTALL_TIMEOUT_NANOS = 250_000_000L;
 
   /** A page of reservations; {@code nextSlot} is 0 on the last page. */
   public record Page(List<ReservationView> reservations, int nextSlot) {}
@@ -48,21 +51,32 @@ public final class ReservationReader {
     log.read(
         ReservationKeys.hashId(id),
         reply,
-        () -> {
-          ReservationRecord record = state.findRecord(id);
-          if (record == null) {
-            log.runWhenVisible(
-                state.getTombstoneIndex(id),
-                () ->
-                    reply.completeExceptionally(
-                        new NetquorumException(
-                            Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
+        () -> replyWithRecord(id, scheduler.getNanos() + INSTALL_TIMEOUT_NANOS, reply));
+  }
+
+  private void replyWithRecord(
+      String id, long deadlineNanos, CompletableFuture<ReservationView> reply) {
+    ReservationRecord record = state.findRecord(id);
+    if (record == null) {
+      log.runWhenVisible(
+          state.getTombstoneIndex(id),
+          () ->
+              reply.completeExceptionally(
+                  new NetquorumException(
+                      Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
+      return;
+    }
+    installs.awaitInstall(
+        record,
+        Math.max(record.revision(), state.getInventory().getRevision()),
+        deadlineNanos,
+        view -> {
+          if (view.installed() || scheduler.getNanos() >= deadlineNanos) {
+            reply.complete(view);
           } else {
-            installs.awaitInstall(
-                record,
-                Math.max(record.revision(), state.getInventory().getRevision()),
-                scheduler.getNanos() + INSTALL_TIMEOUT_NANOS,
-                reply::complete);
+            // A release or failure ended the wait, so the log will never confirm this revision,
+            // which its writer may have seen as INSTALLED. The newer state is as valid a reply.
+            scheduler.execute(() -> replyWithRecord(id, deadlineNanos, reply));
           }
         });
   }
@@ -103,7 +117,7 @@ public final class ReservationReader {
     ReservationView listed = views.get(position);
     CompletableFuture<ReservationView> update = new CompletableFuture<>();
     installs.awaitInstall(
-        listed.record(), 0, scheduler.getNanos() + INSTALL_TIMEOUT_NANOS, update::complete);
+        listed.record(), 0, scheduler.getNanos() + PAGE_INSTALL_TIMEOUT_NANOS, update::complete);
     return update.thenAccept(view ->
         views.set(
             position, new ReservationView(listed.record(), listed.inventory(), view.installed())));

@@ -59,6 +59,7 @@ final class WriteCoordinator implements CommandListener {
   private final Executor searchPool;
   private final PathPlanner planner;
   private final InstallTracker installs;
+  private final PauseDetector pauses;
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
   private int pendingSearchCount;
@@ -76,6 +77,7 @@ final class WriteCoordinator implements CommandListener {
     this.searchPool = searchPool;
     this.planner = planner;
     this.installs = installs;
+    pauses = new PauseDetector(scheduler, log::getAppliedIndex);
     scheduler.repeat(100_000_000L, () -> checkTimeouts(RESEND_NANOS));
     log.addLeaderListener(() -> checkTimeouts(0));
   }
@@ -102,6 +104,10 @@ final class WriteCoordinator implements CommandListener {
     }
     PendingWrite write =
         new PendingWrite(request, reply, scheduler.getNanos(), log.getAppliedIndex());
+    if (pauses.mayHaveBacklog()) {
+      write.mayBeDelayed = true;
+      write.checkedIndex = pauses.getIndexBeforePause();
+    }
     // Attempt numbers continue, so that a result for the earlier call is not taken for this one's.
     write.attempt = earlier == null ? 0 : earlier.attempt;
     writes.put(request.requestId(), write);
@@ -253,7 +259,7 @@ final class WriteCoordinator implements CommandListener {
     write.proposal = null;
     write.passedBarrier |= attempt.getCandidatesCount() == 0;
     if (outcome == Outcome.SUPERSEDED) {
-      if (getAgeNanos(write) > RECHECK_NANOS) {
+      if (write.mayBeDelayed || getAgeNanos(write) > RECHECK_NANOS) {
         write.fail(
             new NetquorumException(
                 Reason.OVERLOADED,

@@ -276,10 +276,15 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
     long endNanos = nowNanos + millis * 1_000_000;
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
-      nowNanos = task.dueNanos();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
       task.action().run();
     }
     nowNanos = endNanos;
+  }
+
+  /** Advances the clock without running any task. */
+  void pauseMillis(long millis) {
+    nowNanos += millis * 1_000_000;
   }
 
   void setLinkState(int linkIndex, LinkState state) {

@@ -142,6 +142,40 @@ class WriteScenariosTest {
   }
 
   @Test
+  void attemptQueuedDuringAPauseDoesNotRecreateAReleasedReservation() {
+    cluster.await(cluster.reserve(2, "r", "a", "b", 100));
+    cluster.await(cluster.release("r"));
+    cluster.pauseMillis(2000);
+    assertRefused(Reason.OVERLOADED, cluster.reserve(1, "r", "a", "b", 100));
+    cluster.await(cluster.reserve(1, "unrelated", "a", "b", 100));
+    cluster.advanceMillis(1000);
+    assertNull(cluster.getState().findRecord("r"));
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+  }
+
+  @Test
+  void readThatRacesAReleaseDoesNotShowAnUnconfirmedRevision() {
+    cluster.confirmsIngress = false;
+    cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(20);
+    CompletableFuture<ReservationView> read = new CompletableFuture<>();
+    cluster.replicas.getLast().manager.getReader().getReservation("r", read);
+    cluster.release("r");
+    assertRefused(Reason.NOT_FOUND, read);
+  }
+
+  @Test
+  void readShowsInstalledAlthoughAFailoverDelaysTheLoggedConfirmation() {
+    cluster.replicas.getLast().withholdsProposals = true;
+    assertTrue(cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().installed());
+    CompletableFuture<ReservationView> read = new CompletableFuture<>();
+    cluster.replicas.get(1).manager.getReader().getReservation("r", read);
+    cluster.advanceMillis(1500);
+    cluster.withheldProposals.forEach(cluster::commit);
+    assertTrue(cluster.await(read).installed());
+  }
+
+  @Test
   void attemptsWithOneRequestIdTakeEffectOnce() {
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 12, 0, null));

@@ -102,6 +102,10 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   }
 
   private static int[] findOutgoingLinks(Inventory inventory, ListLinksRequest request) {
+    if (request.getSwitch().isEmpty()) {
+      throw Arguments.createError(
+          "port " + Integer.toUnsignedString(request.getPort()) + " needs a switch");
+    }
     int switchIndex = inventory.findSwitch(Arguments.checkName("switch", request.getSwitch()));
     if (switchIndex < 0) {
       throw new NetquorumException(

@@ -1,0 +1,49 @@
+package org.netquorum.reservation;
+
+import java.util.function.LongSupplier;
+import org.netquorum.model.Scheduler;
+
+/**
+ * Detects that this process did not run. A request read just afterwards may have waited in its
+ * socket for the whole pause, while its caller timed out and retried on another controller.
+ */
+final class PauseDetector {
+  private static final long TICK_NANOS = 100_000_000L;
+  private static final long MIN_PAUSE_NANOS = 500_000_000L;
+
+  /** The time allowed for reading the requests that were queued during a pause. */
+  private static final long BACKLOG_NANOS = 1_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final LongSupplier appliedIndex;
+  private long lastTickNanos;
+  private long backlogEndNanos;
+  private long indexBeforePause;
+
+  PauseDetector(Scheduler scheduler, LongSupplier appliedIndex) {
+    this.scheduler = scheduler;
+    this.appliedIndex = appliedIndex;
+    lastTickNanos = scheduler.getNanos();
+    backlogEndNanos = lastTickNanos;
+    scheduler.repeat(TICK_NANOS, this::mayHaveBacklog);
+  }
+
+  /** Returns whether a request that arrives now may have been sent during a pause. */
+  boolean mayHaveBacklog() {
+    long nowNanos = scheduler.getNanos();
+    if (nowNanos - lastTickNanos >= MIN_PAUSE_NANOS) {
+      backlogEndNanos = nowNanos + BACKLOG_NANOS;
+    }
+    lastTickNanos = nowNanos;
+    if (nowNanos < backlogEndNanos) {
+      return true;
+    }
+    indexBeforePause = appliedIndex.getAsLong();
+    return false;
+  }
+
+  /** Returns an applied index from before the pause, or a recent one without a pause. */
+  long getIndexBeforePause() {
+    return indexBeforePause;
+  }
+}
