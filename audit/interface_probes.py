@@ -87,8 +87,9 @@ def probe_bad_requests(probes):
         expect_refusal(field, "PUT", "/v1/reservations/bad", probes.create_request(match={field: value}))
     for value in BAD_RESERVE_FIELDS["bandwidth_mbps"]:
         expect_refusal("bandwidth_mbps", "PATCH", "/v1/reservations/kept", {"bandwidth_mbps": value})
-    for encoded_id in ("", "x" * 129, "a%0Ab", "%ff"):
+    for encoded_id in ("", "x" * 129, "a%0Ab"):
         expect_refusal("id", "PUT", f"/v1/reservations/{encoded_id}", probes.create_request())
+    expect_refusal("%ff", "PUT", "/v1/reservations/%ff", probes.create_request())
     for body in (b"", b"{", b"[]", b"null", b"\xff", b"{} {}", b"[" * 5000, b" " * 70000):
         expect_refusal("", "PUT", "/v1/reservations/bad", body)
     for field, value in list_cases(BAD_LINK_FIELDS):

@@ -6,6 +6,7 @@ import time
 
 import interface_probes
 import network
+import switch
 from client import Recorder, wait_until
 
 
@@ -30,7 +31,7 @@ def trace_reservations(cluster, recorder, generator):
     """A packet of an INSTALLED reservation must follow its committed path."""
     listing = recorder.list_reservations(lambda: recorder.urls[0], 10000)
     installed = [each for each in (listing["reply"]["reservations"] if listing else [])
-                 if each["state"] == "INSTALLED"]
+                 if each["state"] == "INSTALLED" and not each["id"].startswith(switch.PREFIX)]
     for reservation in generator.sample(installed, min(8, len(installed))):
         trace = json.loads(cluster.run_command("trace", reservation["id"], "--json", check=False).stdout)
         recorder.record_expectation(
@@ -52,6 +53,7 @@ class Probes:
         self.expect_equal = recorder.record_expectation
         self.directions = network.index_directions(cluster.topology)
         self.link = cluster.topology["links"][5]
+        self.last_write_url = recorder.urls[0]
 
     def choose_url(self):
         return self.generator.choice(self.recorder.urls)
@@ -90,7 +92,8 @@ class Probes:
                 time.sleep(0.5)  # The age bound of the view.
             reservation_id = f"oracle-{self.generator.randrange(30)}"
             if reservation_id in held and self.generator.random() < 0.4:
-                self.expect_equal("release", self.call_reservation("release", reservation_id)["outcome"], "OK")
+                self.expect_equal("release", self.recorder.call_reservation(
+                    "release", self.last_write_url, reservation_id)["outcome"], "OK")
                 del held[reservation_id]
             else:
                 self.write_with_oracle(reservation_id, held, failed)
@@ -119,10 +122,21 @@ class Probes:
         expected = (["NO_PATH", None, None] if best_us > request["max_delay_us"]
                     else ["NO_CAPACITY", None, None] if fitting_us > request["max_delay_us"]
                     else ["OK", "INSTALLED", fitting_us])
-        event = (self.call_reservation("resize", reservation_id, {"bandwidth_mbps": bandwidth_mbps})
-                 if previous else self.call_reservation("reserve", reservation_id, request))
-        self.expect_equal("the outcome and delay equal the oracle's", [
-            event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")], expected, event)
+        url = self.generator.choice([self.last_write_url, self.choose_url()])
+        if url != self.last_write_url and self.generator.random() < 0.5:
+            self.recorder.read_path("links", url, "/v1/links")
+            self.last_write_url = url
+        event = self.recorder.call_reservation(
+            "resize" if previous else "reserve", url, reservation_id,
+            {"bandwidth_mbps": bandwidth_mbps} if previous else request)
+        actual = [event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")]
+        # The search uses the local replica. One that has neither made nor read the last write may
+        # miss the bandwidth which it freed, and choose a longer path, but must never refuse wrongly.
+        if url != self.last_write_url and actual[0] == expected[0] == "OK" and actual[2] > expected[2]:
+            print(f"note: a lagging replica chose delay_us {actual[2]} over {expected[2]}")
+            expected[2] = min(actual[2], request["max_delay_us"])
+        self.expect_equal("the outcome and delay equal the oracle's", actual, expected, event)
+        self.last_write_url = url
         if event["outcome"] == "OK":
             held[reservation_id] = event["reply"]
 
@@ -215,11 +229,10 @@ class Probes:
             self.expect_equal("after lowering delay_us", reserve_direct(9000)["outcome"], "NO_CAPACITY")
             self.expect_equal("raising capacity_mbps", put_link(delay_us=7, capacity_mbps=9100), "OK")
             self.expect_equal("after raising capacity_mbps", reserve_direct(9000)["reply"].get("delay_us"), 7)
-            for fields in ({"delay_us": 7}, {"capacity_mbps": 9100}):
-                outcome = put_link(**fields)
-                reply = self.call_reservation("get", "direct")["reply"]
-                self.expect_equal("a change that breaks a guarantee is refused, or shows as DOWN",
-                                  outcome != "OK" or reply["state"] == "DOWN", True, [fields, outcome, reply])
+            self.expect_equal("lowering capacity_mbps below the bookings", put_link(delay_us=7), "NO_CAPACITY")
+            self.expect_equal("raising delay_us", put_link(capacity_mbps=9100), "OK")
+            self.expect_equal("a path over its delay bound becomes DOWN", wait_until(
+                lambda: self.call_reservation("get", "direct")["reply"].get("state") == "DOWN", 10), True)
             self.call_reservation("release", "direct")
             self.expect_equal("restoring the link", wait_until(lambda: put_link() == "OK", 5), True)
 

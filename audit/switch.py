@@ -1,0 +1,129 @@
+"""Minimal OpenFlow 1.3 switches that record which controller commands them under which epoch."""
+
+import socket
+import struct
+import threading
+
+from client import Recorder
+
+(HELLO, ERROR, ECHO_REQUEST, FEATURES_REQUEST, FLOW_MOD, MULTIPART_REQUEST, BARRIER_REQUEST,
+ ROLE_REQUEST, METER_MOD) = 0, 1, 2, 5, 14, 18, 20, 24, 29
+NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
+PORT_STATISTICS, PORT_DESCRIPTIONS = 4, 13
+STALE_GENERATION, IS_SLAVE = (11, 0), (1, 10)
+PREFIX = "recording-"
+
+
+class RecordingSwitch:
+    """Has one port and reports an empty table, so each new owner writes all rules again.
+
+    As in Open vSwitch, a new connection may write, an equal generation is accepted, and a restart
+    forgets the generation. A demoted master is not notified.
+    """
+
+    def __init__(self, dpid, recorder):
+        self.dpid = dpid
+        self.recorder = recorder
+        self.lock = threading.Lock()
+        self.roles = {}  # Connection -> (role, epoch).
+        self.generation = None
+        self.newest_epoch = 0
+
+    def restart(self):
+        with self.lock:
+            self.roles.clear()
+            self.generation = None
+
+    def serve_controller(self, controller, stopped):
+        host, port = controller["openflow_address"].rsplit(":", 1)
+        while not stopped.wait(0.2):
+            try:
+                with socket.create_connection((host, int(port))) as connection:
+                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    self.serve_connection(connection, controller["id"])
+            except OSError:
+                continue  # The controller is down.
+
+    def serve_connection(self, connection, controller_id):
+        with self.lock:
+            self.roles[connection] = EQUAL, None
+        connection.sendall(struct.pack("!BBHI", 4, HELLO, 8, 0))
+        with connection.makefile("rb") as stream:
+            while len(header := stream.read(8)) == 8:
+                _, kind, length, xid = struct.unpack("!BBHI", header)
+                body = stream.read(length - 8)
+                with self.lock:
+                    if connection not in self.roles or len(body) < length - 8:
+                        return
+                    reply = self.handle_message(connection, controller_id, kind, body)
+                if reply is not None:
+                    is_error = isinstance(reply, tuple)
+                    reply = struct.pack("!HH", *reply) + header + body[:56] if is_error else reply
+                    connection.sendall(struct.pack(
+                        "!BBHI", 4, ERROR if is_error else kind + 1, 8 + len(reply), xid) + reply)
+
+    def handle_message(self, connection, controller_id, kind, body):
+        """Returns the body of the reply, an error (type, code), or None."""
+        role, epoch = self.roles[connection]
+        if kind in (ECHO_REQUEST, BARRIER_REQUEST):
+            return body
+        if kind == FEATURES_REQUEST:
+            return struct.pack("!QIBB2xII", self.dpid, 0, 1, 0, 7, 0)
+        if kind == MULTIPART_REQUEST:
+            subtype, = struct.unpack_from("!H", body)
+            size = {PORT_STATISTICS: 112, PORT_DESCRIPTIONS: 64}.get(subtype, 0)
+            return struct.pack("!H6x", subtype) + struct.pack("!I", 1).ljust(size, b"\0")[:size]
+        if kind == ROLE_REQUEST:
+            return self.change_role(connection, controller_id, *struct.unpack("!I4xQ", body))
+        if kind in (FLOW_MOD, METER_MOD):
+            self.recorder.record_event(
+                "command", outcome="REJECTED" if role == SLAVE else "OK", dpid=self.dpid,
+                controller=controller_id, epoch=epoch, newest_epoch=self.newest_epoch)
+            return IS_SLAVE if role == SLAVE else None
+        return None
+
+    def change_role(self, connection, controller_id, role, generation):
+        if role in (MASTER, SLAVE):
+            if self.generation is not None and (generation - self.generation) % 2**64 >= 2**63:
+                return STALE_GENERATION
+            self.generation = generation
+        if role == MASTER:
+            self.roles = {key: (SLAVE, None) if value[0] == MASTER else value
+                          for key, value in self.roles.items()}
+            self.newest_epoch = max(self.newest_epoch, generation)
+            self.recorder.record_event("master", reply={
+                "switch": f"{PREFIX}{self.dpid}", "controller": controller_id, "epoch": generation})
+        if role != NO_CHANGE:
+            self.roles[connection] = role, generation if role == MASTER else None
+        return struct.pack("!I4xQ", self.roles[connection][0],
+                           2**64 - 1 if self.generation is None else self.generation)
+
+
+def start_switches(cluster, recorder, generator, workload_stopped, stopped):
+    """Adds linked pairs of recording switches, resizes their reservations, and restarts them."""
+    client = Recorder(recorder.urls)
+    switches = [RecordingSwitch(dpid, recorder) for dpid in range(9000, 9006)]
+    ids = [f"{PREFIX}{switch.dpid}" for switch in switches]
+    pairs = list(zip(ids[::2], ids[1::2]))
+    event = client.send_request("load_inventory", client.urls[0], "PUT", "/v1/inventory", {
+        "nodes": [{"id": each, "dpid": switch.dpid, "region": f"region{switch.dpid % 3}"}
+                  for each, switch in zip(ids, switches)],
+        "links": [{"source": source, "target": target, "source_port": 1, "target_port": 1,
+                   "capacity_mbps": 1000, "delay_us": 1} for source, target in pairs]})
+    recorder.record_expectation("adding the recording switches", event["outcome"], "OK", event)
+
+    def change_rules(source, destination):
+        while not workload_stopped.wait(0.1):
+            url = generator.choice(client.urls)
+            request = {"bandwidth_mbps": generator.randint(1, 999), "wait_for": "COMMITTED"}
+            if client.call_reservation("resize", url, source, request)["outcome"] == "NOT_FOUND":
+                client.call_reservation("reserve", url, source, {
+                    **request, "source": source, "destination": destination, "max_delay_us": 1})
+            recorder.read_path("owner", url, f"/v1/switches/{source}/owner")
+            if generator.random() < 0.04:
+                generator.choice(switches).restart()
+
+    tasks = [(switch.serve_controller, (controller, stopped))
+             for switch in switches for controller in cluster.controllers.values()]
+    for target, arguments in tasks + [(change_rules, pair) for pair in pairs]:
+        threading.Thread(target=target, args=arguments, daemon=True).start()

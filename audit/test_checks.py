@@ -1,0 +1,134 @@
+"""Shows that each check accepts a correct history and rejects a corrupted one."""
+
+import itertools
+import random
+import unittest
+
+import checks
+import linearizability
+
+LINK = {"source": "a", "target": "b", "source_port": 1, "target_port": 1,
+        "capacity_mbps": 100, "delay_us": 10}
+REQUEST = {"source": "a", "destination": "b", "bandwidth_mbps": 60, "max_delay_us": 10}
+RESERVATION = {**REQUEST, "id": "r", "state": "INSTALLED", "revision": 5, "delay_us": 10, "path": [
+    {"switch": "a", "in_port": 0, "out_port": 1}, {"switch": "b", "in_port": 1, "out_port": 0}]}
+
+
+def create_history():
+    """Returns a correct sequential history with evidence for every check, as {label: event}."""
+    def create_view(op, **link):
+        return {"op": op, "session": 1, "reply": {"age_ms": 100, "links": [{**LINK, **link}]}}
+
+    owner = {"switch": "a", "controller": "c1", "epoch": 2}
+    change = {"op": "network", "switch": "a", "port": 1, "directions": [["a", 1], ["b", 1]]}
+    events = {
+        "inventory": {"op": "inventory", "reply": {"links": [LINK]}},
+        "refused": {"op": "reserve", "id": "x", "outcome": "NO_PATH", "status": 409,
+                    "request": {**REQUEST, "max_delay_us": 9}, "reply": {"message": "no path"}},
+        "reserve": {"op": "reserve", "id": "r", "permanent": True, "request": REQUEST, "reply": RESERVATION},
+        "get": {"op": "get", "id": "r", "reply": RESERVATION},
+        "minority": {"op": "minority", "urls": ["c1"], "end": 5.9},
+        "isolated": {"op": "release", "id": "r", "outcome": "NO_QUORUM"},
+        "rollback": {"op": "rollback"},
+        "listing": {"op": "listing", "final": True, "reply": {"reservations": [RESERVATION]}},
+        "page": {"op": "page", "reply": {"reservations": [RESERVATION]}},
+        "links": {"op": "links", "reply": {"links": [{**LINK, "reserved_mbps": 60, "retiring_mbps": 40}]}},
+        "master": {"op": "master", "reply": owner},
+        "owner": {"op": "owner", "reply": owner},
+        "later_owner": {"op": "owner", "reply": owner},
+        "command": {"op": "command", "epoch": 2, "newest_epoch": 2},
+        "down": change,
+        "view": create_view("topology", state="DOWN"),
+        "later_view": create_view("topology", state="DOWN"),
+        "load": create_view("load", transmitted_bytes=5),
+        "later_load": create_view("load", transmitted_bytes=6),
+        "up": change,
+        "quorums": {"op": "quorums", "controller_count": 5, "reply": {
+            "quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]}},
+        "expectation": {"op": "expectation", "actual": 1, "expected": 1}}
+    return {label: {"start": index, "end": index + 0.5, "outcome": "OK", "url": "c1", "request": {}, **event}
+            for index, (label, event) in enumerate(events.items())}
+
+
+def replace_value(container, path, value):
+    key, *rest = path
+    copy = container.copy()
+    key = int(key) if isinstance(copy, list) else key
+    copy[key] = replace_value(copy[key], rest, value) if rest else value
+    return copy
+
+
+# (check, path of the corrupted value, its new value)
+CORRUPTIONS = [
+    (checks.check_durability, "listing.reply.reservations", []),
+    (checks.check_linearizability, "get.outcome", "NOT_FOUND"),
+    (checks.check_linearizability, "get.reply.bandwidth_mbps", 61),
+    (checks.check_linearizability, "listing.reply.reservations", []),
+    (checks.check_linearizability, "reserve.outcome", "OVERLOADED"),
+    (checks.check_revisions, "get.reply.revision", 4),
+    (checks.check_revisions, "get.reply.state", "COMMITTED"),
+    (checks.check_capacity, "links.reply.links.0.retiring_mbps", 41),
+    (checks.check_capacity, "page.reply.reservations", [RESERVATION] * 2),
+    (checks.check_owner_uniqueness, "master.reply.controller", "c2"),
+    (checks.check_epochs, "later_owner.reply.epoch", 1),
+    (checks.check_fencing, "command.epoch", 1),
+    (checks.check_fencing, "command.epoch", None),
+    (checks.check_age_labels, "view.reply.age_ms", 501),
+    (checks.check_age_truth, "view.reply.links.0.state", "UP"),
+    (checks.check_sessions, "later_view.reply.links.0.state", "UP"),
+    (checks.check_sessions, "later_load.reply.links.0.transmitted_bytes", 4),
+    (checks.check_minority, "isolated.outcome", "OK"),
+    (checks.check_catch_up, "listing.reply.reservations", []),
+    (checks.check_paths, "get.reply.path.1.in_port", 2),
+    (checks.check_paths, "get.reply.max_delay_us", 9),
+    (checks.check_no_path, "refused.request.max_delay_us", 10),
+    (checks.check_paging, "listing.reply.reservations", [RESERVATION] * 2),
+    (checks.check_errors, "refused.status", 500),
+    (checks.check_quorums, "quorums.reply.quorums.0.read_quorum", 2),
+    (checks.check_expectations, "expectation.actual", 2)]
+
+
+def has_legal_order(events):
+    """Tries every order of every subset of the unknown writes."""
+    required = [event for event in events if event["outcome"] != "NO_REPLY"]
+    for count in range(len(required), len(events) + 1):
+        for order in itertools.permutations(events, count):
+            if all(event in order for event in required) and not any(
+                    later in required and later["end"] < earlier["start"]
+                    for earlier, later in itertools.combinations(order, 2)):
+                states = itertools.accumulate([None, *order], linearizability.apply_operation)
+                if linearizability.ILLEGAL not in states:
+                    return True
+    return False
+
+
+class ChecksTest(unittest.TestCase):
+    def test_correct_history_passes_with_evidence_for_every_check(self):
+        for name, (evidence_count, violations) in checks.run_checks(list(create_history().values())).items():
+            self.assertEqual((evidence_count > 0, violations), (True, []), name)
+
+    def test_every_check_rejects_a_corrupted_history(self):
+        self.assertEqual({check for check, _, _ in CORRUPTIONS}, set(checks.CHECKS.values()))
+        for check, path, value in CORRUPTIONS:
+            events = list(replace_value(create_history(), path.split("."), value).values())
+            self.assertIn(False, [holds for holds, _ in check(events)], f"{check.__name__}: {path}")
+
+    def test_linearizability_search_agrees_with_exhaustive_search(self):
+        generator, verdicts = random.Random(1), set()
+        for _ in range(2000):
+            events = []
+            for _ in range(5):
+                op = generator.choice(["reserve", "reserve", "resize", "release", "get"])
+                value = {**REQUEST, "bandwidth_mbps": generator.randint(1, 2)}
+                start = generator.random()
+                outcomes = ["OK", "OK", "ALREADY_EXISTS" if op == "reserve" else "NOT_FOUND"]
+                events.append({"op": op, "request": value, "reply": value, "start": start,
+                               "end": start + generator.random(),
+                               "outcome": generator.choice(outcomes + ["NO_REPLY"] * (op != "get"))})
+            verdicts.add(expected := has_legal_order(events))
+            self.assertEqual(linearizability.find_violation(events) is None, expected, events)
+        self.assertEqual(verdicts, {True, False})
+
+
+if __name__ == "__main__":
+    unittest.main()

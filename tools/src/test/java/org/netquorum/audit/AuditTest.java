@@ -1,0 +1,55 @@
+package org.netquorum.audit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the independent audit in the audit directory, and its self-test. */
+@Tag("cluster")
+class AuditTest {
+  private static final Path HOME = Path.of(System.getProperty("netquorum.home"));
+
+  @TempDir Path directory;
+
+  private String runPython(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("python3"));
+    command.addAll(List.of(arguments));
+    Path outputFile = directory.resolve("output.txt");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(HOME.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      int exitCode = process.waitFor();
+      String output = Files.readString(outputFile);
+      assertEquals(0, exitCode, output);
+      return output;
+    } finally {
+      // After a timeout, SIGTERM makes the audit stop its cluster.
+      process.destroy();
+    }
+  }
+
+  @Test
+  void everyCheckRejectsACorruptedHistory() throws Exception {
+    assertTrue(runPython("audit/test_checks.py").endsWith("OK\n"));
+  }
+
+  @Test
+  @Timeout(900)
+  void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
+    String output = runPython("audit/run", "--duration", "0");
+    assertFalse(output.contains("no evidence"), output);
+  }
+}
