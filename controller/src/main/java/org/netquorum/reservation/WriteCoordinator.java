@@ -39,7 +39,6 @@ final class WriteCoordinator implements CommandListener {
   private static final int MAX_REFUSAL_LINKS = 1024;
   private static final long TIMEOUT_NANOS = 4_800_000_000L;
   private static final long INSTALL_TIMEOUT_NANOS = 4_500_000_000L;
-  private static final long RESEND_NANOS = 1_000_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
   private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
   private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
@@ -49,6 +48,11 @@ final class WriteCoordinator implements CommandListener {
    * it.
    */
   private static final long RECHECK_NANOS = 1_000_000_000L;
+
+  /** New writes are refused while this many have waited {@link #LATE_NANOS} for the log. */
+  private static final int MAX_LATE_WRITES = 32;
+
+  private static final long LATE_NANOS = 1_000_000_000L;
 
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
   private static final int CONTENDED_CAPACITY_DIVISOR = 50;
@@ -62,7 +66,9 @@ final class WriteCoordinator implements CommandListener {
   private final PauseDetector pauses;
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final ProposalProgress progress;
   private int pendingSearchCount;
+  private int lateWriteCount;
 
   WriteCoordinator(
       ReservationLog log,
@@ -78,8 +84,9 @@ final class WriteCoordinator implements CommandListener {
     this.planner = planner;
     this.installs = installs;
     pauses = new PauseDetector(scheduler, log::getAppliedIndex);
-    scheduler.repeat(100_000_000L, () -> checkTimeouts(RESEND_NANOS));
-    log.addLeaderListener(() -> checkTimeouts(0));
+    progress = new ProposalProgress(scheduler.getNanos());
+    scheduler.repeat(100_000_000L, () -> checkTimeouts(false));
+    log.addLeaderListener(() -> checkTimeouts(true));
   }
 
   void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
@@ -95,6 +102,7 @@ final class WriteCoordinator implements CommandListener {
     }
     if (writes.size() >= MAX_PENDING_WRITES
         || pendingSearchCount >= MAX_PENDING_SEARCHES
+        || (lateWriteCount >= MAX_LATE_WRITES && log.isReady())
         || log.isOverloaded()) {
       reply.completeExceptionally(
           new NetquorumException(
@@ -246,6 +254,9 @@ final class WriteCoordinator implements CommandListener {
     if (write == null || write.decided || write.reply.isDone()) {
       return;
     }
+    if (write.unresolvedCount == 1) {
+      progress.recordApplied(write.proposalNanos, scheduler.getNanos());
+    }
     if (outcome.isFinal()) {
       write.decided = true;
       write.proposal = null;
@@ -336,7 +347,8 @@ final class WriteCoordinator implements CommandListener {
     return false;
   }
 
-  private void checkTimeouts(long resendNanos) {
+  private void checkTimeouts(boolean leaderChanged) {
+    lateWriteCount = 0;
     for (PendingWrite write : List.copyOf(writes.values())) {
       if (getAgeNanos(write) > TIMEOUT_NANOS) {
         write.fail(
@@ -346,9 +358,11 @@ final class WriteCoordinator implements CommandListener {
       }
       if (write.reply.isDone()) {
         finish(write);
-      } else if (write.proposal != null
-          && scheduler.getNanos() - write.proposalNanos >= resendNanos) {
-        propose(write, write.proposal);
+      } else if (write.proposal != null) {
+        lateWriteCount += getAgeNanos(write) > LATE_NANOS ? 1 : 0;
+        if (leaderChanged || progress.isLost(write.proposalNanos, scheduler.getNanos())) {
+          propose(write, write.proposal);
+        }
       }
     }
   }

@@ -40,7 +40,7 @@ import org.netquorum.model.Inventory;
  */
 public final class EmulatorClient implements AutoCloseable {
   /** Bounds the time for which one call occupies the event loop of the switches. */
-  private static final int MAX_TRACE_BATCH_SIZE = 1000;
+  private static final int MAX_TRACE_BATCH_SIZE = 10_000;
 
   /** Lets a storm request reach all processes before the storm begins. */
   private static final long STORM_START_DELAY_MICROS = 50_000;
