@@ -72,9 +72,13 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
   }
 
+  /**
+   * Timers also lag behind this thread's own tasks, and on virtual machines when idle. Longer
+   * intervals would then only add latency, so lag counts as far as the host is short of CPU.
+   */
   @Override
   public long getLagNanos() {
-    return lagNanos;
+    return (long) (lagNanos * HostLoad.getSaturation());
   }
 
   private void sampleLag(long dueNanos) {
