@@ -19,7 +19,7 @@ import org.netquorum.routing.PathResult;
 
 /** Admits writes one at a time on minimum-delay paths, in a network without failures. */
 public final class SequentialAdmission {
-  private static final LinkStateTable ALL_LINKS_UP =
+  public static final LinkStateTable ALL_LINKS_UP =
       new LinkStateTable() {
         @Override
         public LinkState getState(int directedLink) {
@@ -47,20 +47,26 @@ public final class SequentialAdmission {
 
   public SequentialAdmission(NetworkIndex network) {
     this.network = network;
+    Inventory inventory = createInventory(network);
+    pathFinder = PathFinders.create(inventory);
+    freeMbps =
+        IntStream.range(0, network.getDirectionCount())
+            .mapToLong(inventory::getCapacityMbps)
+            .toArray();
+  }
+
+  public static Inventory createInventory(NetworkIndex network) {
     int directionCount = network.getDirectionCount();
     List<Link> links = network.getTopology().getLinksList();
-    Inventory inventory =
-        new Inventory(
-            1,
-            network.getTopology().getNodesList().stream()
-                .map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion()))
-                .toList(),
-            IntStream.range(0, directionCount).map(network::getSource).toArray(),
-            IntStream.range(0, directionCount).map(network::getSourcePort).toArray(),
-            links.stream().mapToLong(Link::getCapacityMbps).toArray(),
-            links.stream().mapToInt(link -> Math.toIntExact(link.getDelayUs())).toArray());
-    pathFinder = PathFinders.create(inventory);
-    freeMbps = IntStream.range(0, directionCount).mapToLong(inventory::getCapacityMbps).toArray();
+    return new Inventory(
+        1,
+        network.getTopology().getNodesList().stream()
+            .map(node -> new Inventory.Switch(node.getId(), node.getDpid(), node.getRegion()))
+            .toList(),
+        IntStream.range(0, directionCount).map(network::getSource).toArray(),
+        IntStream.range(0, directionCount).map(network::getSourcePort).toArray(),
+        links.stream().mapToLong(Link::getCapacityMbps).toArray(),
+        links.stream().mapToInt(link -> Math.toIntExact(link.getDelayUs())).toArray());
   }
 
   /** Books a reservation on a given path. */
