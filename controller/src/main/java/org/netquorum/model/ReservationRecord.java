@@ -35,6 +35,9 @@ public record ReservationRecord(
     long modifiedIndex,
     int originId,
     List<PathVersion> paths) {
+  /** Bounds the paths of a record whose ingress confirms nothing. */
+  private static final int MAX_PATHS = 16;
+
   /** What the ingress must do with the reservation's traffic. Ordinals are stored on disk. */
   public enum Phase {
     ACTIVE,
@@ -45,6 +48,11 @@ public record ReservationRecord(
   /** Returns the path that the ingress must use, or null if it must forward nothing. */
   public @Nullable PathVersion getCurrentPath() {
     return phase == Phase.ACTIVE ? paths.getLast() : null;
+  }
+
+  /** Returns false if a reroute must wait until the ingress has retired an older path. */
+  public boolean canAddPath() {
+    return paths.size() < MAX_PATHS;
   }
 
   public boolean isSettled() {

@@ -15,6 +15,7 @@ import org.netquorum.reservation.wire.Request;
 /** The progress of one write at the controller that received it. */
 final class PendingWrite {
   final WriteRequest request;
+  final long historyKey;
   final CompletableFuture<Optional<ReservationView>> reply;
   final long arrivalNanos;
   long checkedIndex;
@@ -46,6 +47,7 @@ final class PendingWrite {
       long arrivalNanos,
       long checkedIndex) {
     this.request = request;
+    historyKey = request.computeHistoryKey();
     this.reply = reply;
     this.arrivalNanos = arrivalNanos;
     this.checkedIndex = checkedIndex;
@@ -81,9 +83,9 @@ final class PendingWrite {
               Reason.ALREADY_EXISTS,
               "the match of "
                   + id
-                  + " equals that of reservation \""
-                  + state.findIdWithSameMatch(Objects.requireNonNull(demand))
-                  + "\" on the same source");
+                  + " equals that of "
+                  + describeMatchHolder(state)
+                  + " on the same source");
       case NO_PATH ->
           new NetquorumException(
               Reason.NO_PATH, "there is no path " + describeDemand(state.getInventory()));
@@ -100,6 +102,13 @@ final class PendingWrite {
       case APPLIED, CONFLICT, SUPERSEDED ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };
+  }
+
+  /** The refusal may be that of an earlier attempt, so the holder may have been released since. */
+  private String describeMatchHolder(ReservationStateMachine state) {
+    WriteRequest.Endpoints endpoints = Objects.requireNonNull(request.endpoints());
+    String holderId = state.findIdWithSameMatch(endpoints.resolve(state.getInventory()));
+    return holderId == null ? "another reservation" : "reservation \"" + holderId + "\"";
   }
 
   private String describeDemand(Inventory inventory) {

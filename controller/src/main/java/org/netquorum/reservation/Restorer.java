@@ -121,6 +121,9 @@ final class Restorer implements CommandListener {
 
   private List<Route> planRecord(
       LinkBookings bookings, ReservationRecord record, int controllerCount) {
+    if (!record.canAddPath()) {
+      return List.of();
+    }
     List<Route> candidates =
         planner
             .planPath(

@@ -90,7 +90,9 @@ final class WriteCoordinator implements CommandListener {
   }
 
   void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    PendingWrite earlier = writes.get(request.requestId());
+    PendingWrite write =
+        new PendingWrite(request, reply, scheduler.getNanos(), log.getAppliedIndex());
+    PendingWrite earlier = writes.get(write.historyKey);
     if (earlier != null && !earlier.reply.isDone()) {
       reply.completeExceptionally(
           new NetquorumException(
@@ -110,21 +112,36 @@ final class WriteCoordinator implements CommandListener {
               "this controller has " + writes.size() + " writes in progress; retry later"));
       return;
     }
-    PendingWrite write =
-        new PendingWrite(request, reply, scheduler.getNanos(), log.getAppliedIndex());
     if (pauses.mayHaveBacklog()) {
       write.mayBeDelayed = true;
       write.checkedIndex = pauses.getIndexBeforePause();
     }
     // Attempt numbers continue, so that a result for the earlier call is not taken for this one's.
     write.attempt = earlier == null ? 0 : earlier.attempt;
-    writes.put(request.requestId(), write);
+    writes.put(write.historyKey, write);
     WriteRequest.Endpoints endpoints = request.endpoints();
     if (endpoints == null || endpoints.isKnown(state.getInventory())) {
       startAttempt(write);
     } else {
-      log.read(ReplicatedLog.ALL_KEYS, reply, () -> startAttempt(write));
+      startAfterInventoryRead(write);
     }
+  }
+
+  /** The read has its own future, so that its timeout cannot refuse a write that is proposed. */
+  private void startAfterInventoryRead(PendingWrite write) {
+    CompletableFuture<Boolean> read = new CompletableFuture<>();
+    read.whenComplete((_, failure) -> {
+      if (failure instanceof NetquorumException error) {
+        write.fail(error);
+      }
+    });
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        read,
+        () -> {
+          read.complete(true);
+          startAttempt(write);
+        });
   }
 
   private void startAttempt(PendingWrite write) {
@@ -147,7 +164,7 @@ final class WriteCoordinator implements CommandListener {
         Request.newBuilder()
             .setKind(request.kind())
             .setId(request.id())
-            .setRequestId(request.requestId())
+            .setRequestId(write.historyKey)
             .setAttempt(++write.attempt)
             .setCheckedIndex(write.checkedIndex)
             .setBandwidthMbps(request.bandwidthMbps());
@@ -157,6 +174,10 @@ final class WriteCoordinator implements CommandListener {
     }
     if (demand == null || !needsSearch) {
       propose(write, attempt.build());
+      return;
+    }
+    if (record != null && !record.canAddPath()) {
+      scheduler.schedule(5 * RETRY_NANOS, () -> startAttempt(write));
       return;
     }
     LinkBookings bookings = state.getBookings();
@@ -299,7 +320,8 @@ final class WriteCoordinator implements CommandListener {
     } else if (isRelease
         && (record == null || record.phase() != ReservationRecord.Phase.RELEASED)) {
       log.runWhenVisible(index, () -> finish(write).complete(Optional.empty()));
-    } else if (record == null) {
+    } else if (record == null
+        || (!isRelease && record.createdIndex() > state.getOutcomeIndex(write.historyKey))) {
       write.fail(
           new NetquorumException(
               Reason.NOT_FOUND,
@@ -321,7 +343,7 @@ final class WriteCoordinator implements CommandListener {
   }
 
   private CompletableFuture<Optional<ReservationView>> finish(PendingWrite write) {
-    writes.remove(write.request.requestId(), write);
+    writes.remove(write.historyKey, write);
     return write.reply;
   }
 

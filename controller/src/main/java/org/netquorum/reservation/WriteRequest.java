@@ -7,6 +7,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.Request;
 
 /**
@@ -24,6 +25,37 @@ public record WriteRequest(
     @Nullable Endpoints endpoints,
     boolean waitsForInstall,
     BooleanSupplier isCancelled) {
+  /**
+   * Returns the key of this write in the request history. It covers the body, so writes that share
+   * a {@code requestId} by accident stay distinct. It is stored in the log and must never change.
+   */
+  long computeHistoryKey() {
+    long key =
+        ReservationKeys.hashValues(
+            requestId, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
+    if (endpoints == null) {
+      return key;
+    }
+    key =
+        ReservationKeys.hashValues(
+            key,
+            ReservationKeys.hashId(endpoints.source()),
+            ReservationKeys.hashId(endpoints.destination()),
+            endpoints.maxDelayMicros());
+    TrafficMatch match = endpoints.match();
+    return match == null
+        ? key
+        : ReservationKeys.hashValues(
+            key,
+            match.inPort(),
+            match.vlan(),
+            match.sourceAddress(),
+            match.sourcePrefixLength(),
+            match.destinationAddress(),
+            match.destinationPrefixLength(),
+            match.egressPort());
+  }
+
   /** A {@link Demand} whose switch ids are not resolved yet. */
   public record Endpoints(
       String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {

@@ -83,7 +83,9 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   private void sampleLag(long dueNanos) {
     long nowNanos = getNanos();
-    lagNanos += (Math.min(nowNanos - dueNanos, MAX_LAG_SAMPLE_NANOS) - lagNanos) / 16;
+    long previousNanos = lagNanos;
+    lagNanos =
+        previousNanos + (Math.min(nowNanos - dueNanos, MAX_LAG_SAMPLE_NANOS) - previousNanos) / 16;
     schedule(LAG_SAMPLE_PERIOD_NANOS, () -> sampleLag(nowNanos + LAG_SAMPLE_PERIOD_NANOS));
   }
 

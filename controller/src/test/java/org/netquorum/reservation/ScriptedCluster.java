@@ -1,5 +1,8 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +19,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
@@ -270,6 +275,12 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
       throw (RuntimeException) reply.exceptionNow();
     }
     return reply.resultNow();
+  }
+
+  NetquorumException assertRefused(Reason expected, CompletableFuture<?> reply) {
+    NetquorumException error = assertThrows(NetquorumException.class, () -> await(reply));
+    assertEquals(expected, error.getReason(), error.getMessage());
+    return error;
   }
 
   void advanceMillis(long millis) {

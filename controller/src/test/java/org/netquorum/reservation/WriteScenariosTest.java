@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -27,12 +26,6 @@ class WriteScenariosTest {
   private final ScriptedCluster cluster =
       new ScriptedCluster("a b 1000 10", "a c 300 20", "c b 300 20");
 
-  private NetquorumException assertRefused(Reason expected, CompletableFuture<?> reply) {
-    NetquorumException error = assertThrows(NetquorumException.class, () -> cluster.await(reply));
-    assertEquals(expected, error.getReason(), error.getMessage());
-    return error;
-  }
-
   @Test
   void concurrentRequestsAdmitExactlyAsManyAsFit() {
     var replies =
@@ -43,14 +36,14 @@ class WriteScenariosTest {
     assertEquals(13, replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count());
     replies.stream()
         .filter(CompletableFuture::isCompletedExceptionally)
-        .forEach(reply -> assertRefused(Reason.NO_CAPACITY, reply));
+        .forEach(reply -> cluster.assertRefused(Reason.NO_CAPACITY, reply));
     assertEquals(1000, cluster.getBookedMbps(0));
     assertEquals(300, cluster.getBookedMbps(1));
   }
 
   @Test
   void delayBoundIsInclusive() {
-    assertRefused(
+    cluster.assertRefused(
         Reason.NO_PATH,
         cluster.submit(
             1, Request.Kind.RESERVE, "r", 0, 1, new WriteRequest.Endpoints("a", "b", 9, null)));
@@ -75,7 +68,7 @@ class WriteScenariosTest {
     assertEquals(
         revision,
         cluster.await(cluster.reserve(2, "r", "a", "b", 100)).orElseThrow().record().revision());
-    assertRefused(Reason.ALREADY_EXISTS, cluster.reserve(3, "r", "a", "b", 101));
+    cluster.assertRefused(Reason.ALREADY_EXISTS, cluster.reserve(3, "r", "a", "b", 101));
     assertEquals(100, cluster.getBookedMbps(0));
   }
 
@@ -85,7 +78,8 @@ class WriteScenariosTest {
         new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8));
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "first", 0, 1, endpoints));
     assertTrue(
-        assertRefused(
+        cluster
+            .assertRefused(
                 Reason.ALREADY_EXISTS,
                 cluster.submit(1, Request.Kind.RESERVE, "second", 0, 1, endpoints))
             .getMessage()
@@ -97,7 +91,7 @@ class WriteScenariosTest {
   @Test
   void refusedGrowthKeepsTheReservation() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 900));
-    assertRefused(Reason.NO_CAPACITY, cluster.resize("r", 1100));
+    cluster.assertRefused(Reason.NO_CAPACITY, cluster.resize("r", 1100));
     assertEquals(900, cluster.getBookedMbps(0));
     assertEquals(
         1000, cluster.await(cluster.resize("r", 1000)).orElseThrow().record().bandwidthMbps());
@@ -119,9 +113,9 @@ class WriteScenariosTest {
   @Test
   void delayedAttemptDoesNotBookWhatItsRetryWasRefused() {
     cluster.replicas.getFirst().withholdsProposals = true;
-    assertRefused(Reason.OUTCOME_UNKNOWN, cluster.reserve(1, "r", "a", "b", 800));
+    cluster.assertRefused(Reason.OUTCOME_UNKNOWN, cluster.reserve(1, "r", "a", "b", 800));
     cluster.await(cluster.reserve(2, "other", "a", "b", 800));
-    assertRefused(Reason.NO_CAPACITY, cluster.reserve(2, "r", "a", "b", 800));
+    cluster.assertRefused(Reason.NO_CAPACITY, cluster.reserve(2, "r", "a", "b", 800));
     cluster.await(cluster.release("other"));
     cluster.withheldProposals.forEach(cluster::commit);
     assertNull(cluster.getState().findRecord("r"));
@@ -146,7 +140,7 @@ class WriteScenariosTest {
     cluster.await(cluster.reserve(2, "r", "a", "b", 100));
     cluster.await(cluster.release("r"));
     cluster.pauseMillis(2000);
-    assertRefused(Reason.OVERLOADED, cluster.reserve(1, "r", "a", "b", 100));
+    cluster.assertRefused(Reason.OVERLOADED, cluster.reserve(1, "r", "a", "b", 100));
     cluster.await(cluster.reserve(1, "unrelated", "a", "b", 100));
     cluster.advanceMillis(1000);
     assertNull(cluster.getState().findRecord("r"));
@@ -161,7 +155,7 @@ class WriteScenariosTest {
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     cluster.replicas.getLast().manager.getReader().getReservation("r", read);
     cluster.release("r");
-    assertRefused(Reason.NOT_FOUND, read);
+    cluster.assertRefused(Reason.NOT_FOUND, read);
   }
 
   @Test
@@ -179,7 +173,7 @@ class WriteScenariosTest {
   void attemptsWithOneRequestIdTakeEffectOnce() {
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 12, 0, null));
-    assertRefused(
+    cluster.assertRefused(
         Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     assertNull(cluster.getState().findRecord("r"));
     cluster.await(cluster.reserve(1, "r", "a", "b", 50));
@@ -201,13 +195,13 @@ class WriteScenariosTest {
   @Test
   void controllerWithoutQuorumRefuses() {
     cluster.replicas.getFirst().ready = false;
-    assertRefused(Reason.NO_QUORUM, cluster.reserve(1, "r", "a", "b", 100));
+    cluster.assertRefused(Reason.NO_QUORUM, cluster.reserve(1, "r", "a", "b", 100));
   }
 
   @Test
   void staleLinkThatMightHoldAPathGivesStaleView() {
     cluster.setLinkState(0, LinkState.STALE);
-    assertRefused(Reason.STALE_VIEW, cluster.reserve(1, "r", "a", "b", 500));
+    cluster.assertRefused(Reason.STALE_VIEW, cluster.reserve(1, "r", "a", "b", 500));
   }
 
   @Test
@@ -268,7 +262,7 @@ class WriteScenariosTest {
   void inventoryChangeThatOverbooksIsRefusedWithTheReservationsNamed() {
     cluster.await(cluster.reserve(1, "video", "a", "b", 600));
     NetquorumException error =
-        assertRefused(
+        cluster.assertRefused(
             Reason.NO_CAPACITY,
             cluster.loadTopology(ScriptedCluster.createTopology("a b 500 10", "a c 900 20")));
     assertTrue(error.getMessage().contains("\"video\""), error.getMessage());
@@ -299,7 +293,8 @@ class WriteScenariosTest {
   @Test
   void recabledPortIsRefused() {
     assertTrue(
-        assertRefused(
+        cluster
+            .assertRefused(
                 Reason.INVALID_ARGUMENT,
                 cluster.loadTopology(ScriptedCluster.createTopology("a d 1 1")))
             .getMessage()

@@ -15,8 +15,6 @@ import org.netquorum.reservation.wire.Route;
  * link has free, and only {@link #retire} frees bandwidth or labels.
  */
 final class RecordTransitions {
-  /** Bounds the paths of a record whose ingress confirms nothing. */
-  private static final int MAX_PATHS = 16;
 
   private final RecordStore store;
   private final ReservationTable.Listener listener;
@@ -83,7 +81,7 @@ final class RecordTransitions {
       long bandwidthMbps,
       List<Route> candidates) {
     int[] links = selectCandidate(candidates, bandwidthMbps, record.paths());
-    if (links == null || record.paths().size() >= MAX_PATHS) {
+    if (links == null || !record.canAddPath()) {
       return Outcome.CONFLICT;
     }
     if (lacksLabels(links)) {

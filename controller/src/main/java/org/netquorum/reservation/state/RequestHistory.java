@@ -12,7 +12,9 @@ import org.netquorum.reservation.wire.StoredHistory;
  * tombstones, which stop a delayed attempt from undoing a release or booking what was refused.
  */
 final class RequestHistory {
-  static final int CAPACITY = 1 << 18;
+  /** Covers the client's 15 s of retries at up to 35,000 writes/s. */
+  static final int CAPACITY = 1 << 19;
+
   static final long NO_TOMBSTONE = 0;
   private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -28,6 +30,11 @@ final class RequestHistory {
   @Nullable Outcome findOutcome(long requestId) {
     int position = positionByRequestId.getOrDefault(requestId, -1);
     return position < 0 ? null : OUTCOMES[outcomes[position]];
+  }
+
+  /** Requires that the request has an outcome. */
+  long getOutcomeIndex(long requestId) {
+    return indexes[positionByRequestId.get(requestId)];
   }
 
   /** Returns an upper bound on the index of the key's last tombstone. */

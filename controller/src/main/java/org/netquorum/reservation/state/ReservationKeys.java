@@ -8,9 +8,22 @@ public final class ReservationKeys {
   public static long hashId(String id) {
     long hash = 0;
     for (int index = 0; index < id.length(); index++) {
-      hash = (hash ^ id.charAt(index)) * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> 29;
+      hash = mixValue(hash, id.charAt(index));
     }
     return hash == 0 ? 1 : hash;
+  }
+
+  /** Returns a hash of the sequence, as stable as that of {@link #hashId}. */
+  public static long hashValues(long... values) {
+    long hash = 0;
+    for (long value : values) {
+      hash = mixValue(hash, value);
+    }
+    return hash;
+  }
+
+  private static long mixValue(long hash, long value) {
+    long product = (hash ^ value) * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> 29);
   }
 }

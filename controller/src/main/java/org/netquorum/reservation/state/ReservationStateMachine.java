@@ -197,6 +197,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.history.getTombstoneIndex(ReservationKeys.hashId(id));
   }
 
+  /** Returns the index at which a request that has just been applied first got its outcome. */
+  public long getOutcomeIndex(long requestId) {
+    return state.history.getOutcomeIndex(requestId);
+  }
+
   /** Returns the highest used slot plus 1. */
   public int getSlotLimit() {
     return state.store.getSlotLimit();

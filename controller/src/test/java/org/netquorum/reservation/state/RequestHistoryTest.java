@@ -7,6 +7,15 @@ import org.junit.jupiter.api.Test;
 
 class RequestHistoryTest {
   @Test
+  void outcomeOutlastsTheRetriesOfAClientAtTheReferenceRate() {
+    RequestHistory history = new RequestHistory();
+    for (long index = 1; index <= 15 * 20_000; index++) {
+      history.add(index, RequestHistory.NO_TOMBSTONE, index, Outcome.APPLIED);
+    }
+    assertEquals(Outcome.APPLIED, history.findOutcome(1));
+  }
+
+  @Test
   void evictedTombstoneIsCoveredByTheHorizonAlsoAfterASnapshot() {
     RequestHistory history = new RequestHistory();
     history.add(-1, 77, 5, Outcome.NO_CAPACITY);

@@ -1,0 +1,123 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reason;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.Request;
+
+/** Writes whose attempts are delayed, repeated, or cannot succeed for a long time. */
+class RetryScenariosTest {
+  private static final WriteRequest.Endpoints A_TO_B =
+      new WriteRequest.Endpoints("a", "b", 1000, null);
+
+  // Link 0 is the direct path from a to b; links 1 and 2 are a detour.
+  private final ScriptedCluster cluster =
+      new ScriptedCluster("a b 1000 10", "a c 2000 20", "c b 2000 20");
+
+  @Test
+  void proposedWriteIsNotRefusedByTheTimeoutOfItsInventoryRead() {
+    ScriptedCluster.Replica replica = cluster.replicas.getFirst();
+    replica.withholdsProposals = true;
+    cluster.loadTopology(
+        ScriptedCluster.createTopology("a b 1000 10", "a c 2000 20", "c b 2000 20", "x y 100 1"));
+    cluster.advanceMillis(10);
+    var reply = cluster.reserve(1, "r", "x", "y", 10);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+
+    cluster.assertRefused(Reason.OUTCOME_UNKNOWN, reply);
+    cluster.commit(cluster.withheldProposals.getFirst());
+    assertNotNull(cluster.getState().findRecord("r"));
+  }
+
+  @Test
+  void refusalOfAnEarlierAttemptAnswersARetryThatHasNotStarted() {
+    var endpoints =
+        new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8));
+    cluster.await(cluster.submit(2, Request.Kind.RESERVE, "first", 0, 1, endpoints));
+    ScriptedCluster.Replica replica = cluster.replicas.getFirst();
+    replica.withholdsProposals = true;
+    cluster.assertRefused(
+        Reason.OUTCOME_UNKNOWN, cluster.submit(1, Request.Kind.RESERVE, "r", 11, 1, endpoints));
+
+    replica.ready = false;
+    var retry = cluster.submit(1, Request.Kind.RESERVE, "r", 11, 1, endpoints);
+    cluster.commit(cluster.withheldProposals.getFirst());
+
+    assertTrue(
+        cluster.assertRefused(Reason.ALREADY_EXISTS, retry).getMessage().contains("\"first\""));
+  }
+
+  @Test
+  void requestIdOfAnotherWriteDoesNotSuppressThisOne() {
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 1, 100, A_TO_B));
+    cluster.await(cluster.submit(1, Request.Kind.RESIZE, "r", 1, 200, null));
+    assertEquals(200, cluster.getState().findRecord("r").bandwidthMbps());
+
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "other", 1, 100, A_TO_B));
+    cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 1, 0, null));
+    assertNull(cluster.getState().findRecord("r"));
+    assertEquals(100, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void retryDoesNotReturnALaterReservationWithTheSameId() {
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    cluster.await(cluster.release("r"));
+    cluster.await(cluster.reserve(2, "r", "c", "a", 5));
+
+    cluster.assertRefused(
+        Reason.OUTCOME_UNKNOWN, cluster.submit(3, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+  }
+
+  @Test
+  void brokenRecordAtThePathLimitBecomesDownAndStopsProposing() {
+    createUnconfirmedPaths();
+    cluster.setLinkState(0, LinkState.UP);
+    cluster.setLinkState(1, LinkState.DOWN);
+    long firstIndex = cluster.getState().getLastIndex();
+    cluster.advanceMillis(3000);
+
+    assertEquals(ReservationRecord.Phase.DOWN, cluster.getState().findRecord("r").phase());
+    assertTrue(cluster.getState().getLastIndex() - firstIndex < 10);
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(2000);
+    assertEquals(List.of(100L, 0L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+  }
+
+  @Test
+  void resizeAtThePathLimitWaitsForARetirementWithoutProposing() {
+    createUnconfirmedPaths();
+    cluster.setLinkState(0, LinkState.UP);
+    cluster.reserve(1, "large", "a", "c", 1900);
+    cluster.advanceMillis(100);
+    long firstIndex = cluster.getState().getLastIndex();
+    var reply = cluster.resize("r", 200);
+    cluster.advanceMillis(2000);
+    assertTrue(cluster.getState().getLastIndex() - firstIndex < 10);
+
+    cluster.confirmsIngress = true;
+    assertEquals(200, cluster.await(reply).orElseThrow().record().bandwidthMbps());
+  }
+
+  /** Reroutes "r" until it has 16 paths, of which the current one is the detour. */
+  private void createUnconfirmedPaths() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.advanceMillis(100);
+    cluster.confirmsIngress = false;
+    for (int failure = 0; failure < 15; failure++) {
+      cluster.setLinkState(failure % 2, LinkState.DOWN);
+      cluster.setLinkState(1 - failure % 2, LinkState.UP);
+      cluster.advanceMillis(100);
+    }
+    assertEquals(16, cluster.getState().findRecord("r").paths().size());
+  }
+}
