@@ -7,18 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.PathVersion;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
 /** Random writes, failures and delayed duplicates, with bookings compared to a naive recount. */
@@ -67,7 +60,7 @@ class RandomWorkloadTest {
         }
       }
       cluster.advanceMillis(random.nextInt(8));
-      checkBookings(cluster.getState());
+      new ExactBookings().check(cluster.getState());
       maxCount = Math.max(maxCount, cluster.getState().getCounts().total());
       if (step % 500 == 0) {
         cluster
@@ -87,7 +80,7 @@ class RandomWorkloadTest {
     cluster.advanceMillis(10_000);
     IntStream.range(0, 40).forEach(index -> cluster.release("r" + index));
     cluster.advanceMillis(3000);
-    checkBookings(cluster.getState());
+    new ExactBookings().check(cluster.getState());
     assertEquals(0, cluster.getState().getSlotLimit());
   }
 
@@ -95,28 +88,5 @@ class RandomWorkloadTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     state.captureSnapshot().writeTo(output);
     return output.toByteArray();
-  }
-
-  private static void checkBookings(ReservationStateMachine state) {
-    long[] expectedMbps = new long[state.getInventory().getDirectedLinkCount()];
-    Set<List<Integer>> labels = new HashSet<>();
-    for (ReservationRecord record : state.copyRecords()) {
-      Map<Integer, Long> largestMbps = new HashMap<>();
-      for (PathVersion path : record == null ? List.<PathVersion>of() : record.paths()) {
-        assertEquals(record.demand().source(), state.getInventory().getSource(path.links()[0]));
-        assertEquals(
-            record.demand().destination(),
-            state.getInventory().getTarget(path.links()[path.links().length - 1]));
-        for (int hop = 0; hop < path.links().length; hop++) {
-          largestMbps.merge(path.links()[hop], path.bookedMbps(), Math::max);
-          assertTrue(labels.add(List.of(path.links()[hop], path.labels()[hop])));
-        }
-      }
-      largestMbps.forEach((link, mbps) -> expectedMbps[link] += mbps);
-    }
-    for (int link = 0; link < expectedMbps.length; link++) {
-      assertEquals(expectedMbps[link], state.getBookings().getBookedMbps(link));
-      assertTrue(expectedMbps[link] <= state.getInventory().getCapacityMbps(link));
-    }
   }
 }

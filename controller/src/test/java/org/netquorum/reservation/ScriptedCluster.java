@@ -7,13 +7,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,12 +21,10 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
@@ -40,21 +34,16 @@ import org.netquorum.routing.PathFinders;
  * Reservation managers in simulated time, over an ideal log. A test decides when proposals arrive,
  * when entries are visible, which links fail and whether ingress switches confirm.
  */
-final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
-  record Task(long dueNanos, long sequence, Runnable action) {}
+final class ScriptedCluster {
 
   final List<Replica> replicas = new ArrayList<>();
   final List<ByteString> withheldProposals = new ArrayList<>();
   boolean confirmsIngress = true;
   long visibleLimit = Long.MAX_VALUE;
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
-  private final Map<Integer, LinkState> linkStates = new HashMap<>();
-  private long nowNanos;
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ScriptedLinks linkStates = new ScriptedLinks();
   private long sequence;
   private long lastIndex;
-  private long changeCount;
 
   final class Replica implements ReplicatedLog {
     final int id;
@@ -71,7 +60,7 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
           new PeerChannel() {
             @Override
             public void send(int controllerId, byte[] message) {
-              execute(() -> {
+              scheduler.execute(() -> {
                 try {
                   replicas.get(controllerId - 1).receiver.receive(id, message);
                 } catch (IOException e) {
@@ -85,16 +74,16 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
               receiver = value;
             }
           };
-      ScriptedCluster cluster = ScriptedCluster.this;
+
       manager =
           new ReservationManager(
               this,
               state,
-              cluster,
+              scheduler,
               channel,
-              cluster,
-              new ReservationManager.Routing(PathFinders::createUnindexed, cluster, cluster),
-              cluster,
+              linkStates,
+              new ReservationManager.Routing(PathFinders::createUnindexed, linkStates, scheduler),
+              scheduler,
               new Random(id));
     }
 
@@ -140,14 +129,14 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
       if (withholdsProposals) {
         withheldProposals.add(command);
       } else {
-        schedule(5_000_000, () -> commit(command));
+        scheduler.schedule(5_000_000, () -> commit(command));
       }
       return Admission.ACCEPTED;
     }
 
     @Override
     public void read(StateClass stateClass, long key, ReadCallback callback) {
-      execute(() -> callback.onComplete(ready));
+      scheduler.execute(() -> callback.onComplete(ready));
     }
 
     @Override
@@ -155,7 +144,7 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
       if (index <= getVisibleIndex(stateClass)) {
         action.run();
       } else {
-        schedule(1_000_000, () -> runWhenVisible(stateClass, index, action));
+        scheduler.schedule(1_000_000, () -> runWhenVisible(stateClass, index, action));
       }
     }
 
@@ -170,7 +159,7 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
     for (int id = 1; id <= 3; id++) {
       replicas.add(new Replica(id));
     }
-    repeat(10_000_000, this::confirmIngresses);
+    scheduler.repeat(10_000_000, this::confirmIngresses);
     await(loadTopology(createTopology(links)));
   }
 
@@ -284,67 +273,20 @@ final class ScriptedCluster implements Scheduler, LinkStateTable, PeerHealth {
   }
 
   void advanceMillis(long millis) {
-    long endNanos = nowNanos + millis * 1_000_000;
-    while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
-      Task task = tasks.remove();
-      nowNanos = Math.max(nowNanos, task.dueNanos());
-      task.action().run();
-    }
-    nowNanos = endNanos;
+    scheduler.advanceMillis(millis);
   }
 
   /** Advances the clock without running any task. */
   void pauseMillis(long millis) {
-    nowNanos += millis * 1_000_000;
+    scheduler.skipMillis(millis);
   }
 
   void setLinkState(int linkIndex, LinkState state) {
-    linkStates.put(linkIndex, state);
-    changeCount++;
+    linkStates.setLinkState(linkIndex, state);
   }
 
   /** Returns the bandwidth booked from source to target on the link with this index. */
   long getBookedMbps(int linkIndex) {
     return getState().getBookings().getBookedMbps(2 * linkIndex);
-  }
-
-  @Override
-  public long getNanos() {
-    return nowNanos;
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
-  }
-
-  @Override
-  public void schedule(long delayNanos, Runnable task) {
-    tasks.add(new Task(nowNanos + delayNanos, ++sequence, task));
-  }
-
-  @Override
-  public LinkState getState(int directedLink) {
-    return linkStates.getOrDefault(directedLink / 2, LinkState.UP);
-  }
-
-  @Override
-  public long getChangeCount() {
-    return changeCount;
-  }
-
-  @Override
-  public boolean isCurrent() {
-    return true;
-  }
-
-  @Override
-  public boolean isAlive(int controllerId) {
-    return true;
-  }
-
-  @Override
-  public long getRoundTripNanos(int controllerId) {
-    return 0;
   }
 }

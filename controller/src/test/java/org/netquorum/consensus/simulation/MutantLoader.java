@@ -1,28 +1,34 @@
 package org.netquorum.consensus.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 
-/** Loads the consensus classes and their tests afresh, with one edit compiled into one class. */
-final class MutantLoader extends ClassLoader {
-  private static final String PACKAGE_PREFIX = "org.netquorum.consensus.";
+/** Loads the protocol classes and their tests afresh, with one edit compiled into one class. */
+public final class MutantLoader extends ClassLoader {
+  private static final Pattern RELOADED_CLASSES =
+      Pattern.compile("org\\.netquorum\\.(consensus|reservation)\\.(?!wire\\.).*");
 
   private final Path outputDirectory;
 
-  /** {@code original} must occur exactly once in the class's source; whitespace is ignored. */
-  MutantLoader(String className, String original, String replacement, Path outputDirectory)
+  /**
+   * @param className the path of the source file below {@code org/netquorum}, without its extension
+   * @param original occurs exactly once in that file; whitespace is ignored
+   */
+  public MutantLoader(String className, String original, String replacement, Path outputDirectory)
       throws IOException {
     super(MutantLoader.class.getClassLoader());
     this.outputDirectory = outputDirectory;
     Path sourceDirectory =
-        Path.of(
-            System.getProperty("netquorum.home"),
-            "controller/src/main/java/org/netquorum/consensus");
+        Path.of(System.getProperty("netquorum.home"), "controller/src/main/java/org/netquorum");
     String pattern =
         original
             .replace(" ", "")
@@ -35,7 +41,7 @@ final class MutantLoader extends ClassLoader {
       throw new IllegalArgumentException(
           "\"%s\" occurs %d times in %s".formatted(original, parts.length - 1, className));
     }
-    Path source = outputDirectory.resolve(className + ".java");
+    Path source = outputDirectory.resolve(Path.of(className).getFileName() + ".java");
     Files.writeString(source, String.join(replacement, parts));
     String[] arguments = {
       "-proc:none",
@@ -50,9 +56,27 @@ final class MutantLoader extends ClassLoader {
     }
   }
 
+  /** Runs a test method on the mutant, and asserts that it fails with a matching message. */
+  public void assertTestFails(String testClassName, String methodName, String messagePattern)
+      throws ReflectiveOperationException {
+    Class<?> testClass = loadClass(testClassName);
+    var constructor = testClass.getDeclaredConstructor();
+    var method = testClass.getDeclaredMethod(methodName);
+    constructor.setAccessible(true);
+    method.setAccessible(true);
+    Object test = constructor.newInstance();
+
+    Throwable failure =
+        assertThrows(InvocationTargetException.class, () -> method.invoke(test)).getCause();
+    assertTrue(
+        failure instanceof AssertionError
+            && failure.getMessage().matches("(?s).*(" + messagePattern + ").*"),
+        failure.toString());
+  }
+
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!name.startsWith(PACKAGE_PREFIX) || name.startsWith(PACKAGE_PREFIX + "wire.")) {
+    if (!RELOADED_CLASSES.matcher(name).matches()) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

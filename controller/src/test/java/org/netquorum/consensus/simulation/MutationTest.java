@@ -1,10 +1,6 @@
 package org.netquorum.consensus.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,20 +86,8 @@ class MutationTest {
       @TempDir Path outputDirectory)
       throws IOException, ReflectiveOperationException {
     String[] nameParts = testName.split("\\.", 2);
-    Class<?> testClass =
-        new MutantLoader(className, original, replacement, outputDirectory)
-            .loadClass(getClass().getPackageName() + "." + nameParts[0]);
-    var constructor = testClass.getDeclaredConstructor();
-    var method = testClass.getDeclaredMethod(nameParts[1]);
-    constructor.setAccessible(true);
-    method.setAccessible(true);
-    Object test = constructor.newInstance();
-
-    Throwable failure =
-        assertThrows(InvocationTargetException.class, () -> method.invoke(test), bug).getCause();
-    assertTrue(
-        failure instanceof AssertionError
-            && failure.getMessage().matches("(?s).*(" + expectedMessagePattern + ").*"),
-        failure.toString());
+    new MutantLoader("consensus/" + className, original, replacement, outputDirectory)
+        .assertTestFails(
+            getClass().getPackageName() + "." + nameParts[0], nameParts[1], expectedMessagePattern);
   }
 }

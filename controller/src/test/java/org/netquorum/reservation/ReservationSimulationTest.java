@@ -1,0 +1,79 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.Reason;
+import org.netquorum.consensus.simulation.MutantLoader;
+import org.netquorum.consensus.simulation.Simulation;
+
+/**
+ * Reservations on the real log under simulated faults. {@code -Dnetquorum.seedCount} runs more
+ * seeds.
+ */
+class ReservationSimulationTest {
+  @Test
+  void fixedSeedsKeepEveryInvariantAndRecover() {
+    int acknowledgedCount = 0;
+    int refusedCount = 0;
+    int unknownCount = 0;
+    for (int seed = 0; seed < Integer.getInteger("netquorum.seedCount", 40); seed++) {
+      int currentSeed = seed;
+      ReservationWorkload workload = new ReservationWorkload();
+      assertDoesNotThrow(
+          () -> Simulation.runSeed(currentSeed, 3 + currentSeed % 3, workload), "seed " + seed);
+      acknowledgedCount += workload.getAcknowledgedCount();
+      refusedCount += workload.getErrorCount(Reason.NO_CAPACITY);
+      unknownCount += workload.getErrorCount(Reason.OUTCOME_UNKNOWN);
+    }
+    assertTrue(
+        acknowledgedCount > 1000 && refusedCount > 100 && unknownCount > 100,
+        "%d acknowledged, %d refused, %d unknown"
+            .formatted(acknowledgedCount, refusedCount, unknownCount));
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    assertEquals(
+        Simulation.runSeed(7, 3, new ReservationWorkload()),
+        Simulation.runSeed(7, 3, new ReservationWorkload()));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          book a path without checking it ~ state/RecordTransitions \
+          ~ store.getBookings().hasCapacity(links, bandwidthMbps, heldPaths) ~ true ~ ExactBookings
+          omit label cursors from snapshots ~ state/LabelAllocator \
+          ~ cursors = stored; ~ return; ~ EqualReplicas|ExactBookings
+          apply a command only at its origin ~ state/ReservationStateMachine \
+          ~ !hasCurrentInventory || ~ originId != localId || ~ EqualReplicas
+          refuse a write that may still apply ~ PendingWrite \
+          ~ unresolvedCount == 0 && !decided ~ true ~ its refusal
+          apply every attempt of a request ~ state/RequestRules \
+          ~ earlier != null ~ false ~ TruthfulReplies
+          read without a quorum ~ ReservationLog \
+          ~ if (confirmed) ~ if (true) ~ missed the write
+          """)
+  void reservationBugIsCaught(
+      String bug,
+      String className,
+      String original,
+      String replacement,
+      String expectedMessagePattern,
+      @TempDir Path outputDirectory)
+      throws IOException, ReflectiveOperationException {
+    new MutantLoader("reservation/" + className, original, replacement, outputDirectory)
+        .assertTestFails(
+            getClass().getName(), "fixedSeedsKeepEveryInvariantAndRecover", expectedMessagePattern);
+  }
+}

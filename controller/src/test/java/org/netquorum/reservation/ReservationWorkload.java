@@ -1,0 +1,285 @@
+package org.netquorum.reservation;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.simulation.RegisterWorkload;
+import org.netquorum.consensus.simulation.SimulatedController;
+import org.netquorum.consensus.simulation.Workload;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.netquorum.reservation.TruthfulReplies.Write;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.routing.PathFinders;
+
+/**
+ * Runs the real reservation classes on the simulated log, with retries, link failures and inventory
+ * changes.
+ */
+final class ReservationWorkload implements Workload {
+  private static final int SWITCH_COUNT = 6;
+  private static final int LINK_COUNT = 2 * SWITCH_COUNT;
+  private static final Set<Reason> TRANSIENT_REASONS =
+      Set.of(Reason.NO_QUORUM, Reason.OVERLOADED, Reason.STALE_VIEW);
+
+  /** Loses every install notice, so that replies depend on the logged retirements. */
+  private static final class LossyChannel implements PeerChannel {
+    @Override
+    public void send(int controllerId, byte[] message) {}
+
+    @Override
+    public void setReceiver(Receiver receiver) {}
+  }
+
+  private final RegisterWorkload ownershipWorkload = new RegisterWorkload();
+  private final EqualReplicas equalReplicas = new EqualReplicas();
+  private final TruthfulReplies replies = new TruthfulReplies();
+  private final ScriptedLinks links = new ScriptedLinks();
+  private final Map<Integer, ReservationManager> managersById = new HashMap<>();
+  private final Set<Write> startedWrites = new HashSet<>();
+  private final List<String> unreleasedIds = new ArrayList<>();
+  private final List<WriteRequest> unknownRequests = new ArrayList<>();
+  private final Map<Reason, Integer> errorCounts = new EnumMap<>(Reason.class);
+  private boolean hasInventory;
+  private int acknowledgedCount;
+
+  int getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  int getErrorCount(Reason reason) {
+    return errorCounts.getOrDefault(reason, 0);
+  }
+
+  @Override
+  public List<StateMachine> createStateMachines(SimulatedController controller) {
+    ReservationStateMachine state = new ReservationStateMachine(controller.getId());
+    state.addListener(replies);
+    Scheduler thread = controller.getThread();
+    Executor pool = task -> thread.schedule(500_000, task);
+    ReplicatedLog log = controller.getLog();
+    ReservationManager manager =
+        new ReservationManager(
+            log,
+            state,
+            thread,
+            new LossyChannel(),
+            links,
+            new ReservationManager.Routing(PathFinders::createUnindexed, links, pool),
+            pool,
+            new SplittableRandom(log.getIncarnation()));
+    managersById.put(controller.getId(), manager);
+    thread.repeat(150_000_000, () -> confirmIngresses(log, state, manager));
+    return List.of(addChecks(state), ownershipWorkload.createStateMachines(controller).getLast());
+  }
+
+  private static void confirmIngresses(
+      ReplicatedLog log, ReservationStateMachine state, ReservationManager manager) {
+    for (ReservationRecord record : state.copyRecords()) {
+      if (record != null
+          && !record.isSettled()
+          && record.revision() <= log.getVisibleIndex(StateClass.RESERVATION)) {
+        manager.getInstallListener().onIngressConfirmed(record.slot(), record.revision());
+      }
+    }
+  }
+
+  private StateMachine addChecks(ReservationStateMachine state) {
+    return new StateMachine() {
+      @Override
+      public void apply(long index, ByteString command) {
+        state.apply(index, command);
+        equalReplicas.check(index, state);
+        new ExactBookings().check(state);
+      }
+
+      @Override
+      public Snapshot captureSnapshot() {
+        return state.captureSnapshot();
+      }
+
+      @Override
+      public Runnable readSnapshot(InputStream input) throws IOException {
+        return state.readSnapshot(input);
+      }
+    };
+  }
+
+  @Override
+  public void startOperation(SimulatedController controller, RandomGenerator random) {
+    ReservationManager manager = managersById.get(controller.getId());
+    int percentile = random.nextInt(100);
+    if (percentile < (hasInventory ? 2 : 50)) {
+      loadTopology(manager, random);
+    } else if (percentile < 8) {
+      List<LinkState> states = List.of(LinkState.DOWN, LinkState.STALE, LinkState.UNREACHABLE);
+      links.setLinkState(
+          random.nextInt(LINK_COUNT),
+          random.nextInt(4) > 0 ? LinkState.UP : states.get(random.nextInt(states.size())));
+    } else if (percentile < 20 && !unknownRequests.isEmpty()) {
+      submitRequest(manager, unknownRequests.remove(random.nextInt(unknownRequests.size())), true);
+    } else if (percentile < 45 || unreleasedIds.size() < 10) {
+      String id = "r" + startedWrites.size();
+      unreleasedIds.add(id);
+      startWrite(manager, new Write(Request.Kind.RESERVE, id, random.nextInt(1, 200)), random);
+    } else if (percentile < 60) {
+      String id = unreleasedIds.remove(random.nextInt(unreleasedIds.size()));
+      startWrite(manager, new Write(Request.Kind.RELEASE, id, 0), random);
+    } else {
+      String id = unreleasedIds.get(random.nextInt(unreleasedIds.size()));
+      if (percentile < 80) {
+        // The range excludes the initial bandwidths, so that every resize changes the record.
+        startWrite(manager, new Write(Request.Kind.RESIZE, id, random.nextInt(200, 500)), random);
+      } else {
+        startRead(manager, id);
+      }
+    }
+  }
+
+  @Override
+  public BooleanSupplier startFinalOperations(SimulatedController controller) {
+    ReservationManager manager = managersById.get(controller.getId());
+    List<BooleanSupplier> results = new ArrayList<>();
+    replies.listAcknowledgedIds().forEach(id -> results.add(startRead(manager, id)));
+    CompletableFuture<Inventory> load = loadTopology(manager, new SplittableRandom(0));
+    results.add(() ->
+        load.state() == CompletableFuture.State.SUCCESS || getReason(load) == Reason.NO_CAPACITY);
+    return () -> results.stream().allMatch(BooleanSupplier::getAsBoolean);
+  }
+
+  private CompletableFuture<Inventory> loadTopology(
+      ReservationManager manager, RandomGenerator random) {
+    Topology topology =
+        ScriptedCluster.createTopology(
+            IntStream.range(0, LINK_COUNT)
+                .mapToObj(index ->
+                    "s%d s%d %d %d"
+                        .formatted(
+                            index % SWITCH_COUNT,
+                            (index + 1 + index / SWITCH_COUNT) % SWITCH_COUNT,
+                            random.nextInt(450, 600),
+                            random.nextInt(1, 20)))
+                .toArray(String[]::new));
+    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+    reply.thenRun(() -> hasInventory = true);
+    manager.getInventoryLoader().loadTopology(topology, reply);
+    return reply;
+  }
+
+  private void startWrite(ReservationManager manager, Write write, RandomGenerator random) {
+    int source = random.nextInt(SWITCH_COUNT);
+    int destination = (source + random.nextInt(1, SWITCH_COUNT)) % SWITCH_COUNT;
+    var endpoints =
+        new WriteRequest.Endpoints("s" + source, "s" + destination, random.nextInt(15, 100), null);
+    if (startedWrites.add(write)) {
+      submitRequest(
+          manager,
+          new WriteRequest(
+              write.kind(),
+              write.id(),
+              startedWrites.size(),
+              write.bandwidthMbps(),
+              write.kind() == Request.Kind.RESERVE ? endpoints : null,
+              random.nextBoolean(),
+              () -> false),
+          false);
+    }
+  }
+
+  private void submitRequest(ReservationManager manager, WriteRequest request, boolean isRetry) {
+    Write write = new Write(request.kind(), request.id(), request.bandwidthMbps());
+    // A caller may retry at any time, also while its first attempt is in progress.
+    boolean retriesEarly = !isRetry && request.requestId() % 4 == 0;
+    if (retriesEarly) {
+      unknownRequests.add(request);
+    }
+    manager.submitWrite(
+        request,
+        createReply(reply -> {
+          Reason reason = getReason(reply);
+          if (reason == null) {
+            acknowledgedCount++;
+            replies.recordAcknowledgement(write);
+            return;
+          }
+          errorCounts.merge(reason, 1, Integer::sum);
+          boolean isLogged =
+              !TRANSIENT_REASONS.contains(reason) && reason != Reason.INVALID_ARGUMENT;
+          if (reason == Reason.OUTCOME_UNKNOWN || (!isLogged && (isRetry || retriesEarly))) {
+            unknownRequests.add(request);
+          } else {
+            replies.recordRefusal(write);
+          }
+        }));
+  }
+
+  /** Returns whether the read has got an answer. */
+  private BooleanSupplier startRead(ReservationManager manager, String id) {
+    Consumer<ReservationRecord> check = replies.beginRead(id);
+    boolean[] isAnswered = {false};
+    manager
+        .getReader()
+        .getReservation(
+            id,
+            createReply(reply -> {
+              Reason reason = getReason(reply);
+              isAnswered[0] = reason == null || reason == Reason.NOT_FOUND;
+              if (isAnswered[0]) {
+                check.accept(reason == null ? reply.resultNow().record() : null);
+              }
+            }));
+    return () -> isAnswered[0];
+  }
+
+  private static Reason getReason(CompletableFuture<?> reply) {
+    return reply.isCompletedExceptionally()
+        ? ((NetquorumException) reply.exceptionNow()).getReason()
+        : null;
+  }
+
+  /** Unlike {@code whenComplete}, this lets a violation in {@code onReply} end the simulation. */
+  private static <T> CompletableFuture<T> createReply(Consumer<CompletableFuture<T>> onReply) {
+    return new CompletableFuture<>() {
+      @Override
+      public boolean complete(T value) {
+        return notifyIf(super.complete(value));
+      }
+
+      @Override
+      public boolean completeExceptionally(Throwable error) {
+        return notifyIf(super.completeExceptionally(error));
+      }
+
+      private boolean notifyIf(boolean isCompletedNow) {
+        if (isCompletedNow) {
+          onReply.accept(this);
+        }
+        return isCompletedNow;
+      }
+    };
+  }
+}

@@ -1,0 +1,43 @@
+package org.netquorum.reservation;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PeerHealth;
+
+/** Link states that a test sets, and a failure detector that suspects nobody. */
+final class ScriptedLinks implements LinkStateTable, PeerHealth {
+  private final Map<Integer, LinkState> linkStates = new HashMap<>();
+  private long changeCount;
+
+  void setLinkState(int linkIndex, LinkState state) {
+    linkStates.put(linkIndex, state);
+    changeCount++;
+  }
+
+  @Override
+  public LinkState getState(int directedLink) {
+    return linkStates.getOrDefault(directedLink / 2, LinkState.UP);
+  }
+
+  @Override
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public boolean isAlive(int controllerId) {
+    return true;
+  }
+
+  @Override
+  public long getRoundTripNanos(int controllerId) {
+    return 0;
+  }
+}
