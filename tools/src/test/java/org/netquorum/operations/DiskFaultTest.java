@@ -22,7 +22,9 @@ class DiskFaultTest extends ClusterUnderLoad {
             """
             set -e
             data=$1; shift
-            mv "$data" "$data.old" && mkdir "$data" && mount -t tmpfs -o size=64m tmpfs "$data"
+            mv "$data" "$data.old"
+            mkdir "$data"
+            mount -t tmpfs -o size=64m tmpfs "$data"
             cp -a "$data.old"/. "$data"
             "$@" &
             read -r line
