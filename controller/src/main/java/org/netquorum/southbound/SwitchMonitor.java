@@ -50,7 +50,7 @@ final class SwitchMonitor {
   private final OwnedSwitch owned;
   private final int switchIndex;
   private final SwitchSession session;
-  private final Map<Integer, Boolean> upByPort = new HashMap<>();
+  private final Map<Integer, Port> portsByNumber = new HashMap<>();
   private final IntArrayList polledPorts = new IntArrayList();
   private final LongArrayList polledBytes = new LongArrayList();
 
@@ -59,6 +59,9 @@ final class SwitchMonitor {
 
   /** Whether the observer has the port list, and has not been told of silence since. */
   private boolean reporting;
+
+  /** Whether the switch has set OFPPS_LIVE on any port. Its absence then means a failed link. */
+  private boolean reportsLiveness;
 
   private boolean unreachable;
   private int silentTicks;
@@ -86,7 +89,7 @@ final class SwitchMonitor {
 
   void startReporting() {
     fenced = true;
-    upByPort.clear();
+    portsByNumber.clear();
     portsNanos = context.scheduler().getNanos();
     portsXid = session.sendNow(Request.PORTS);
   }
@@ -180,34 +183,47 @@ final class SwitchMonitor {
     } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
       session.close("the switch refused to list its ports with " + error);
     }
-    if (Math.max(upByPort.size(), polledPorts.size()) > MAX_PORT_COUNT) {
+    if (Math.max(portsByNumber.size(), polledPorts.size()) > MAX_PORT_COUNT) {
       session.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
     }
   }
 
   private void onPortStatus(SwitchMessage.PortStatus status) {
     Port port = status.port();
+    if (port.live() && !reportsLiveness) {
+      reportsLiveness = true;
+      if (reporting) {
+        portsByNumber.values().stream()
+            .filter(other -> other.up() && other.number() != port.number())
+            .forEach(other -> observer.onPortChanged(switchIndex, other.number(), false));
+      }
+    }
     if (port.isReserved()) {
       return;
     }
-    int portCount = upByPort.size();
+    int portCount = portsByNumber.size();
     if (status.deleted()) {
-      upByPort.remove(port.number());
+      portsByNumber.remove(port.number());
     } else {
-      upByPort.put(port.number(), port.up());
+      portsByNumber.put(port.number(), port);
     }
-    if (upByPort.size() != portCount) {
+    if (portsByNumber.size() != portCount) {
       checkedInventory = null;
     }
     if (reporting) {
-      observer.onPortChanged(switchIndex, port.number(), port.up());
+      observer.onPortChanged(switchIndex, port.number(), isUsable(port));
     }
+  }
+
+  private boolean isUsable(Port port) {
+    return port.up() && (port.live() || !reportsLiveness);
   }
 
   private void onPorts(SwitchMessage.Ports part) {
     for (Port port : part.ports()) {
+      reportsLiveness |= port.live();
       if (!port.isReserved()) {
-        upByPort.put(port.number(), port.up());
+        portsByNumber.put(port.number(), port);
       }
     }
     if (part.last()) {
@@ -216,9 +232,9 @@ final class SwitchMonitor {
       vouchedNanos = portsNanos;
       checkedInventory = null;
       int[] upPorts =
-          upByPort.entrySet().stream()
-              .filter(Map.Entry::getValue)
-              .mapToInt(Map.Entry::getKey)
+          portsByNumber.values().stream()
+              .filter(this::isUsable)
+              .mapToInt(Port::number)
               .sorted()
               .toArray();
       observer.onPortsRead(switchIndex, owned.getEpoch(), upPorts, portsNanos);
@@ -248,10 +264,10 @@ final class SwitchMonitor {
     for (int link : inventory.getOutgoingLinks(switchIndex)) {
       linkPorts.add(inventory.getSourcePort(link));
     }
-    IntStream missingPorts = linkPorts.intStream().filter(port -> !upByPort.containsKey(port));
+    IntStream missingPorts = linkPorts.intStream().filter(port -> !portsByNumber.containsKey(port));
     reportPorts(Problems.Kind.MISSING_PORTS, "lacks ports that the inventory lists", missingPorts);
     IntStream unknownPorts =
-        upByPort.keySet().stream()
+        portsByNumber.keySet().stream()
             .mapToInt(Integer::intValue)
             .filter(port -> !linkPorts.contains(port) && !owned.getRules().isAccessPort(port));
     boolean reported =

@@ -87,7 +87,11 @@ final class FakeSwitch {
 
   void setPortUp(int port, boolean up) {
     upByPort.put(port, up);
-    connections.forEach(c -> c.reply(0, new SwitchMessage.PortStatus(new Port(port, up), false)));
+    sendPortStatus(new Port(port, up));
+  }
+
+  void sendPortStatus(Port port) {
+    connections.forEach(c -> c.reply(0, new SwitchMessage.PortStatus(port, false)));
   }
 
   void setSilent(boolean silent) {

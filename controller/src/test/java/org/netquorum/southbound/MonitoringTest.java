@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.southbound.openflow.SwitchMessage.Port;
 
 /** All durations are in virtual time. Controller 3 owns only switch 2. */
 class MonitoringTest {
@@ -148,5 +149,15 @@ class MonitoringTest {
     empty.time.advanceMillis(100);
     assertEquals(List.of(), controller.southbound.getProblems());
     assertEquals(Set.of(4), controller.connectedSwitches);
+  }
+
+  @Test
+  void portWithoutTheLiveBitIsDownOnceTheSwitchUsesThatBit() {
+    monitored.sendPortStatus(new Port(1, true, true));
+    assertEquals(
+        Set.of("port 2:1 up", "port 2:2 down", "port 2:4 down", "port 2:5 down"),
+        Set.copyOf(takeObservations(10)));
+    monitored.sendPortStatus(new Port(1, true, false));
+    assertEquals(List.of("port 2:1 down"), takeObservations(10));
   }
 }

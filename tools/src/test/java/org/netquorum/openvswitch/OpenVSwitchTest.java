@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
@@ -146,11 +148,16 @@ class OpenVSwitchTest {
         deliveredBits > 0 && deliveredBits <= allowedBits, deliveredBits + " of " + allowedBits);
   }
 
-  @Test
-  void linkFailureReroutesPackets() {
+  @ParameterizedTest
+  @CsvSource({
+    "ip link set s2-2 down, ip link set s2-2 up",
+    "ovs-ofctl -O OpenFlow13 mod-port s2 2 no-forward, ovs-ofctl -O OpenFlow13 mod-port s2 2 forward",
+    "ovs-vsctl set interface s2-2 bfd:enable=true, ovs-vsctl clear interface s2-2 bfd"
+  })
+  void linkFailureReroutesPackets(String failureCommand, String repairCommand) {
     client.reserve(createRequest("rerouted", 100).setMatch(TO_H2).build());
     assertDelivery("h2", H2_ADDRESS, UNTAGGED_UDP_PORT);
-    network.run(SWITCHES, "ip link set s2-2 down");
+    network.run(SWITCHES, failureCommand);
     try {
       waitUntil(
           "the reservation is installed on the detour",
@@ -162,7 +169,7 @@ class OpenVSwitchTest {
       assertDelivery("h2", H2_ADDRESS, UNTAGGED_UDP_PORT);
       waitUntil("the old path has no rule", () -> listRules("s2").isEmpty());
     } finally {
-      network.run(SWITCHES, "ip link set s2-2 up");
+      network.run(SWITCHES, repairCommand);
     }
   }
 

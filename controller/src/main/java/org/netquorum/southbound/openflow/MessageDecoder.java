@@ -29,6 +29,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.CorruptedFrameException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
@@ -41,6 +42,15 @@ final class MessageDecoder {
   private static final int ONF_EXPERIMENTER = 0x4f4e4600;
   private static final int ONF_ROLE_STATUS = 1911;
   private static final int PORT_DELETED = 1;
+
+  /** OFPPC_PORT_DOWN, OFPPC_NO_RECV and OFPPC_NO_FWD. */
+  private static final int PORT_CONFIG_UNUSABLE = 1 | 1 << 2 | 1 << 5;
+
+  /** OFPPS_LINK_DOWN and OFPPS_BLOCKED. */
+  private static final int PORT_STATE_UNUSABLE = 1 | 1 << 1;
+
+  private static final int PORT_STATE_LIVE = 1 << 2;
+  private static final long UNSUPPORTED_COUNTER = -1;
   private static final int PORT_BYTES = 64;
   private static final int PORT_STATISTICS_BYTES = 112;
   private static final int FLOW_STATISTICS_BYTES = 48;
@@ -113,8 +123,9 @@ final class MessageDecoder {
 
   private static Port readPort(ByteBuf body) {
     ByteBuf port = body.readSlice(PORT_BYTES);
-    // Bit 0 is OFPPC_PORT_DOWN in config and OFPPS_LINK_DOWN in state.
-    return new Port(port.getInt(0), ((port.getInt(32) | port.getInt(36)) & 1) == 0);
+    int state = port.getInt(36);
+    boolean up = (port.getInt(32) & PORT_CONFIG_UNUSABLE) == 0 && (state & PORT_STATE_UNUSABLE) == 0;
+    return new Port(port.getInt(0), up, (state & PORT_STATE_LIVE) != 0);
   }
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {
@@ -143,15 +154,16 @@ final class MessageDecoder {
   }
 
   private static SwitchMessage readPortStatistics(ByteBuf body, boolean last) {
-    int portCount = Math.ceilDiv(body.readableBytes(), PORT_STATISTICS_BYTES);
-    int[] ports = new int[portCount];
-    long[] transmittedBytes = new long[portCount];
-    for (int index = 0; index < portCount; index++) {
-      ports[index] = body.getInt(body.readerIndex());
-      transmittedBytes[index] = body.getLong(body.readerIndex() + 32);
-      body.skipBytes(PORT_STATISTICS_BYTES);
+    IntArrayList ports = new IntArrayList();
+    LongArrayList transmittedBytes = new LongArrayList();
+    while (body.isReadable()) {
+      ByteBuf counters = body.readSlice(PORT_STATISTICS_BYTES);
+      if (counters.getLong(32) != UNSUPPORTED_COUNTER) {
+        ports.add(counters.getInt(0));
+        transmittedBytes.add(counters.getLong(32));
+      }
     }
-    return new SwitchMessage.PortStatistics(ports, transmittedBytes, last);
+    return new SwitchMessage.PortStatistics(ports.toIntArray(), transmittedBytes.toLongArray(), last);
   }
 
   private static SwitchMessage readMeters(ByteBuf body, boolean last) {

@@ -59,8 +59,17 @@ public sealed interface SwitchMessage {
     }
   }
 
-  /** A port; {@code up} requires that it is enabled and has a carrier. */
-  record Port(int number, boolean up) {
+  /**
+   * A port.
+   *
+   * @param up whether it has a carrier, and is neither disabled nor blocked
+   * @param live OFPPS_LIVE, which a switch without liveness monitoring never sets
+   */
+  record Port(int number, boolean up, boolean live) {
+    public Port(int number, boolean up) {
+      this(number, up, false);
+    }
+
     /** Returns whether the number is above OFPP_MAX, as that of the LOCAL port is. */
     public boolean isReserved() {
       return Integer.compareUnsigned(number, 0xffffff00) > 0;
@@ -73,7 +82,7 @@ public sealed interface SwitchMessage {
   /** A part of the port list. */
   record Ports(List<Port> ports, boolean last) implements SwitchMessage {}
 
-  /** A part of the port counters. */
+  /** A part of the port counters; it omits a port that does not count bytes. */
   record PortStatistics(int[] ports, long[] transmittedBytes, boolean last)
       implements SwitchMessage {}
 

@@ -275,10 +275,14 @@ class CodecTest {
         List.of(
             describePort(1).setState(Set.of(OFPortState.LIVE)).build(),
             describePort(2).setState(Set.of(OFPortState.LINK_DOWN)).build(),
-            describePort(3).setConfig(Set.of(OFPortConfig.PORT_DOWN)).build());
+            describePort(3).setConfig(Set.of(OFPortConfig.PORT_DOWN)).build(),
+            describePort(4).setState(Set.of(OFPortState.BLOCKED)).build(),
+            describePort(5).setConfig(Set.of(OFPortConfig.NO_FWD)).build(),
+            describePort(6).setConfig(Set.of(OFPortConfig.NO_RECV)).build(),
+            describePort(7).setConfig(Set.of(OFPortConfig.NO_PACKET_IN)).build());
     assertEquals(
         new SwitchMessage.Ports(
-            List.of(new Port(1, true), new Port(2, false), new Port(3, false)), false),
+            List.of(new Port(1, true, true), new Port(2, false), new Port(3, false), new Port(4, false), new Port(5, false), new Port(6, false), new Port(7, true)), false),
         decode(
             FACTORY
                 .buildPortDescStatsReply()
@@ -295,9 +299,10 @@ class CodecTest {
                 .build()));
     OFPortStatsEntry counters =
         FACTORY.buildPortStatsEntry().setPortNo(OFPort.of(4)).setTxBytes(U64.of(1234)).build();
+    OFPortStatsEntry unsupported = counters.createBuilder().setTxBytes(U64.NO_MASK).build();
     var statistics =
         (SwitchMessage.PortStatistics)
-            decode(FACTORY.buildPortStatsReply().setEntries(List.of(counters, counters)).build());
+            decode(FACTORY.buildPortStatsReply().setEntries(List.of(counters, unsupported, counters)).build());
     assertArrayEquals(new int[] {4, 4}, statistics.ports());
     assertArrayEquals(new long[] {1234, 1234}, statistics.transmittedBytes());
   }
