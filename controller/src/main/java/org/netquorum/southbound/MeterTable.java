@@ -2,6 +2,7 @@ package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
+import org.netquorum.southbound.openflow.SwitchMessage;
 
 /** The meters that a switch is known to hold, and the allocation of their ids. */
 final class MeterTable {
@@ -13,6 +14,18 @@ final class MeterTable {
 
   private final Int2LongOpenHashMap ratesKbps = new Int2LongOpenHashMap(0);
   private final BitSet usedIds = new BitSet(0);
+
+  /**
+   * Returns whether this controller could have written {@code meter}. Meters have no cookie, so the
+   * id, the format and a rate in whole Mbit/s are the only evidence.
+   */
+  static boolean hasOwnFormat(SwitchMessage.Meter meter) {
+    return isAllocatable(meter.meterId()) && meter.rateKbps() > 0 && meter.rateKbps() % 1000 == 0;
+  }
+
+  private static boolean isAllocatable(int meterId) {
+    return meterId > 0 && meterId < ID_LIMIT;
+  }
 
   /** Reserves the lowest free id. */
   int allocate() {
@@ -40,7 +53,7 @@ final class MeterTable {
   }
 
   private void setUsed(int meterId, boolean used) {
-    if (meterId > 0 && meterId < ID_LIMIT) {
+    if (isAllocatable(meterId)) {
       usedIds.set(meterId, used);
     }
   }

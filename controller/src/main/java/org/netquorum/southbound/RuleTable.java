@@ -115,7 +115,7 @@ final class RuleTable {
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
     for (SwitchMessage.Meter meter : actual.meters) {
-      if (!usedMeterIds.contains(meter.meterId())) {
+      if (!usedMeterIds.contains(meter.meterId()) && MeterTable.hasOwnFormat(meter)) {
         releaseMeter(meter.meterId());
       }
     }

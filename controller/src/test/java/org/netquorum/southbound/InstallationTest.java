@@ -158,14 +158,14 @@ class InstallationTest {
     FlowMatch orphanIngress = FlowMatch.ofLabel(0, 600_000);
     source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
     source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 2, 5002, 3));
-    source.meterRates.putAll(Map.of(1, 7L, 2, 7L, 3, 7L, 4, 7L));
+    source.meterRates.putAll(Map.of(1, 7L, 2, 7L, 3, 7000L, 4, 7000L));
     source.foreignMeterIds.add(3);
     fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
     fixture.assignOwner(1, 1);
     fixture.time.advanceMillis(100);
     fixture.assignOwner(0, 2);
     awaitConvergence();
-    assertEquals(Map.of(1, 100_000L, 3, 7L), source.meterRates);
+    assertEquals(Map.of(1, 100_000L, 3, 7000L), source.meterRates);
   }
 
   @Test
@@ -207,5 +207,18 @@ class InstallationTest {
     source.restart();
     fixture.connectAll();
     awaitConvergence();
+  }
+
+  @Test
+  void reconciliationKeepsUnusedMetersOfAnotherFormatAndVirtualMeters() {
+    int controllerMeterId = 0xfffffffe; // OFPM_CONTROLLER
+    Map<Integer, Long> foreignRates = Map.of(1, 0L, 2, 1500L, controllerMeterId, 1000L);
+    source.meterRates.putAll(foreignRates);
+    fixture.assignOwner(0, 2);
+    fixture.time.advanceMillis(1000);
+    assertEquals(foreignRates, source.meterRates);
+    fixture.reserve(MATCH, 100, 0, 1);
+    fixture.time.advanceMillis(100);
+    assertEquals(100_000L, source.meterRates.get(3));
   }
 }

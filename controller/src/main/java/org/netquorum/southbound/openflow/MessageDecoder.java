@@ -172,7 +172,7 @@ final class MessageDecoder {
       ByteBuf meter = readElement(body, 0, 8);
       boolean recognized =
           meter.capacity() == 24
-              && (meter.getUnsignedShort(2) & METER_FLAG_KBPS) != 0
+              && meter.getUnsignedShort(2) == METER_FLAG_KBPS
               && meter.getUnsignedShort(8) == METER_BAND_DROP;
       meters.add(new Meter(meter.getInt(4), recognized ? meter.getUnsignedInt(12) : 0));
     }

@@ -103,7 +103,7 @@ public sealed interface SwitchMessage {
   /** A rule with our cookie and a match of our layout was deleted, by any connection. */
   record RuleRemoved(FlowMatch match) implements SwitchMessage {}
 
-  /** A meter; {@code rateKbps} is 0 unless it has exactly one drop band, in kbit/s. */
+  /** A meter; {@code rateKbps} is 0 unless it has one drop band and only the kbit/s flag. */
   record Meter(int meterId, long rateKbps) {}
 
   /** A part of the meter table. */

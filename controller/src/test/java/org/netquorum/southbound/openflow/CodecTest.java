@@ -192,12 +192,13 @@ class CodecTest {
         ((OFMeterMod) encode(new ControllerMessage.DeleteMeter(9))).getCommand());
     OFMeterConfig meter =
         FACTORY.buildMeterConfig().setMeterId(9).setEntries(bands).setFlags(add.getFlags()).build();
+    OFMeterConfig withBurst = meter.createBuilder().setFlags(Set.of(OFMeterFlags.KBPS, OFMeterFlags.BURST)).build();
     OFMeterConfig inPackets = meter.createBuilder().setFlags(Set.of(OFMeterFlags.PKTPS)).build();
     assertEquals(
         new SwitchMessage.Meters(
-            List.of(new SwitchMessage.Meter(9, 4_000_000_000L), new SwitchMessage.Meter(9, 0)),
+            List.of(new SwitchMessage.Meter(9, 4_000_000_000L), new SwitchMessage.Meter(9, 0), new SwitchMessage.Meter(9, 0)),
             true),
-        decode(FACTORY.buildMeterConfigStatsReply().setEntries(List.of(meter, inPackets)).build()));
+        decode(FACTORY.buildMeterConfigStatsReply().setEntries(List.of(meter, inPackets, withBurst)).build()));
   }
 
   @Test
