@@ -155,8 +155,12 @@ final class WriteCoordinator implements CommandListener {
           request.endpoints() != null
               ? request.endpoints().resolve(state.getInventory())
               : record == null ? null : record.demand();
-    } catch (NetquorumException unknownSwitch) {
-      write.fail(unknownSwitch);
+      // A repeated reserve succeeds even if its egress port has become a link since.
+      if (request.endpoints() != null && record == null && write.attempt == 0) {
+        request.endpoints().checkEgressPort(state.getInventory());
+      }
+    } catch (NetquorumException invalidEndpoints) {
+      write.fail(invalidEndpoints);
       return;
     }
     Demand demand = write.demand;

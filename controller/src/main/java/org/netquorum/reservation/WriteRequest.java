@@ -59,6 +59,19 @@ public record WriteRequest(
   /** A {@link Demand} whose switch ids are not resolved yet. */
   public record Endpoints(
       String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+    /**
+     * Throws {@code INVALID_ARGUMENT} if the egress port belongs to a link. That link would carry
+     * unbooked traffic, which an ingress rule of the next switch could select.
+     */
+    void checkEgressPort(Inventory inventory) {
+      if (match != null && match.egressPort() != 0
+          && inventory.findLink(inventory.findSwitch(destination), match.egressPort()) >= 0) {
+        throw Arguments.createError(
+            "match.egress_port %s must be an access port, but belongs to a link of switch \"%s\""
+                .formatted(Integer.toUnsignedString(match.egressPort()), destination));
+      }
+    }
+
     /** Throws {@code INVALID_ARGUMENT} if a switch is not in the inventory. */
     Demand resolve(Inventory inventory) {
       return new Demand(

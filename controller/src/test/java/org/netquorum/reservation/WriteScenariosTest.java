@@ -300,4 +300,17 @@ class WriteScenariosTest {
             .getMessage()
             .startsWith("links[0].source_port"));
   }
+
+  @Test
+  void egressPortOfALinkIsRefused() {
+    var endpoints =
+        new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 3));
+    assertEquals(
+        "match.egress_port 3 must be an access port, but belongs to a link of switch \"b\"",
+        assertRefused(
+                Reason.INVALID_ARGUMENT,
+                cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, endpoints))
+            .getMessage());
+    assertEquals(0, cluster.getBookedMbps(0));
+  }
 }
