@@ -18,6 +18,8 @@ import grpc
 from grpc_tools import protoc
 
 TIMEOUT_SECONDS = 10
+# The default of 4 MiB is less than the topology or inventory of a large network.
+CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 256 << 20)]
 
 
 def compile_schema():
@@ -35,11 +37,11 @@ def compile_schema():
 def open_channel(url):
     address = urlsplit(url)
     if address.scheme == "http":
-        return grpc.insecure_channel(address.netloc)
+        return grpc.insecure_channel(address.netloc, CHANNEL_OPTIONS)
     return grpc.secure_channel(address.netloc, grpc.composite_channel_credentials(
         grpc.ssl_channel_credentials(Path(os.environ["NETQUORUM_AUTHORITY"]).read_bytes()),
         grpc.access_token_call_credentials(
-            Path(os.environ["NETQUORUM_TOKEN_FILE"]).read_text().strip())))
+            Path(os.environ["NETQUORUM_TOKEN_FILE"]).read_text().strip())), CHANNEL_OPTIONS)
 
 
 def main(url, source, destination):
