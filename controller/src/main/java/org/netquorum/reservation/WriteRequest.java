@@ -64,7 +64,8 @@ public record WriteRequest(
      * unbooked traffic, which an ingress rule of the next switch could select.
      */
     void checkEgressPort(Inventory inventory) {
-      if (match != null && match.egressPort() != 0
+      if (match != null
+          && match.egressPort() != 0
           && inventory.findLink(inventory.findSwitch(destination), match.egressPort()) >= 0) {
         throw Arguments.createError(
             "match.egress_port %s must be an access port, but belongs to a link of switch \"%s\""

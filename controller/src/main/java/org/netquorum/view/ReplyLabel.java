@@ -19,13 +19,7 @@ record ReplyLabel(
 
   /** Returns the age now, or throws {@code STALE_VIEW} if it exceeds the bound. */
   double checkAgeMillis() {
-    long ageNanos = clock.getAgeNanos(vouchedNanos);
-    double ageMillis = Math.ceilDiv(ageNanos, 1000) / 1000.0;
-    if (ageNanos > ViewClock.MAX_AGE_NANOS) {
-      throw new NetquorumException(
-          Reason.STALE_VIEW, "the reply has age_ms " + ageMillis + "; the limit is 500");
-    }
-    return ageMillis;
+    return AgeBound.checkAgeMillis(clock.getAgeNanos(vouchedNanos));
   }
 
   List<String> getStaleSwitchIds() {

@@ -49,7 +49,11 @@ final class ViewClock {
 
   /** Returns the age label of a value vouched for at {@code vouchedNanos}. Any thread. */
   long getAgeNanos(long vouchedNanos) {
-    long elapsedNanos = getNanos() - vouchedNanos;
+    return addDrift(getNanos() - vouchedNanos);
+  }
+
+  /** Returns an upper bound on the real duration of {@code elapsedNanos} on this clock. */
+  static long addDrift(long elapsedNanos) {
     return elapsedNanos + elapsedNanos / DRIFT_DIVISOR;
   }
 

@@ -23,6 +23,7 @@ import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.view.AgeBound;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
@@ -121,10 +122,14 @@ final class HttpGateway implements HttpService {
                 message -> LocalCall.start(context, method, message), context.eventLoop())
             .thenCompose(response ->
                 convertMessage(
-                    context,
-                    response.getSerializedSize(),
-                    () -> JsonMessageWriter.toJson(response)))
+                    context, response.message().getSerializedSize(), () -> writeResponse(response)))
             .thenApply(json -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, json)));
+  }
+
+  private static byte[] writeResponse(LocalCall.Response response) {
+    return JsonMessageWriter.toJson(
+        response.message(),
+        ageMillis -> AgeBound.extendAgeMillis(ageMillis, System.nanoTime() - response.sentNanos()));
   }
 
   /** Converts a small message at once, and a large one off the event loop. */

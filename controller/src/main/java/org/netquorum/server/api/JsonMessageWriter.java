@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.netquorum.client.NetquorumException;
 
 /**
@@ -18,12 +19,34 @@ import org.netquorum.client.NetquorumException;
  */
 public final class JsonMessageWriter {
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final String AGE_FIELD = "age_ms";
 
   private JsonMessageWriter() {}
 
   /** Returns {@code message} as one line of UTF-8 JSON, with a line feed. */
   public static byte[] toJson(Message message) {
-    return writeLine(generator -> writeMessage(generator, message));
+    return toJson(message, DoubleUnaryOperator.identity());
+  }
+
+  /**
+   * Writes the {@code age_ms} of a view last and through {@code ageUpdate}, so that it can include
+   * the conversion of the other fields.
+   */
+  static byte[] toJson(Message message, DoubleUnaryOperator ageUpdate) {
+    FieldDescriptor ageField = message.getDescriptorForType().findFieldByName(AGE_FIELD);
+    return writeLine(generator -> {
+      generator.writeStartObject();
+      for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+        if (!field.equals(ageField)) {
+          writeField(generator, message, field);
+        }
+      }
+      if (ageField != null) {
+        generator.writeNumberField(
+            AGE_FIELD, ageUpdate.applyAsDouble((Double) message.getField(ageField)));
+      }
+      generator.writeEndObject();
+    });
   }
 
   /** Returns the body of an error response. */
@@ -54,18 +77,23 @@ public final class JsonMessageWriter {
   private static void writeMessage(JsonGenerator generator, Message message) throws IOException {
     generator.writeStartObject();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      if (field.isRepeated()) {
-        generator.writeArrayFieldStart(field.getName());
-        for (Object element : (List<?>) message.getField(field)) {
-          writeValue(generator, field, element);
-        }
-        generator.writeEndArray();
-      } else if (!field.hasPresence() || message.hasField(field)) {
-        generator.writeFieldName(field.getName());
-        writeValue(generator, field, message.getField(field));
-      }
+      writeField(generator, message, field);
     }
     generator.writeEndObject();
+  }
+
+  private static void writeField(JsonGenerator generator, Message message, FieldDescriptor field)
+      throws IOException {
+    if (field.isRepeated()) {
+      generator.writeArrayFieldStart(field.getName());
+      for (Object element : (List<?>) message.getField(field)) {
+        writeValue(generator, field, element);
+      }
+      generator.writeEndArray();
+    } else if (!field.hasPresence() || message.hasField(field)) {
+      generator.writeFieldName(field.getName());
+      writeValue(generator, field, message.getField(field));
+    }
   }
 
   private static void writeValue(JsonGenerator generator, FieldDescriptor field, Object value)

@@ -14,10 +14,13 @@ import org.netquorum.client.NetquorumException;
 
 /** A unary gRPC call made for an HTTP request. It is cancelled if the connection closes first. */
 final class LocalCall<Q, R> extends ServerCall<Q, R> {
+  /** A message, and the {@link System#nanoTime} at which the service sent it. */
+  record Response(Message message, long sentNanos) {}
+
   private final MethodDescriptor<Q, R> descriptor;
   private final Executor eventLoop;
-  private final CompletableFuture<Message> result = new CompletableFuture<>();
-  private @Nullable Message response;
+  private final CompletableFuture<Response> result = new CompletableFuture<>();
+  private @Nullable Response response;
   private volatile boolean cancelled;
 
   private LocalCall(MethodDescriptor<Q, R> descriptor, Executor eventLoop) {
@@ -26,7 +29,7 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
   }
 
   /** Calls {@code method}. The future completes on the event loop of {@code context}. */
-  static <Q, R> CompletableFuture<Message> start(
+  static <Q, R> CompletableFuture<Response> start(
       ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
     LocalCall<Q, R> call =
         new LocalCall<>(method.getMethodDescriptor(), context.eventLoop().withoutContext());
@@ -55,7 +58,7 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
 
   @Override
   public void sendMessage(R message) {
-    response = (Message) message;
+    response = new Response((Message) message, System.nanoTime());
   }
 
   @Override

@@ -124,7 +124,8 @@ final class MessageDecoder {
   private static Port readPort(ByteBuf body) {
     ByteBuf port = body.readSlice(PORT_BYTES);
     int state = port.getInt(36);
-    boolean up = (port.getInt(32) & PORT_CONFIG_UNUSABLE) == 0 && (state & PORT_STATE_UNUSABLE) == 0;
+    boolean up =
+        (port.getInt(32) & PORT_CONFIG_UNUSABLE) == 0 && (state & PORT_STATE_UNUSABLE) == 0;
     return new Port(port.getInt(0), up, (state & PORT_STATE_LIVE) != 0);
   }
 
@@ -163,7 +164,8 @@ final class MessageDecoder {
         transmittedBytes.add(counters.getLong(32));
       }
     }
-    return new SwitchMessage.PortStatistics(ports.toIntArray(), transmittedBytes.toLongArray(), last);
+    return new SwitchMessage.PortStatistics(
+        ports.toIntArray(), transmittedBytes.toLongArray(), last);
   }
 
   private static SwitchMessage readMeters(ByteBuf body, boolean last) {

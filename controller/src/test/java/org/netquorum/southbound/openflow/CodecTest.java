@@ -192,13 +192,21 @@ class CodecTest {
         ((OFMeterMod) encode(new ControllerMessage.DeleteMeter(9))).getCommand());
     OFMeterConfig meter =
         FACTORY.buildMeterConfig().setMeterId(9).setEntries(bands).setFlags(add.getFlags()).build();
-    OFMeterConfig withBurst = meter.createBuilder().setFlags(Set.of(OFMeterFlags.KBPS, OFMeterFlags.BURST)).build();
+    OFMeterConfig withBurst =
+        meter.createBuilder().setFlags(Set.of(OFMeterFlags.KBPS, OFMeterFlags.BURST)).build();
     OFMeterConfig inPackets = meter.createBuilder().setFlags(Set.of(OFMeterFlags.PKTPS)).build();
     assertEquals(
         new SwitchMessage.Meters(
-            List.of(new SwitchMessage.Meter(9, 4_000_000_000L), new SwitchMessage.Meter(9, 0), new SwitchMessage.Meter(9, 0)),
+            List.of(
+                new SwitchMessage.Meter(9, 4_000_000_000L),
+                new SwitchMessage.Meter(9, 0),
+                new SwitchMessage.Meter(9, 0)),
             true),
-        decode(FACTORY.buildMeterConfigStatsReply().setEntries(List.of(meter, inPackets, withBurst)).build()));
+        decode(
+            FACTORY
+                .buildMeterConfigStatsReply()
+                .setEntries(List.of(meter, inPackets, withBurst))
+                .build()));
   }
 
   @Test
@@ -283,7 +291,15 @@ class CodecTest {
             describePort(7).setConfig(Set.of(OFPortConfig.NO_PACKET_IN)).build());
     assertEquals(
         new SwitchMessage.Ports(
-            List.of(new Port(1, true, true), new Port(2, false), new Port(3, false), new Port(4, false), new Port(5, false), new Port(6, false), new Port(7, true)), false),
+            List.of(
+                new Port(1, true, true),
+                new Port(2, false),
+                new Port(3, false),
+                new Port(4, false),
+                new Port(5, false),
+                new Port(6, false),
+                new Port(7, true)),
+            false),
         decode(
             FACTORY
                 .buildPortDescStatsReply()
@@ -303,7 +319,11 @@ class CodecTest {
     OFPortStatsEntry unsupported = counters.createBuilder().setTxBytes(U64.NO_MASK).build();
     var statistics =
         (SwitchMessage.PortStatistics)
-            decode(FACTORY.buildPortStatsReply().setEntries(List.of(counters, unsupported, counters)).build());
+            decode(
+                FACTORY
+                    .buildPortStatsReply()
+                    .setEntries(List.of(counters, unsupported, counters))
+                    .build());
     assertArrayEquals(new int[] {4, 4}, statistics.ports());
     assertArrayEquals(new long[] {1234, 1234}, statistics.transmittedBytes());
   }
