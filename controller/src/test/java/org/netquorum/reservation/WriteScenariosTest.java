@@ -307,7 +307,8 @@ class WriteScenariosTest {
         new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 3));
     assertEquals(
         "match.egress_port 3 must be an access port, but belongs to a link of switch \"b\"",
-        assertRefused(
+        cluster
+            .assertRefused(
                 Reason.INVALID_ARGUMENT,
                 cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, endpoints))
             .getMessage());
