@@ -2,6 +2,7 @@ package org.netquorum.policy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
@@ -13,6 +14,8 @@ final class LatencyModel {
   private static final double READ_SERVICE_MILLIS = 1;
 
   private static final double WRITE_SERVICE_MILLIS = 3;
+
+  private static final double TAIL_SHARE = 0.05;
 
   /** A controller with demand. Element k of each array is the latency with a quorum of k + 1. */
   private record Origin(OperationCounts demand, double[] readMillis, double[] writeMillis) {
@@ -73,6 +76,20 @@ final class LatencyModel {
   /** Returns the write latency at the slowest controller that has any demand. */
   double getWorstWriteMillis(QuorumSize size) {
     return origins.stream().mapToDouble(origin -> origin.getWriteMillis(size)).max().orElse(0);
+  }
+
+  /** Returns the latency that the slowest 5% of the writes have or exceed. */
+  double getTailWriteMillis(QuorumSize size) {
+    List<Origin> slowestFirst = new ArrayList<>(origins);
+    slowestFirst.sort(Comparator.comparingDouble(origin -> -origin.getWriteMillis(size)));
+    double writeCount = 0;
+    for (Origin origin : slowestFirst) {
+      writeCount += origin.demand().writes();
+      if (writeCount >= TAIL_SHARE * total.writes()) {
+        return origin.getWriteMillis(size);
+      }
+    }
+    return 0;
   }
 
   /**

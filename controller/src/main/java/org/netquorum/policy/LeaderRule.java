@@ -8,7 +8,10 @@ import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.Measurements.Replica;
 
-/** Chooses the leader's region: the one with the lowest expected latency of reservations. */
+/**
+ * Chooses the leader's region by the expected latency of reservations. The mean and the tail weigh
+ * equally, since regions with nearly equal means differ in the latency of the farthest writers.
+ */
 final class LeaderRule {
   private static final long CONFIRMATION_NANOS = 1_500_000_000;
 
@@ -30,18 +33,20 @@ final class LeaderRule {
         || input.nowNanos() - choice.changedNanos() < MINIMUM_TENURE_NANOS) {
       return choice.cancelPending();
     }
-    double currentMillis = current.getMeanMillis(size);
+    double currentMillis = computeCostMillis(current, size);
     double minimumGainMillis = Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis);
     String bestRegion = leader.region();
     double bestMillis = currentMillis;
     for (Replica candidate : findCandidates(live).values()) {
       LatencyModel model = new LatencyModel(live, candidate, StateClass.RESERVATION);
-      if (current.getCertainGainMillis(size, model, size) < minimumGainMillis) {
+      double tailGainMillis = current.getTailWriteMillis(size) - model.getTailWriteMillis(size);
+      if ((current.getCertainGainMillis(size, model, size) + tailGainMillis) / 2
+          < minimumGainMillis) {
         continue;
       }
       // The pending region wins near-ties, so that two similar regions cannot block each other.
       double millis =
-          model.getMeanMillis(size) * (candidate.region().equals(choice.pending()) ? 0.95 : 1);
+          computeCostMillis(model, size) * (candidate.region().equals(choice.pending()) ? 0.95 : 1);
       if (millis < bestMillis) {
         bestRegion = candidate.region();
         bestMillis = millis;
@@ -51,13 +56,17 @@ final class LeaderRule {
         bestRegion,
         String.format(
             Locale.ROOT,
-            "expected mean latency is %.1f ms with the leader in %s, and at least %.1f ms lower in %s",
+            "the average of mean and tail latency is %.1f ms with the leader in %s, and at least %.1f ms lower in %s",
             currentMillis,
             leader.region(),
             minimumGainMillis,
             bestRegion),
         input.nowNanos(),
         CONFIRMATION_NANOS);
+  }
+
+  private static double computeCostMillis(LatencyModel model, QuorumSize size) {
+    return (model.getMeanMillis(size) + model.getTailWriteMillis(size)) / 2;
   }
 
   /** Returns the controller that would lead in each region. */

@@ -1,0 +1,86 @@
+# Measurements on separate machines
+
+Every attempt, in order. [docs/performance-wan.md](../docs/performance-wan.md) has the method and the current
+figures. Ranges are over the 8 regions, each with its own `bench`. Latencies are in ms.
+
+## 1. First run: 4 cores per controller (29703c3)
+
+20,900 writes/s held and `check` passed, with commit p50 64 to 125 and p99 159 to 669. Causes of the tail:
+
+- G1's young pauses took 40 to 110 ms every 2 s. Each promotes about 12 MB into memory that was never touched, and a
+  first touch costs 4.7 s per GiB on these virtual machines. With a pre-touched heap and 8 cores they take 15 to 25 ms.
+- The JIT compiler still used up to a core per controller after a minute.
+- The tunnels between the machines take about one core per controller. With the other three busy, a bare TCP connect
+  inside a region had p99 24 to 27 ms; with 8 cores, 5 ms.
+
+The same first-touch cost delayed `bench` with `-Xms6g` by up to 50 s. `--start-at-ms` now aligns the processes.
+
+## 2. Collectors
+
+| Collector | Cores | Pauses | Resident | Result |
+|---|---|---|---|---|
+| G1, the launcher's options | 4 | 40 to 110 ms | 0.7 to 1.05 GB after one minute | Holds 20,000/s |
+| G1, pre-touched | 8 | 15 to 25 ms | 1.5 to 2.2 GB | Touches every expansion too |
+| Generational Shenandoah, pre-touched, soft limit 700 MB | 4 | under 3 ms | 2.1 to 2.3 GB | Commits far beyond the soft limit |
+| ZGC, soft limit 600 MB, TLS | 4 | | 1.5 to 1.7 GB | Takes a core; collapsed at 20,000/s (section 3) |
+| ZGC, soft limit 640 MB, native heap trimmed | 8 | | 1.08 GB, shared memory included | Holds 20,000/s |
+
+G1 stays the default: ZGC needs a spare core, and a soft limit that depends on the size of the network.
+
+## 3. Faults, and a congestion collapse
+
+The first fault run (no TLS) was mistimed: `bench` listed 200,000 reservations
+through distant controllers, so most of its processes started after the partitions. Listings now use the nearest
+region. The final audit then timed out, because it traced 1,000 packets per WAN round trip; it now traces 10,000. The 7
+complete histories passed `check`.
+
+The second run used TLS, ZGC and 4 cores. It began with 23,200 requests/s, more than that configuration can serve,
+and fell to 8,000/s for the faults:
+
+| Fault | Result |
+|---|---|
+| 20 of 48 cut off twice, the leader among them both times, then 24/24, while W cycled through 45, 25, 27, 25 each second | The 28 elected a leader within 1 s |
+| Power loss on 6, one after the other | No request failed; commit p99 0.3 to 1.2 s |
+| Power loss on all 48 | No write for 26 s |
+| Two regions' disks limited to 20 operations/s, 35 s after that restart | 0.2% of requests failed; p99 7 to 8 s, with cold JVMs |
+| 23 controllers killed | The 25 kept committing; 0.05% failed; p99 5 to 7 s |
+
+`check` passed on 2.4 million calls and on the final audit of 312,874 reservations and 30,000 switches.
+
+The overload did not end when the rate fell. Goodput stayed near 50 writes/s for 30 s, with latencies above 10 s. Each
+controller proposed every unanswered write again once per second, so a backlog of more than 1 s multiplied the load on
+the log, and the limit of 4,096 writes per controller admitted 10 s of work. Two changes (929f24d): a proposal is resent
+only if a later one was applied or none was for 1 s, and new writes get `OVERLOADED` while 32 have waited for over 1 s.
+
+After the 24/24 split healed in the first run, three terms passed in 4 s before a leader lasted. The cause was not found.
+
+## 4. Where the commit latency goes (8 cores from here on)
+
+The floor with the leader in Atlanta is 19.5 there and 56.5 in Seattle.
+
+| Change, at 20,900 writes/s | Commit p50, Atlanta / Seattle | p99 range |
+|---|---|---|
+| Half of the controllers on G1, half on ZGC (9ce2535) | 58 to 72 / 100 to 107 | 96 to 605 |
+| The same at 7,200 and at 730 writes/s | 47 / 88 and 39 / 79 | 75 to 117 and 47 to 99 |
+| Timer lag lengthens batches only if the host is short of CPU (2709c24), and ZGC on all | 54 / 93 to 95 | 80 to 145 |
+| Batch interval 1 ms instead of 3 | 53 / 95 | 77 to 184 |
+| Batch interval 2 ms | 54 / 95 | 96 to 161 |
+
+Timers lag by 1 to 2 ms on these machines even when half of the cores are idle. That had stretched the batch interval to about
+22 ms: a follower made 44 disk flushes per second. I expected the fix to remove most of the gap to the floor; together with
+ZGC it removed about 10 ms. Shorter batches gain nothing, so the interval stays.
+
+## 5. Relays and direct acknowledgements
+
+The settings alternated every 8 s in the same warm processes, through a temporary patch that reloaded them. With the
+system properties `netquorum.directFanOut` and `netquorum.commitNoticesOnly`, they apply from the start.
+
+| Setting, at 20,900 writes/s | Commit p50 in Seattle, Dallas, Atlanta (leader), New York | Worst region's p99 |
+|---|---|---|
+| Relays, direct acknowledgements (default) | 93 66 54 67; 95 63 54 63 | 145; 143 |
+| Direct fan-out | 93 65 53 65; 97 68 63 68 | 178; 185 |
+| Commit notices from the leader | 116 79 53 75; 113 75 52 75 | 210; 173 |
+| Before 2709c24: default, direct fan-out, notices | 104 69 62 70; 105 72 66 77; 134 91 71 94 | 175; 320; 295 |
+
+Direct acknowledgements save 10 to 22 ms outside the leader's region. Direct fan-out saves one hop and spends as much in
+the leader, which sends 47 copies instead of 12. Both defaults stay.
