@@ -12,6 +12,8 @@ import org.netquorum.peers.RateSearch.Trial;
 
 /** A local netquorum cluster. Every write waits for its rules, and every history is checked. */
 final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
+  private static final int COMPILATION_SECONDS = 90;
+
   private final Path directory;
   private final Path clusterDirectory;
   private final List<String> workloadArguments;
@@ -57,35 +59,19 @@ final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
         topologyFile,
         "--controllers",
         memberCount);
+    // Dozens of JVMs on one machine need minutes to compile their hot code.
+    runBench(getFirstRate(), COMPILATION_SECONDS, directory.resolve("warm-up.json"));
+  }
+
+  @Override
+  public int getFirstRate() {
+    return 2500;
   }
 
   @Override
   public Trial runTrial(int ratePerSecond) throws IOException {
     Path reportFile = directory.resolve("report-" + ++trialCount + ".json");
-    Path historyFile = directory.resolve("history");
-    runCommand(
-        directory,
-        workloadArguments,
-        "bench",
-        "--directory",
-        clusterDirectory,
-        "--report",
-        reportFile,
-        "--history",
-        historyFile,
-        "--rate",
-        ratePerSecond,
-        "--duration",
-        durationSeconds,
-        "--warm-up",
-        RateSearch.WARM_UP_SECONDS,
-        "--committed-share",
-        0,
-        "--timeout",
-        5,
-        "--seed",
-        trialCount);
-    runCommand(directory, List.of(), "check", historyFile);
+    runBench(ratePerSecond, durationSeconds, reportFile);
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
     return new Trial(
         ratePerSecond,
@@ -93,6 +79,25 @@ final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
         report.at("/write_ms/p50").asDouble(),
         report.at("/write_ms/p99").asDouble(),
         report.at("/failure_ms/count").asLong() + report.get("not_installed_count").asLong());
+  }
+
+  private void runBench(int ratePerSecond, int seconds, Path reportFile) throws IOException {
+    Path historyFile = directory.resolve("history");
+    runCommand(
+        directory,
+        workloadArguments,
+        "bench",
+        "--directory=" + clusterDirectory,
+        "--report=" + reportFile,
+        "--history=" + historyFile,
+        "--rate=" + ratePerSecond,
+        "--duration=" + seconds,
+        "--warm-up=" + RateSearch.WARM_UP_SECONDS,
+        "--controllers-per-region=1",
+        "--committed-share=0",
+        "--timeout=5",
+        "--seed=" + trialCount);
+    runCommand(directory, List.of(), "check", historyFile);
   }
 
   @Override

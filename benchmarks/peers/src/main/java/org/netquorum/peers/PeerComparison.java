@@ -1,5 +1,6 @@
 package org.netquorum.peers;
 
+import java.util.Collections;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
@@ -96,6 +97,9 @@ public final class PeerComparison implements Callable<Integer> {
     List<Row> rows = new ArrayList<>();
     for (int memberCount : memberCounts) {
       for (Product system : systems) {
+        if (system == Product.NETQUORUM && memberCount < Collections.max(memberCounts)) {
+          continue;
+        }
         rows.add(measureSystem(system, memberCount, traceFile));
         new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

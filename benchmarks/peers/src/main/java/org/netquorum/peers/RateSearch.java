@@ -26,6 +26,11 @@ final class RateSearch {
   /** A system under test. */
   interface Target {
     Trial runTrial(int ratePerSecond) throws Exception;
+
+    /** Returns the rate at which the search starts; it halves from there if need be. */
+    default int getFirstRate() {
+      return FIRST_RATE;
+    }
   }
 
   private RateSearch() {}
@@ -33,7 +38,7 @@ final class RateSearch {
   /** Doubles the rate until two trials at one rate fail, then bisects. Adds to {@code trials}. */
   static void runTrials(Target target, List<Trial> trials) throws Exception {
     int sustained = 0;
-    int rate = FIRST_RATE;
+    int rate = target.getFirstRate();
     for (; isSustained(target, rate, trials); rate *= 2) {
       sustained = rate;
     }
