@@ -31,8 +31,13 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+UseTransparentHugePages",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
-    if (switchCount < SMALL_SWITCH_COUNT && coreCount < controllerCount) {
-      common.add("-XX:TieredStopAtLevel=1");
+    // With more controllers than cores, the optimizing compilers take a third of the machine for
+    // minutes, which makes the view stale (journal/one-machine-throughput.md).
+    List<String> controllerOptions = new ArrayList<>(common);
+    if (coreCount < controllerCount) {
+      // The default code cache of this mode is small enough to trigger full collections.
+      controllerOptions.addAll(
+          List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
     }
     // A maximum heap costs only address space until it is used. The initial heap avoids full
     // collections while the state grows, and the young generation's size bounds the pauses.
@@ -43,11 +48,15 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     Heap emulatorHeap = new Heap(switchCount >= SMALL_SWITCH_COUNT, emulatorMebibytes);
     return new JavaOptions(
         combineOptions(
-            common,
+            controllerOptions,
             Math.max(2, coreCount / controllerCount),
             new Heap(false, controllerMebibytes),
             overrides),
-        combineOptions(common, 2, emulatorHeap, overrides));
+        combineOptions(
+            switchCount < SMALL_SWITCH_COUNT ? controllerOptions : common,
+            2,
+            emulatorHeap,
+            overrides));
   }
 
   /** Returns the command that runs {@code mainClass} from the build of the current process. */
@@ -76,8 +85,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
       options.addAll(
           heap.concurrent
               ? List.of("-XX:SoftMaxHeapSize=" + heap.mebibytes + "m")
-              : List.of(
-                  "-Xms" + heap.mebibytes + "m", "-Xmn" + Math.min(128, heap.mebibytes / 3) + "m"));
+              : List.of("-Xms" + heap.mebibytes + "m", "-Xmn40m", "-XX:MaxTenuringThreshold=1"));
     }
     options.addAll(overrides);
     return options;
