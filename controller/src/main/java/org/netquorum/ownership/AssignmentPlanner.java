@@ -14,7 +14,7 @@ final class AssignmentPlanner {
    */
   private static final long SETTLE_NANOS = 200_000_000;
 
-  private static final long CARETAKER_GRACE_NANOS = 3_000_000_000L;
+  private static final long INTERIM_OWNER_GRACE_NANOS = 3_000_000_000L;
   private static final long REBALANCE_INTERVAL_NANOS = 1_000_000_000;
   private static final int MIN_REBALANCE_COUNT = 8;
   private static final int REBALANCE_FRACTION_DIVISOR = 200;
@@ -22,7 +22,9 @@ final class AssignmentPlanner {
 
   private final OwnerTable owners;
 
-  /** By switch index: when it was first seen waiting for a connected owner, or for a caretaker. */
+  /**
+   * By switch index: when it was first seen waiting for a connected owner, or for an interim owner.
+   */
   private Int2LongOpenHashMap settlingSinceNanos = new Int2LongOpenHashMap();
 
   private Int2LongOpenHashMap orphanedSinceNanos = new Int2LongOpenHashMap();
@@ -68,10 +70,11 @@ final class AssignmentPlanner {
         settling.put(switchIndex, sinceNanos);
         successor = nowNanos - sinceNanos >= SETTLE_NANOS ? successor : null;
       } else if (successor == null && !retained) {
-        // A caretaker has no connection, but it lets the view report the switch as unreachable.
+        // An interim owner has no connection, but it lets the view report the switch as
+        // unreachable.
         long sinceNanos = orphanedSinceNanos.getOrDefault(switchIndex, nowNanos);
         orphaned.put(switchIndex, sinceNanos);
-        if (nowNanos - sinceNanos >= CARETAKER_GRACE_NANOS) {
+        if (nowNanos - sinceNanos >= INTERIM_OWNER_GRACE_NANOS) {
           successor = round.findBestController(switchIndex, false);
         }
       }

@@ -11,7 +11,6 @@ import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Demand;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
@@ -38,7 +37,6 @@ final class WriteCoordinator implements CommandListener {
   private static final int MAX_PENDING_SEARCHES = 1024;
   private static final int MAX_REFUSAL_LINKS = 1024;
   private static final long TIMEOUT_NANOS = 4_800_000_000L;
-  private static final long INSTALL_TIMEOUT_NANOS = 4_500_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
   private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
   private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
@@ -62,7 +60,7 @@ final class WriteCoordinator implements CommandListener {
   private final Scheduler scheduler;
   private final Executor searchPool;
   private final PathPlanner planner;
-  private final InstallTracker installs;
+  private final WriteReplier replier;
   private final PauseDetector pauses;
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -82,7 +80,7 @@ final class WriteCoordinator implements CommandListener {
     this.scheduler = scheduler;
     this.searchPool = searchPool;
     this.planner = planner;
-    this.installs = installs;
+    replier = new WriteReplier(log, state, installs, this::removeWrite);
     pauses = new PauseDetector(scheduler, log::getAppliedIndex);
     progress = new ProposalProgress(scheduler.getNanos());
     scheduler.repeat(100_000_000L, () -> checkTimeouts(false));
@@ -285,7 +283,7 @@ final class WriteCoordinator implements CommandListener {
     if (outcome.isFinal()) {
       write.decided = true;
       write.proposal = null;
-      reply(write, index, outcome, before);
+      replier.sendReply(write, index, outcome, before);
       return;
     }
     if (!attempt.equals(write.proposal)) {
@@ -309,46 +307,8 @@ final class WriteCoordinator implements CommandListener {
     scheduler.execute(() -> startAttempt(write));
   }
 
-  private void reply(
-      PendingWrite write, long index, Outcome outcome, @Nullable ReservationRecord before) {
-    WriteRequest request = write.request;
-    Inventory inventory = state.getInventory();
-    boolean isRelease = request.kind() == Request.Kind.RELEASE;
-    ReservationRecord record =
-        isRelease && before != null
-            ? state.getRecord(before.slot())
-            : state.findRecord(request.id());
-    if (outcome != Outcome.APPLIED) {
-      NetquorumException refusal = write.createRefusal(outcome, state);
-      log.runWhenVisible(index, () -> finish(write).completeExceptionally(refusal));
-    } else if (isRelease
-        && (record == null || record.phase() != ReservationRecord.Phase.RELEASED)) {
-      log.runWhenVisible(index, () -> finish(write).complete(Optional.empty()));
-    } else if (record == null
-        || (!isRelease && record.createdIndex() > state.getOutcomeIndex(write.historyKey))) {
-      write.fail(
-          new NetquorumException(
-              Reason.NOT_FOUND,
-              "an earlier attempt took effect, and the reservation has since been released"));
-    } else if (request.waitsForInstall()) {
-      installs.awaitInstall(
-          record,
-          index,
-          write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
-          view -> finish(write).complete(Optional.of(view)));
-    } else {
-      log.runWhenVisible(
-          index,
-          () ->
-              finish(write)
-                  .complete(
-                      Optional.of(new ReservationView(record, inventory, record.isSettled()))));
-    }
-  }
-
-  private CompletableFuture<Optional<ReservationView>> finish(PendingWrite write) {
+  private void removeWrite(PendingWrite write) {
     writes.remove(write.historyKey, write);
-    return write.reply;
   }
 
   /** Returns whether the write may make a proposal; one whose caller has gone must not. */
@@ -383,7 +343,7 @@ final class WriteCoordinator implements CommandListener {
                 "the write did not complete within " + TIMEOUT_NANOS / 1_000_000 + " ms"));
       }
       if (write.reply.isDone()) {
-        finish(write);
+        removeWrite(write);
       } else if (write.proposal != null) {
         lateWriteCount += getAgeNanos(write) > LATE_NANOS ? 1 : 0;
         if (leaderChanged || progress.isLost(write.proposalNanos, scheduler.getNanos())) {

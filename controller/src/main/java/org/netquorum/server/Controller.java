@@ -37,7 +37,7 @@ import org.netquorum.server.service.QuorumGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.server.service.ReservationGrpcService;
 import org.netquorum.server.service.StatusReporter;
-import org.netquorum.server.service.ViewEndpoint;
+import org.netquorum.server.service.ViewGrpcService;
 import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.southbound.Southbound;
@@ -225,7 +225,7 @@ public final class Controller {
             ownershipState,
             reservationState,
             new OwnerFeed(logThread, log, ownershipState, reservationState)),
-        new ViewEndpoint(view, readiness::hasCaughtUp, backgroundPool),
+        new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool),
         new QuorumGrpcService(logThread, policy),
         new ClusterGrpcService(
             logThread,

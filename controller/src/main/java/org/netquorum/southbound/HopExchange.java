@@ -95,12 +95,19 @@ final class HopExchange {
   private void receive(int senderId, byte[] message) throws IOException {
     HopBatch batch = HopBatch.parseFrom(message);
     for (HopId hop : batch.getConfirmationsList()) {
-      if (hop.getIndex() < 0 || hop.getIndex() > MAX_HOP_INDEX) {
-        throw new IOException(
-            "hop index " + hop.getIndex() + " must be in the range 0 to " + MAX_HOP_INDEX);
-      }
+      validateHop(hop);
+    }
+    for (HopQuery query : batch.getQueriesList()) {
+      validateHop(query.getHop());
     }
     handleBatch(senderId, batch);
+  }
+
+  private static void validateHop(HopId hop) throws IOException {
+    if (hop.getIndex() < 0 || hop.getIndex() > MAX_HOP_INDEX) {
+      throw new IOException(
+          "hop index " + hop.getIndex() + " must be in the range 0 to " + MAX_HOP_INDEX);
+    }
   }
 
   private void handleBatch(int senderId, HopBatch batch) {

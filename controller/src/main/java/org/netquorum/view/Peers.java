@@ -152,7 +152,7 @@ final class Peers {
     echoNanos[senderId] = message.getSentNanos();
     receivedTicks[senderId] = clock.getTick();
     return message.getEchoStream() == localStream
-        ? Math.min(message.getEchoNanos(), clock.getNanos())
+        ? Math.clamp(message.getEchoNanos(), ViewClock.NEVER, clock.getNanos())
         : ViewClock.NEVER;
   }
 }

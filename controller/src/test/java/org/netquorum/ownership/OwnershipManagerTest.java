@@ -150,7 +150,7 @@ class OwnershipManagerTest {
   }
 
   @Test
-  void unconnectedSwitchGetsACaretakerThatYieldsToAConnectedController() {
+  void unconnectedSwitchGetsAnInterimOwnerThatYieldsToAConnectedController() {
     List<Node> connected = cluster.getConnectedNodes(7);
     connected.forEach(node -> node.manager.onSwitchDisconnected(7));
     cluster.getOwnerNode(7).stopped = true;

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.netquorum.model.Demand;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Owner;
 import org.netquorum.model.PathVersion;
@@ -26,7 +27,7 @@ final class DataPlaneFixture {
   static final int CONTROLLER_COUNT = 3;
   static final long INCARNATION = 77;
 
-  final VirtualTime time = new VirtualTime();
+  final EventQueue events = new EventQueue();
   final SeededBug bug;
   final Inventory inventory = createInventory();
   final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
@@ -63,11 +64,11 @@ final class DataPlaneFixture {
     DataPlaneFixture fixture = new DataPlaneFixture(bug);
     fixture.commitInventory();
     fixture.connectAll();
-    fixture.time.advanceMillis(50);
+    fixture.events.runFor(50);
     for (int index = 0; index < SWITCH_COUNT; index++) {
       fixture.assignOwner(index, index % CONTROLLER_COUNT + 1);
     }
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     return fixture;
   }
 

@@ -1,6 +1,6 @@
 package org.netquorum.southbound;
 
-import static org.netquorum.southbound.VirtualTime.MILLISECOND;
+import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -34,7 +34,7 @@ import org.netquorum.southbound.wire.HopId;
 final class FakeController
     implements ReplicatedLog, ReservationTable, OwnerTable, PeerChannel, SwitchObserver {
   final int id;
-  final VirtualTime.PausableScheduler scheduler;
+  final PausableScheduler scheduler;
   final Southbound southbound;
   final Set<Integer> connectedSwitches = new HashSet<>();
 
@@ -59,7 +59,7 @@ final class FakeController
   FakeController(DataPlaneFixture fixture, int id) {
     this.fixture = fixture;
     this.id = id;
-    scheduler = fixture.time.createScheduler();
+    scheduler = new PausableScheduler(fixture.events);
     ConnectionListener connectionListener =
         new ConnectionListener() {
           @Override
@@ -134,7 +134,7 @@ final class FakeController
     }
   }
 
-  private void receive(int senderId, byte[] message) {
+  void receive(int senderId, byte[] message) {
     try {
       receiver.receive(senderId, message);
     } catch (IOException exception) {

@@ -1,6 +1,6 @@
 package org.netquorum.southbound;
 
-import static org.netquorum.southbound.VirtualTime.MILLISECOND;
+import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -170,7 +170,7 @@ final class FakeSwitch {
     public void flush() {
       List<Sent> messages = buffered;
       buffered = new ArrayList<>();
-      fixture.time.schedule(
+      fixture.events.schedule(
           MILLISECOND,
           () -> {
             messages.forEach(sent -> backlog.add(() -> process(sent.xid(), sent.message())));
@@ -210,7 +210,7 @@ final class FakeSwitch {
           }
           if (nanosPerCommand > 0) {
             busy = true;
-            fixture.time.schedule(
+            fixture.events.schedule(
                 nanosPerCommand,
                 () -> {
                   busy = false;

@@ -19,7 +19,7 @@ class FencingTest {
     DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
     assertEquals(List.of(Role.MASTER, Role.SLAVE, Role.SLAVE), getRoles(fixture.getSwitch(0)));
     fixture.assignOwner(0, 3);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     assertEquals(List.of(Role.SLAVE, Role.SLAVE, Role.MASTER), getRoles(fixture.getSwitch(0)));
     assertEquals(2, fixture.getSwitch(0).generation);
     assertTrue(fixture.getController(1).observations.contains("released 0"));
@@ -29,7 +29,7 @@ class FencingTest {
   void epochOfAnEarlierIncarnationIsNotUsed() {
     DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
     fixture.assignOwner(0, 2, DataPlaneFixture.INCARNATION - 1);
-    fixture.time.advanceMillis(1000);
+    fixture.events.runFor(1000);
     assertEquals(List.of(Role.SLAVE, Role.SLAVE, Role.SLAVE), getRoles(fixture.getSwitch(0)));
   }
 
@@ -37,12 +37,12 @@ class FencingTest {
   void deposedOwnerDoesNotFenceARestartedSwitch() {
     DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
     fixture.reserve(null, 100, 0, 1);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     fixture.getController(1).partitioned = true;
     fixture.assignOwner(0, 2);
     fixture.getSwitch(0).restart();
     fixture.getSwitch(0).connect(fixture.getController(1));
-    fixture.time.advanceMillis(5000);
+    fixture.events.runFor(5000);
     assertEquals(-1, fixture.getSwitch(0).generation);
     assertEquals(Map.of(), fixture.getSwitch(0).rules);
   }
@@ -53,9 +53,9 @@ class FencingTest {
     fixture.getSwitch(0).restart();
     fixture.getSwitch(0).generation = 50;
     fixture.reserve(null, 100, 1, 0);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     fixture.getSwitch(0).connect(fixture.getController(1));
-    fixture.time.advanceMillis(5000);
+    fixture.events.runFor(5000);
     return fixture;
   }
 
@@ -84,10 +84,10 @@ class FencingTest {
     FakeController owner = fixture.getController(1);
     FakeSwitch.Connection first = fixture.getSwitch(0).findConnection(owner);
     FakeSwitch.Connection second = fixture.getSwitch(0).connect(owner);
-    fixture.time.advanceMillis(1000);
+    fixture.events.runFor(1000);
     assertEquals(List.of(Role.MASTER, Role.SLAVE), List.of(first.role, second.role));
     first.close();
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     assertEquals(Role.MASTER, second.role);
     assertTrue(owner.connectedSwitches.contains(0));
   }

@@ -22,7 +22,7 @@ class InstallationTest {
   private final FakeSwitch source = fixture.getSwitch(0);
 
   private void awaitConvergence() {
-    fixture.time.advanceMillis(5000);
+    fixture.events.runFor(5000);
     fixture.invariants.checkConverged();
   }
 
@@ -33,7 +33,7 @@ class InstallationTest {
   @Test
   void reservationCostsOneCommandPerRuleAndOneForTheMeter() {
     int slot = fixture.reserve(MATCH, 100, 0, 1, 2, 3);
-    fixture.time.advanceMillis(30);
+    fixture.events.runFor(30);
     assertTrue(isSettled(slot), "the unasked confirmations must suffice");
     awaitConvergence();
     assertEquals(5, fixture.countExecutedCommands());
@@ -61,9 +61,9 @@ class InstallationTest {
     Map<FlowMatch, FlowRule> oldRules = Map.copyOf(source.rules);
     fixture.getSwitch(3).setSilent(true);
     fixture.reroute(slot, 200, 0, 3, 2);
-    fixture.time.advanceMillis(200);
+    fixture.events.runFor(200);
     fixture.assignOwner(0, 2);
-    fixture.time.advanceMillis(1000);
+    fixture.events.runFor(1000);
     assertEquals(oldRules, source.rules);
     assertFalse(isSettled(slot));
     fixture.getSwitch(3).setSilent(false);
@@ -74,7 +74,7 @@ class InstallationTest {
   void ingressWaitsUntilItsRevisionIsVisible() {
     fixture.visibleLimit = fixture.getVisibleIndex();
     fixture.reserve(null, 100, 0, 1);
-    fixture.time.advanceMillis(1000);
+    fixture.events.runFor(1000);
     assertEquals(0, source.rules.size());
     assertEquals(1, fixture.getSwitch(1).rules.size());
     fixture.visibleLimit = Long.MAX_VALUE;
@@ -85,7 +85,7 @@ class InstallationTest {
   void lostConfirmationsAreRequestedAgain() {
     fixture.messageLoss = () -> true;
     int slot = fixture.reserve(null, 100, 0, 1, 2);
-    fixture.time.advanceMillis(3000);
+    fixture.events.runFor(3000);
     assertFalse(isSettled(slot));
     fixture.messageLoss = () -> false;
     awaitConvergence();
@@ -96,7 +96,7 @@ class InstallationTest {
     fixture.getSwitch(1).restart();
     int blocked = fixture.reserve(null, 100, 0, 1, 2);
     int healthy = fixture.reserve(null, 100, 0, 3, 2);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     assertFalse(isSettled(blocked));
     assertTrue(isSettled(healthy));
     fixture.deactivate(blocked, Phase.RELEASED);
@@ -110,7 +110,7 @@ class InstallationTest {
     fixture.getSwitch(3).setSilent(true);
     fixture.deactivate(released, Phase.RELEASED);
     int created = fixture.reserve(MATCH, 50, 0, 3);
-    fixture.time.advanceMillis(500);
+    fixture.events.runFor(500);
     assertEquals(Set.of(created), fixture.records.keySet());
     assertEquals(0, source.rules.size());
     fixture.getSwitch(3).setSilent(false);
@@ -124,7 +124,7 @@ class InstallationTest {
     fixture.getSwitch(1).refusal =
         command -> command instanceof AddRule add && add.rule().createdIndex() == createdIndex;
     int accepted = fixture.reserve(null, 100, 0, 1, 2);
-    fixture.time.advanceMillis(1000);
+    fixture.events.runFor(1000);
     assertFalse(isSettled(refused));
     assertTrue(isSettled(accepted));
     String problem = fixture.getController(2).southbound.getProblems().getFirst();
@@ -162,7 +162,7 @@ class InstallationTest {
     source.foreignMeterIds.add(3);
     fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
     fixture.assignOwner(1, 1);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     fixture.assignOwner(0, 2);
     awaitConvergence();
     assertEquals(Map.of(1, 100_000L, 3, 7000L), source.meterRates);
@@ -191,11 +191,11 @@ class InstallationTest {
   @Test
   void auditFindsADeletedMeterAndIsQuietOtherwise() {
     fixture.reserve(MATCH, 100, 0, 1, 2);
-    fixture.time.advanceMillis(30_000);
+    fixture.events.runFor(30_000);
     assertEquals(1, source.listingCount);
     source.meterRates.clear();
     source.rules.clear();
-    fixture.time.advanceMillis(10_000);
+    fixture.events.runFor(10_000);
     awaitConvergence();
   }
 
@@ -215,10 +215,10 @@ class InstallationTest {
     Map<Integer, Long> foreignRates = Map.of(1, 0L, 2, 1500L, controllerMeterId, 1000L);
     source.meterRates.putAll(foreignRates);
     fixture.assignOwner(0, 2);
-    fixture.time.advanceMillis(1000);
+    fixture.events.runFor(1000);
     assertEquals(foreignRates, source.meterRates);
     fixture.reserve(MATCH, 100, 0, 1);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     assertEquals(100_000L, source.meterRates.get(3));
   }
 }

@@ -3,7 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.southbound.VirtualTime.MILLISECOND;
+import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.List;
 import java.util.Set;
@@ -19,7 +19,7 @@ class MonitoringTest {
   private final FakeSwitch monitored = fixture.getSwitch(2);
 
   private List<String> takeObservations(long advanceMillis) {
-    fixture.time.advanceMillis(advanceMillis);
+    fixture.events.runFor(advanceMillis);
     List<String> observations = List.copyOf(owner.observations);
     owner.observations.clear();
     return observations;
@@ -46,7 +46,7 @@ class MonitoringTest {
   @Test
   void idleSwitchIsProbedEvery160Milliseconds() {
     int echoCount = monitored.findConnection(owner).echoCount;
-    fixture.time.advanceMillis(16_000);
+    fixture.events.runFor(16_000);
     assertEquals(100, monitored.findConnection(owner).echoCount - echoCount);
     assertTrue(getAgeMillis() <= 162);
   }
@@ -64,9 +64,9 @@ class MonitoringTest {
   @Test
   void connectionsOfASwitchThatStaysSilentAreClosed() {
     monitored.setSilent(true);
-    fixture.time.advanceMillis(3500);
+    fixture.events.runFor(3500);
     assertFalse(owner.connectedSwitches.contains(2));
-    fixture.time.advanceMillis(20_000);
+    fixture.events.runFor(20_000);
     assertEquals(List.of(), monitored.connections);
     assertEquals(3, fixture.getSwitch(0).connections.size());
   }
@@ -74,7 +74,7 @@ class MonitoringTest {
   @Test
   void pauseOfTheControllerDoesNotMakeSwitchesUnreachable() {
     owner.scheduler.setPaused(true);
-    fixture.time.advanceMillis(60_000);
+    fixture.events.runFor(60_000);
     owner.scheduler.setPaused(false);
     assertEquals(List.of(), takeObservations(2000));
     assertEquals(DataPlaneFixture.SWITCH_COUNT, owner.connectedSwitches.size());
@@ -106,7 +106,7 @@ class MonitoringTest {
   @Test
   void ownerWithoutAConnectionReportsTheSwitchUnreachable() {
     fixture.getSwitch(0).restart();
-    fixture.time.advanceMillis(10);
+    fixture.events.runFor(10);
     fixture.assignOwner(0, 3);
     assertEquals(List.of("unreachable 0 epoch 2"), takeObservations(100));
     assertEquals(1, owner.southbound.getReconciledSwitchCount());
@@ -115,12 +115,12 @@ class MonitoringTest {
   @Test
   void unknownPortIsReportedUntilAReservationUsesIt() {
     monitored.setPortUp(9, true);
-    fixture.time.advanceMillis(1100);
+    fixture.events.runFor(1100);
     assertEquals(
         List.of("switch \"s2\" has ports that no inventory link and no reservation match names: 9"),
         owner.southbound.getProblems());
     fixture.reserve(new TrafficMatch(9, 0, 0, 0, 0, 0, 10), 10, 2, 0);
-    fixture.time.advanceMillis(1100);
+    fixture.events.runFor(1100);
     assertEquals(List.of(), owner.southbound.getProblems());
   }
 
@@ -128,7 +128,7 @@ class MonitoringTest {
   void missingInventoryPortIsReported() {
     monitored.upByPort.remove(5);
     fixture.assignOwner(2, 3);
-    fixture.time.advanceMillis(1100);
+    fixture.events.runFor(1100);
     assertEquals(
         List.of("switch \"s2\" lacks ports that the inventory lists: 5"),
         owner.southbound.getProblems());
@@ -139,14 +139,14 @@ class MonitoringTest {
     DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE);
     FakeController controller = empty.getController(1);
     empty.getSwitch(4).connect(controller);
-    empty.time.advanceMillis(2000);
+    empty.events.runFor(2000);
     assertEquals(
         List.of(
             "the switch with dpid 5 (0x0000000000000005) is connected but is not in the inventory"),
         controller.southbound.getProblems());
     assertEquals(Set.of(), controller.connectedSwitches);
     empty.commitInventory();
-    empty.time.advanceMillis(100);
+    empty.events.runFor(100);
     assertEquals(List.of(), controller.southbound.getProblems());
     assertEquals(Set.of(4), controller.connectedSwitches);
   }

@@ -60,15 +60,15 @@ class RandomFaultSimulationTest {
       } else {
         changeReservation(fixture, random);
       }
-      fixture.time.advanceMillis(random.nextInt(random.nextInt(20) == 0 ? 500 : 10));
+      fixture.events.runFor(random.nextInt(random.nextInt(20) == 0 ? 500 : 10));
     }
 
     fixture.messageLoss = () -> false;
     fixture.switches.forEach(fake -> fake.refusal = _ -> false);
     repairFaults(fixture);
-    fixture.time.advanceMillis(100);
+    fixture.events.runFor(100);
     fixture.connectAll();
-    fixture.time.advanceMillis(10_000);
+    fixture.events.runFor(10_000);
     fixture.invariants.checkConverged();
     int reconciledCount = 0;
     for (int id = 1; id <= CONTROLLER_COUNT; id++) {

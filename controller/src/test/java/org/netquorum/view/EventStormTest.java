@@ -37,9 +37,9 @@ class EventStormTest {
         int link = 100 * marker;
         if (toggledNanos[marker] == 0 && network.random.nextInt(20) == 0) {
           cluster.toggleLink(link);
-          toggledNanos[marker] = network.nowNanos;
+          toggledNanos[marker] = network.getTrueNanos();
         } else if (toggledNanos[marker] != 0 && isVisibleEverywhere(cluster, link)) {
-          visibleMillis.recordValue((network.nowNanos - toggledNanos[marker]) / MILLISECOND);
+          visibleMillis.recordValue((network.getTrueNanos() - toggledNanos[marker]) / MILLISECOND);
           toggledNanos[marker] = 0;
         }
       }

@@ -65,7 +65,8 @@ class LoadViewTest {
       previousBytes = bytes;
       // s8 transmits 10 bytes per microsecond, so its counter is the time of the request. The
       // simulation has advanced by up to 1 ms since the reply.
-      assertTrue(reply.getAgeMs() + 1.001 >= network.nowNanos / 1e6 - bytes / 1e4, "read " + index);
+      assertTrue(
+          reply.getAgeMs() + 1.001 >= network.getTrueNanos() / 1e6 - bytes / 1e4, "read " + index);
     }
   }
 

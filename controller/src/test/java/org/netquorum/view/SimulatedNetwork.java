@@ -4,12 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
@@ -17,7 +16,7 @@ import org.netquorum.model.Scheduler;
 
 /** Controllers with their own clocks on a seeded, single-threaded network. */
 public final class SimulatedNetwork {
-  static final long MILLISECOND = 1_000_000;
+  static final long MILLISECOND = EventQueue.MILLISECOND;
 
   /** Round-trip times in milliseconds between eight regions across the United States. */
   private static final int[][] ROUND_TRIP_MILLIS = {
@@ -32,8 +31,6 @@ public final class SimulatedNetwork {
   };
 
   private static final long DETECTION_NANOS = 700 * MILLISECOND;
-
-  private record Event(long nanos, long order, Runnable task) {}
 
   /** Sees, and may replace, each message as it is delivered. */
   interface Interceptor {
@@ -60,7 +57,7 @@ public final class SimulatedNetwork {
 
     @Override
     public long getNanos() {
-      return clockOffsetNanos + (long) (nowNanos * clockRate);
+      return clockOffsetNanos + (long) (getTrueNanos() * clockRate);
     }
 
     @Override
@@ -79,18 +76,22 @@ public final class SimulatedNetwork {
     }
 
     void pause(long durationNanos) {
-      pausedUntilNanos = Math.max(pausedUntilNanos, nowNanos + durationNanos);
+      pausedUntilNanos = Math.max(pausedUntilNanos, getTrueNanos() + durationNanos);
       scheduleEvent(durationNanos, this::runBacklog);
     }
 
     void kill() {
       killed = true;
-      faultNanos = nowNanos;
+      faultNanos = getTrueNanos();
     }
 
     @Override
     public void send(int controllerId, byte[] message) {
       messageCount++;
+      if (controllerId == 0 || controllerId > nodes.size()) {
+        // Like the transport, which has no connection to an unknown controller.
+        return;
+      }
       Node target = getNode(controllerId);
       if (target.side != side || random.nextDouble() < lossProbability) {
         return;
@@ -98,16 +99,20 @@ public final class SimulatedNetwork {
       deliveryNanos[controllerId] =
           Math.max(
               deliveryNanos[controllerId],
-              nowNanos + getRoundTripNanos(controllerId) / 2 + extraDelayNanos);
+              getTrueNanos() + getRoundTripNanos(controllerId) / 2 + extraDelayNanos);
       target.schedule(
-          deliveryNanos[controllerId] - nowNanos,
+          deliveryNanos[controllerId] - getTrueNanos(),
           () -> {
             try {
-              target.receiver.receive(member.id(), interceptor.intercept(this, target, message));
+              target.receive(member.id(), interceptor.intercept(this, target, message));
             } catch (IOException failure) {
               throw new UncheckedIOException(failure);
             }
           });
+    }
+
+    void receive(int senderId, byte[] message) throws IOException {
+      receiver.receive(senderId, message);
     }
 
     @Override
@@ -119,7 +124,7 @@ public final class SimulatedNetwork {
     public boolean isAlive(int controllerId) {
       Node other = getNode(controllerId);
       return (!other.killed && other.side == side)
-          || nowNanos - Math.max(faultNanos, other.faultNanos) < DETECTION_NANOS;
+          || getTrueNanos() - Math.max(faultNanos, other.faultNanos) < DETECTION_NANOS;
     }
 
     @Override
@@ -130,7 +135,7 @@ public final class SimulatedNetwork {
     }
 
     private void runBacklog() {
-      while (!killed && nowNanos >= pausedUntilNanos && !backlog.isEmpty()) {
+      while (!killed && getTrueNanos() >= pausedUntilNanos && !backlog.isEmpty()) {
         backlog.remove().run();
       }
     }
@@ -139,14 +144,11 @@ public final class SimulatedNetwork {
   final Random random;
   final List<Member> members;
   final int regionSize;
-  long nowNanos;
   long messageCount;
   double lossProbability;
   Interceptor interceptor = (_, _, message) -> message;
   private final List<Node> nodes = new ArrayList<>();
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
-  private long eventCount;
+  private final EventQueue events = new EventQueue();
 
   SimulatedNetwork(long seed, int regionCount, int regionSize) {
     random = new Random(seed);
@@ -185,12 +187,12 @@ public final class SimulatedNetwork {
   void setPartition(IntPredicate isolated) {
     for (Node node : nodes) {
       node.side = isolated.test(node.member.id()) ? 1 : 0;
-      node.faultNanos = nowNanos;
+      node.faultNanos = getTrueNanos();
     }
   }
 
   void scheduleEvent(long delayNanos, Runnable task) {
-    events.add(new Event(nowNanos + delayNanos, eventCount++, task));
+    events.schedule(delayNanos, task);
   }
 
   void repeatEvent(long periodNanos, Runnable task) {
@@ -203,12 +205,10 @@ public final class SimulatedNetwork {
   }
 
   void runMillis(long millis) {
-    long endNanos = nowNanos + millis * MILLISECOND;
-    while (!events.isEmpty() && events.peek().nanos() <= endNanos) {
-      Event event = events.remove();
-      nowNanos = event.nanos();
-      event.task().run();
-    }
-    nowNanos = endNanos;
+    events.runFor(millis);
+  }
+
+  long getTrueNanos() {
+    return events.getNanos();
   }
 }

@@ -138,7 +138,7 @@ final class SimulatedViews {
   }
 
   void toggleLink(int link) {
-    toggleNanos[link].add(network.nowNanos);
+    toggleNanos[link].add(network.getTrueNanos());
     boolean up = isUp(link);
     int target = (link + 1) % switchCount;
     deliverFromSwitch(link, observer -> observer.onPortChanged(link, 1, up));
@@ -158,7 +158,8 @@ final class SimulatedViews {
       if (status.getState() != LinkStatus.State.UNREACHABLE
           && isUp(link) != (status.getState() == LinkStatus.State.UP)
           && (toggles.isEmpty()
-              || network.nowNanos - toggles.getLong(toggles.size() - 1) > reply.getAgeMs() * 1e6)) {
+              || network.getTrueNanos() - toggles.getLong(toggles.size() - 1)
+                  > reply.getAgeMs() * 1e6)) {
         return false;
       }
     }
@@ -204,7 +205,7 @@ final class SimulatedViews {
   private void sendEcho(int switchIndex) {
     Node owner = network.getNode(ownerIds[switchIndex]);
     long requestNanos = owner.getNanos();
-    if (network.nowNanos >= owner.pausedUntilNanos) {
+    if (network.getTrueNanos() >= owner.pausedUntilNanos) {
       deliverFromSwitch(switchIndex, observer -> observer.onVouched(switchIndex, requestNanos));
     }
   }
@@ -212,7 +213,7 @@ final class SimulatedViews {
   private void requestStatistics(int switchIndex) {
     statisticsRequestCount++;
     long requestNanos = network.getNode(ownerIds[switchIndex]).getNanos();
-    long bytes = network.nowNanos / 1000 * switchIndex * MBPS_PER_INDEX / 8;
+    long bytes = network.getTrueNanos() / 1000 * switchIndex * MBPS_PER_INDEX / 8;
     deliverFromSwitch(
         switchIndex,
         observer ->

@@ -19,7 +19,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.server.service.ViewEndpoint;
+import org.netquorum.server.service.ViewGrpcService;
 
 /** Drives the gRPC service over simulated views; its steps run on the test thread. */
 @Timeout(120)
@@ -76,7 +76,7 @@ class TopologyWatchTest {
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private SimulatedViews cluster;
-  private ViewEndpoint endpoint;
+  private ViewGrpcService endpoint;
 
   @Test
   void blockedStreamGetsNothingAndThenOnlyTheNetChange() throws InterruptedException {
@@ -138,7 +138,7 @@ class TopologyWatchTest {
   private void startCluster(int switchesPerController) {
     cluster = new SimulatedViews(1, 1, 3, switchesPerController);
     cluster.network.runMillis(500);
-    endpoint = new ViewEndpoint(cluster.getView(2), () -> true, tasks::add);
+    endpoint = new ViewGrpcService(cluster.getView(2), () -> true, tasks::add);
   }
 
   private RecordingStream openWatch(ViewRequest.Builder request) {

@@ -65,25 +65,6 @@ public final class FaultInjector {
     }
   }
 
-  /** Saves a copy of the data directory. A running controller is paused meanwhile, then resumed. */
-  public synchronized void saveDisk(String controllerId) throws IOException {
-    injectFault(Fault.PAUSE, List.of(controllerId));
-    try {
-      replaceTree(getDataDirectory(controllerId), getSavedDirectory(controllerId));
-    } finally {
-      injectFault(Fault.RESUME, List.of(controllerId));
-    }
-  }
-
-  /** Kills the controller and replaces its data directory with the saved copy. */
-  public synchronized void restoreDisk(String controllerId) throws IOException {
-    if (!Files.isDirectory(getSavedDirectory(controllerId))) {
-      throw new IOException("controller \"" + controllerId + "\" has no saved data directory");
-    }
-    injectFault(Fault.KILL, List.of(controllerId));
-    replaceTree(getSavedDirectory(controllerId), getDataDirectory(controllerId));
-  }
-
   /** Deletes a directory, if it exists, without following symbolic links. */
   static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
@@ -124,17 +105,6 @@ public final class FaultInjector {
 
   private Path getDataDirectory(String id) throws IOException {
     return ConfigFile.read(LocalController.getConfigFile(directory, id)).dataDirectory();
-  }
-
-  private Path getSavedDirectory(String id) {
-    return directory.resolve(id).resolve("saved-data");
-  }
-
-  private static void replaceTree(Path source, Path target) throws IOException {
-    deleteTree(target);
-    for (Path path : listTree(source)) {
-      Files.copy(path, target.resolve(source.relativize(path)));
-    }
   }
 
   private static List<Path> listTree(Path root) throws IOException {

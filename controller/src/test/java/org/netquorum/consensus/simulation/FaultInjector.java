@@ -8,11 +8,14 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.LogAdministration;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 
-/** Draws faults and hostile administration requests. Each run enables a random subset of kinds. */
+/**
+ * Draws faults and adversarial administration requests. Each run enables a random subset of kinds.
+ */
 final class FaultInjector {
   private enum Fault {
     CRASH,
@@ -117,9 +120,9 @@ final class FaultInjector {
     StateClass stateClass = StateClass.values()[random.nextInt(4) / 3];
     administer(log ->
         switch (random.nextInt(20)) {
-          case 0 -> log.pinQuorum(stateClass, size, "hostile operator");
-          case 1, 2, 3 -> log.unpinQuorum(stateClass, "hostile operator");
-          default -> log.adaptQuorum(stateClass, size, "hostile policy");
+          case 0 -> log.pinQuorum(stateClass, size, "adversarial operator");
+          case 1, 2, 3 -> log.unpinQuorum(stateClass, "adversarial operator");
+          default -> log.adaptQuorum(stateClass, size, "adversarial policy");
         });
   }
 

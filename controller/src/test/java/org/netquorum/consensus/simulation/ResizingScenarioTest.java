@@ -13,6 +13,7 @@ import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.wire.LeaseGrant;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 

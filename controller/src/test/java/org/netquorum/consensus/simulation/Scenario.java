@@ -11,6 +11,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 
 /** Controllers, their network and the invariants that watch them. Construction starts them all. */
@@ -19,7 +20,7 @@ public final class SimulatedCluster {
   private final CommittedLogAgreement committedLog = new CommittedLogAgreement();
   private final List<SimulatedController> controllers = new ArrayList<>();
   private final SimulatedNetwork network;
-  private final List<Invariant> invariants;
+  private List<Invariant> invariants;
 
   public SimulatedCluster(ClusterSettings settings, Workload workload, RandomGenerator random) {
     this.settings = settings;
@@ -98,6 +99,10 @@ public final class SimulatedCluster {
 
   DurableCopies getCopies() {
     return copies;
+  }
+
+  void disableInvariants() {
+    invariants = List.of();
   }
 
   List<Invariant> getInvariants() {

@@ -13,6 +13,7 @@ import org.netquorum.consensus.LogStorage;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.Vote;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.PeerHealth;
 
 /** Delivers messages with delay, loss, duplication, reordering and one-way partitions. */
@@ -25,7 +26,7 @@ public final class SimulatedNetwork {
   private final long[][] lastArrivalNanos;
   private Filter dropFilter;
   private double faultProbability;
-  private long messageCount;
+
   private long trafficHash;
 
   SimulatedNetwork(SimulatedCluster cluster, int controllerCount) {
@@ -38,10 +39,6 @@ public final class SimulatedNetwork {
   /** Returns a hash of every message so far, with its time and endpoints. */
   public long getTrafficHash() {
     return trafficHash;
-  }
-
-  public long getMessageCount() {
-    return messageCount;
   }
 
   /** Drops the matching messages, unnoticed by the failure detector; null drops none. */
@@ -106,7 +103,7 @@ public final class SimulatedNetwork {
   void send(int senderId, int receiverId, byte[] bytes) {
     InvariantViolation.check(senderId != receiverId, this, () -> "message to the sender itself");
     long nowNanos = cluster.getEvents().getNanos();
-    messageCount++;
+
     trafficHash =
         31 * trafficHash + Objects.hash(nowNanos, senderId, receiverId, Arrays.hashCode(bytes));
     PeerMessage message = parseMessage(bytes);

@@ -2,6 +2,7 @@ package org.netquorum.consensus.simulation;
 
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
+import org.netquorum.model.EventQueue;
 import org.netquorum.model.Scheduler;
 
 /** The log thread of one boot, with a clock that drifts and steps. It can be paused and killed. */

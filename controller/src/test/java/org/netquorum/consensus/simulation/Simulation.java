@@ -4,9 +4,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.EventQueue;
 import org.netquorum.quorum.QuorumRules;
 
-/** One seeded run: a fault phase under load and hostile resizing, then a liveness phase. */
+/** One seeded run: a fault phase under load and adversarial resizing, then a liveness phase. */
 public final class Simulation {
   private static final long FAULT_PHASE_MILLIS = 10_000;
 

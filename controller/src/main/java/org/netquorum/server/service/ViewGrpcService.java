@@ -18,7 +18,7 @@ import org.netquorum.view.NetworkView;
 import org.netquorum.view.TopologySnapshot;
 
 /** Serves topology and load. Replies are built, and their age is checked, off the switch thread. */
-public final class ViewEndpoint extends ViewServiceGrpc.ViewServiceImplBase {
+public final class ViewGrpcService extends ViewServiceGrpc.ViewServiceImplBase {
   private static final int MAX_WATCHES = 64;
 
   private final NetworkView view;
@@ -27,7 +27,7 @@ public final class ViewEndpoint extends ViewServiceGrpc.ViewServiceImplBase {
   private final Semaphore watchPermits = new Semaphore(MAX_WATCHES);
 
   /** {@code caughtUp} tells whether the inventory has caught up with the log since boot. */
-  public ViewEndpoint(NetworkView view, BooleanSupplier caughtUp, Executor replyExecutor) {
+  public ViewGrpcService(NetworkView view, BooleanSupplier caughtUp, Executor replyExecutor) {
     this.view = view;
     this.caughtUp = caughtUp;
     this.replyExecutor = replyExecutor;

@@ -1,9 +1,9 @@
-package org.netquorum.consensus.simulation;
+package org.netquorum.model;
 
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
-/** True time and everything that is scheduled on it. */
+/** Simulated true time and everything that is scheduled on it. */
 public final class EventQueue {
   public static final long MILLISECOND = 1_000_000;
 
@@ -37,10 +37,15 @@ public final class EventQueue {
         return false;
       }
       Event event = events.remove();
-      nanos = event.nanos();
+      nanos = Math.max(nanos, event.nanos());
       event.task().run();
     }
     return true;
+  }
+
+  /** Advances the time without running the events that become due. */
+  public void skipMillis(long durationMillis) {
+    nanos += durationMillis * MILLISECOND;
   }
 
   public void runFor(long durationMillis) {

@@ -1,0 +1,77 @@
+package org.netquorum.reservation;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.Request;
+
+/** Turns the final outcome of a write into its reply, and holds that until it may be sent. */
+final class WriteReplier {
+  private static final long INSTALL_TIMEOUT_NANOS = 4_500_000_000L;
+
+  private final ReservationLog log;
+  private final ReservationStateMachine state;
+  private final InstallTracker installs;
+  private final Consumer<PendingWrite> beforeReply;
+
+  WriteReplier(
+      ReservationLog log,
+      ReservationStateMachine state,
+      InstallTracker installs,
+      Consumer<PendingWrite> beforeReply) {
+    this.log = log;
+    this.state = state;
+    this.installs = installs;
+    this.beforeReply = beforeReply;
+  }
+
+  /** Call it while entry {@code index} is applied; {@code before} is the id's record before it. */
+  void sendReply(
+      PendingWrite write, long index, Outcome outcome, @Nullable ReservationRecord before) {
+    WriteRequest request = write.request;
+    Inventory inventory = state.getInventory();
+    boolean isRelease = request.kind() == Request.Kind.RELEASE;
+    ReservationRecord record =
+        isRelease && before != null
+            ? state.getRecord(before.slot())
+            : state.findRecord(request.id());
+    if (outcome != Outcome.APPLIED) {
+      NetquorumException refusal = write.createRefusal(outcome, state);
+      log.runWhenVisible(index, () -> finishWrite(write).completeExceptionally(refusal));
+    } else if (isRelease
+        && (record == null || record.phase() != ReservationRecord.Phase.RELEASED)) {
+      log.runWhenVisible(index, () -> finishWrite(write).complete(Optional.empty()));
+    } else if (record == null
+        || (!isRelease && record.createdIndex() > state.getOutcomeIndex(write.historyKey))) {
+      write.fail(
+          new NetquorumException(
+              Reason.NOT_FOUND,
+              "an earlier attempt took effect, and the reservation has since been released"));
+    } else if (request.waitsForInstall()) {
+      installs.awaitInstall(
+          record,
+          index,
+          write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
+          view -> finishWrite(write).complete(Optional.of(view)));
+    } else {
+      log.runWhenVisible(
+          index,
+          () ->
+              finishWrite(write)
+                  .complete(
+                      Optional.of(new ReservationView(record, inventory, record.isSettled()))));
+    }
+  }
+
+  private CompletableFuture<Optional<ReservationView>> finishWrite(PendingWrite write) {
+    beforeReply.accept(write);
+    return write.reply;
+  }
+}
