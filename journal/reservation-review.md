@@ -18,7 +18,10 @@ Each has a test in `RetryScenariosTest` or `RequestHistoryTest`.
 | The 17th unretired path was a `CONFLICT` | Proposals looped, and a broken path never became `DOWN` | Wait for a retirement |
 | 262,144 outcomes are 13 s at 20,000 writes/s; the client retries for 15 s | A late retry could apply twice | 524,288 outcomes |
 
-The last fix holds up to 35,000 writes/s and doubles the history's memory (arrays: 6.5 to 13 MB). The alternative, which
+Whole-network listings had no bound either: each `ListLinks` copies about 2 MB at 120,000 links and queued for the
+background pool. Each service now refuses more than 32 at a time. This was found by reading; no run exhausted the heap.
+
+The larger history holds up to 35,000 writes/s and doubles the history's memory (arrays: 6.5 to 13 MB). The alternative, which
 is independent of the rate, is to send the age of the call and to refuse one that is older than the history. It needs an
 API field and a map from time to log index, and was not built.
 

@@ -29,6 +29,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private final Scheduler logThread;
   private final ReservationManager manager;
   private final Executor backgroundPool;
+  private final LargeReplyLimiter limiter = new LargeReplyLimiter();
 
   public InventoryGrpcService(
       Scheduler logThread, ReservationManager manager, Executor backgroundPool) {
@@ -56,8 +57,9 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Replies.reply(
         observer,
         () ->
-            readClass(LinkBookings::getInventory)
-                .thenApplyAsync(InventoryGrpcService::encodeInventory, backgroundPool));
+            limiter.startReply(() ->
+                readClass(LinkBookings::getInventory)
+                    .thenApplyAsync(InventoryGrpcService::encodeInventory, backgroundPool)));
   }
 
   @Override
@@ -70,7 +72,8 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           Function<LinkBookings, ListLinksResponse> encode =
               bookings -> encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
           return request.getSwitch().isEmpty()
-              ? readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool)
+              ? limiter.startReply(
+                  () -> readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool))
               : readClass(encode);
         });
   }

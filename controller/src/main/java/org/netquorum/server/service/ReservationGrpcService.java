@@ -30,6 +30,7 @@ public final class ReservationGrpcService
   private final ReservationManager manager;
   private final ReservationFeed feed;
   private final Executor backgroundPool;
+  private final LargeReplyLimiter limiter = new LargeReplyLimiter();
 
   public ReservationGrpcService(
       Scheduler logThread,
@@ -89,10 +90,11 @@ public final class ReservationGrpcService
         () -> {
           int firstSlot = RequestParser.parsePageToken(request.getPageToken());
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
-          return Replies.<ReservationReader.Page>submit(
-                  logThread,
-                  reply -> manager.getReader().listReservations(firstSlot, pageSize, reply))
-              .thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool);
+          return limiter.startReply(() ->
+              Replies.<ReservationReader.Page>submit(
+                      logThread,
+                      reply -> manager.getReader().listReservations(firstSlot, pageSize, reply))
+                  .thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool));
         });
   }
 
