@@ -1,0 +1,64 @@
+# 48 controllers and 30,000 switches on one machine
+
+32 virtual cores (AMD EPYC), 125 GiB, fsync on, 200,000 reservations. Other work used up to 10 cores during some runs, so
+these figures rank options; each is one run. [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Roofline
+
+| Cost | Estimate beforehand | Measured |
+|---|---|---|
+| Vouching: 190,000 echoes/s, both ends | 4 cores | 8 to 11 cores; 40 to 60 us per echo |
+| Applying a write on 48 replicas | 100 us | about 480 us |
+| One API call | 60 us | 330 us warm, 1.2 ms cold |
+| Path search | 400 us | 8 us in a loop, 30 to 40 us per write in a cluster |
+| Optimizing compiler | not counted | 6 to 11 cores for about 4 minutes |
+
+The estimates assumed warm caches. With 60 processes on one 32 MiB cache, every wake-up starts cold, and cost follows the
+number of wake-ups and the size of the code that they touch. Path search, the expected bottleneck, is under 2%.
+
+## Baseline
+
+The first two attempts never finished their preload: the view went stale and stayed so.
+
+1. A switch 280 ms late was excluded from its owner's watermark, and included again at its next echo. Each was a report for
+   48 controllers, so a late thread made itself later: 6.1 cores of user time on an idle cluster, 9,451 of 120,000 links
+   fresh. Now the watermark ages instead when many switches are late.
+2. A feed that crossed the age bound rewrote the flags of its 5,000 link ends, each way: 40% of the switch thread.
+   Staleness is now one flag per feed.
+3. Echoes and log batches now become rarer when timers lag. This was measured only together with 2.
+
+Tag `baseline` (a58db24) is the first commit on which `bench` finished: `local up` 42 s, preload 109 s, then at 3,000
+requests/s of the default mix for 20 s:
+
+| Successful writes/s | Commit p50, p99 | Installed p50, p99 | Failed |
+|---|---|---|---|
+| 1,447 | 571 ms, 9.7 s | 1,468 ms, 9.7 s | 14,222 of 60,035 |
+
+`check` passed. Thread priorities and processor affinity were changed by hand during that run, so
+[baseline-comparison.md](baseline-comparison.md) has the undisturbed figures.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Lower priority for compiler, API and search threads | No visible gain. I had expected the most from it. |
+| Higher priority for the emulators, then the switch threads | Run-queue wait fell by a third; the view was still stale at times |
+| Pinning each region to 3 cores | Worse: no fresh link |
+| C1 only, requests on all 48 controllers | Preload 76 s; at 3,000/s 7% of requests timed out in stale periods |
+| C1 only, requests on one controller per region | 3,000/s of the default mix, installed p99 226 ms, no failure |
+| C2, one per region, 25 s of warm-up at 4,000/s | Collapse: the compilers took 11 cores |
+| The same processes after 5 minutes | Writes only. p99 328, 695 and 426 ms at 4,000, 6,000 and 8,000/s; 7.9 s at 10,000/s |
+| ZGC with `-Xmx2g` | Every heap grew to its limit, and the machine ran out of memory |
+| G1 with a 40 MB young generation, C2 | Collapse in warm-up; pauses up to 320 ms |
+| **C1 only, serial collector, 40 MB young generation, tenuring after 1** | p99 202, 332 and 665 ms at 3,000, 5,000 and 7,000/s, no failure, no warm-up |
+
+The last row is the default of `local up` when controllers outnumber cores. Warm C2 has the higher ceiling, about 8,000/s, but
+reaching it takes minutes of gentle load. `NETQUORUM_JAVA_OPTIONS=-XX:TieredStopAtLevel=4` selects it.
+
+Young collections still pause for 35 to 120 ms; 48 processes make about 25 of them per second, so they set the p99.
+
+## Not built
+
+- A streaming call for the Java client, to avoid the per-call HTTP/2 code.
+- Reservation records and the log cache off the heap, which would leave little to promote.
+- One cache line per link for bookings and labels together.
