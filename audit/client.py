@@ -8,6 +8,12 @@ import time
 import urllib.parse
 
 TIMEOUT_SECONDS = 8
+CLOCK_OFFSET_SECONDS = time.time() - time.monotonic()
+
+
+def get_time():
+    """Returns Unix seconds from a monotonic clock, so that outside fault records can be merged."""
+    return time.monotonic() + CLOCK_OFFSET_SECONDS
 
 
 class Recorder:
@@ -25,7 +31,7 @@ class Recorder:
         self._thread_state = threading.local()
 
     def record_event(self, op, **fields):
-        now = time.monotonic()
+        now = get_time()
         event = {"op": op, "start": now, "end": now, "outcome": "OK", **fields}
         self.events.append(event)
         return event
@@ -42,7 +48,7 @@ class Recorder:
             body, request = request, {"raw": request[:200].decode("latin-1")}
         else:
             body = json.dumps(request).encode()
-        event = {"op": op, "url": url, "request": request or {}, "start": time.monotonic(),
+        event = {"op": op, "url": url, "request": request or {}, "start": get_time(),
                  "outcome": "NOT_SENT", "status": 0, "reply": {}, **fields}
         connections = vars(self._thread_state)
         connection, last_use = connections.pop(url, (None, 0))
@@ -57,10 +63,10 @@ class Recorder:
             reply = json.loads(text) if is_json else {"text": text[:200]}
             event.update(status=response.status, reply=reply,
                          outcome="OK" if response.status == 200 else reply.get("reason", "NO_REASON"))
-            connections[url] = connection, time.monotonic()
+            connections[url] = connection, get_time()
         except (OSError, http.client.HTTPException) as error:
             event["reply"] = {"message": repr(error)}
-        event["end"] = time.monotonic()
+        event["end"] = get_time()
         self.events.append(event)
         return event
 
@@ -84,7 +90,7 @@ class Recorder:
 
     def list_reservations(self, choose_url, page_size, **fields):
         """Reads all pages and records them as one `listing` event; returns None after an error."""
-        start, reservations, token = time.monotonic(), [], ""
+        start, reservations, token = get_time(), [], ""
         while True:
             page = self.read_path("page", choose_url(), "/v1/reservations",
                                   {"page_size": page_size, "page_token": token})
@@ -99,7 +105,7 @@ class Recorder:
 
 def wait_until(get_result, timeout_seconds):
     """Returns the first true result of `get_result`, or its last result at the timeout."""
-    deadline = time.monotonic() + timeout_seconds
-    while not (result := get_result()) and time.monotonic() < deadline:
+    deadline = get_time() + timeout_seconds
+    while not (result := get_result()) and get_time() < deadline:
         time.sleep(0.1)
     return result

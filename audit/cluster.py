@@ -1,5 +1,6 @@
 """A local cluster, driven through the command line, and the fault scenarios."""
 
+import itertools
 import json
 import pathlib
 import shutil
@@ -7,7 +8,7 @@ import subprocess
 import time
 
 import network
-from client import wait_until
+from client import get_time, wait_until
 
 LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "bin" / "netquorum"
 
@@ -49,14 +50,14 @@ class LocalCluster:
                                       for url in self.get_urls()), 60)
 
     def inject_fault(self, recorder, fault, ids=()):
-        start = time.monotonic()
+        start = get_time()
         self.run_command("local", "fault", fault, *ids)
         recorder.record_event("fault", start=start, fault=fault, ids=list(ids))
 
     def change_network(self, recorder, state, switch, port=None):
         links = [link for link in network.index_directions(self.topology).values()
                  if link["source"] == switch and port in (None, link["source_port"])]
-        start = time.monotonic()
+        start = get_time()
         self.run_command("local", "network", state, switch, *([port] if port else []))
         recorder.record_event(
             "network", start=start, state=state, switch=switch, port=port,
@@ -80,8 +81,8 @@ class FaultScenarios:
                      self.wipe_disks, self.restore_old_disks, self.hide_newest_copies,
                      self.fail_network, self.restart_all]
         self.generator.shuffle(scenarios)
-        for index in range(10**9):
-            if index >= len(scenarios) and time.monotonic() > deadline:
+        for index in itertools.count():
+            if index >= len(scenarios) and get_time() > deadline:
                 break
             scenario = scenarios[index % len(scenarios)]
             print(f"scenario: {scenario.__name__}", flush=True)
@@ -122,8 +123,16 @@ class FaultScenarios:
         self.inject_fault("restart", ids)
 
     def lower_quorums_without(self, ids):
+        """The remaining majority must be able to lower its quorums and decide a write."""
+        remaining = [each for each in self.ids if each not in ids]
+
+        def decide_write():
+            self.pin_quorums(remaining, self.majority)
+            url = self.generator.choice(self.cluster.get_urls(remaining))
+            return self.recorder.call_reservation("release", url, "absent")["outcome"] == "NOT_FOUND"
+
         time.sleep(0.5)
-        self.pin_quorums([each for each in self.ids if each not in ids], self.majority)
+        self.recorder.record_expectation("the majority keeps writing", wait_until(decide_write, 30), True)
         time.sleep(1.5)
 
     def pause_minority(self):
@@ -137,7 +146,7 @@ class FaultScenarios:
         ids = self.pick_minority()
         # The controllers poll for the partition, so it takes effect after the command returns.
         self.inject_fault("partition", ids, 0.3)
-        start = time.monotonic()
+        start = get_time()
         self.pin_quorums(ids)
         self.lower_quorums_without(ids)
         self.fail_link()

@@ -43,6 +43,7 @@ def create_history():
         "load": create_view("load", transmitted_bytes=5),
         "later_load": create_view("load", transmitted_bytes=6),
         "up": change,
+        "slow_get": {"op": "get", "id": "r", "reply": RESERVATION, "end": 99},
         "quorums": {"op": "quorums", "controller_count": 5, "reply": {
             "quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]}},
         "expectation": {"op": "expectation", "actual": 1, "expected": 1}}
@@ -67,6 +68,7 @@ CORRUPTIONS = [
     (checks.check_linearizability, "reserve.outcome", "OVERLOADED"),
     (checks.check_revisions, "get.reply.revision", 4),
     (checks.check_revisions, "get.reply.state", "COMMITTED"),
+    (checks.check_revisions_after_timeout, "slow_get.reply.state", "COMMITTED"),
     (checks.check_capacity, "links.reply.links.0.retiring_mbps", 41),
     (checks.check_capacity, "page.reply.reservations", [RESERVATION] * 2),
     (checks.check_owner_uniqueness, "master.reply.controller", "c2"),
