@@ -63,7 +63,7 @@ class Workload:
         # The ids rotate, which bounds the number of unknown writes that the checker must order.
         reservation_id = f"{self.prefix}hot-{next(self.hot_counter) // 60}-{generator.randrange(2)}"
         op = generator.choice(["reserve", "reserve", "resize", "resize", "release", "get", "get"])
-        request = {"bandwidth_mbps": generator.randint(1, self.capacity_mbps // 2)}
+        request = {"bandwidth_mbps": generator.randint(1, 2 * self.capacity_mbps)}
         if op == "reserve":
             request = self.create_request(generator, request["bandwidth_mbps"])
             if generator.random() < 0.2:
