@@ -19,7 +19,7 @@ stale command, a false age, or a write acknowledged by a minority.
 
 ## INSTALLED can still go backwards
 
-With the 2 s wait, one of the next runs had 1 such read in 1,339, at the start of a partition.
+With the 2 s wait, two of the next three reported runs had one such read each (of 1,339 and 2,076), at the start of a partition.
 A write returns `INSTALLED` on a direct notice, which only two controllers know.
 If the others lose both, they cannot tell an installed path from a stuck one until a new owner confirms it.
 
