@@ -27,7 +27,7 @@ API field and a map from time to log index, and was not built.
 
 ## What the simulation found
 
-`ReservationSimulationTest` runs 40 seeds and six mutants in about 20 s. After the fixes above, 1,500 seeds with 3 to 5
+`ReservationSimulationTest` runs 40 seeds and six mutants in 10 to 20 s. After the fixes above, 1,500 seeds with 3 to 5
 controllers found no further defect. The workload has no matches, never reuses an id, and loses all install notices.
 
 ## What fuzzing found

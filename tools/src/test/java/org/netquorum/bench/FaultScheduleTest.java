@@ -20,8 +20,14 @@ import org.netquorum.emulator.ClusterFile.ControllerEntry;
 class FaultScheduleTest {
   private static final List<ControllerEntry> CONTROLLERS =
       IntStream.range(0, 9)
-          .mapToObj(
-              index -> new ControllerEntry("c" + index, "region" + index / 3, "", "", 0, null))
+          .mapToObj(index ->
+              new ControllerEntry(
+                  "c" + index,
+                  "region" + index / 3,
+                  "http://127.0.0.1:7500",
+                  "127.0.0.1:6653",
+                  0,
+                  null))
           .toList();
 
   @TempDir Path directory;
