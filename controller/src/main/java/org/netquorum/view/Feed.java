@@ -1,9 +1,10 @@
 package org.netquorum.view;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.netquorum.model.Member;
 import org.netquorum.view.wire.FeedCursor;
@@ -43,7 +44,8 @@ final class Feed {
   int loadWriteQuorum = 1;
 
   /** In ascending order of sequence. */
-  private final LinkedHashMap<Integer, SwitchReport> reports = new LinkedHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<SwitchReport> reports =
+      new Int2ObjectLinkedOpenHashMap<>();
 
   private final long[] peerSequences = new long[Member.MAX_ID + 1];
 
@@ -55,7 +57,7 @@ final class Feed {
   }
 
   void putReport(SwitchReport report) {
-    reports.putLast(report.getSwitchIndex(), report);
+    reports.putAndMoveToLast(report.getSwitchIndex(), report);
   }
 
   Collection<SwitchReport> getReports() {
@@ -85,7 +87,12 @@ final class Feed {
   FeedDelta createDelta(long fromSequence, long nowNanos) {
     List<SwitchReport> changed = new ArrayList<>();
     if (fromSequence < sequence) {
-      for (SwitchReport report : reports.sequencedValues().reversed()) {
+      var newestFirst =
+          reports.isEmpty()
+              ? IntIterators.EMPTY_ITERATOR
+              : reports.keySet().iterator(reports.lastIntKey());
+      while (newestFirst.hasPrevious()) {
+        SwitchReport report = reports.get(newestFirst.previousInt());
         if (report.getSequence() <= fromSequence) {
           break;
         }

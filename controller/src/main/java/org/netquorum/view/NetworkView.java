@@ -218,7 +218,11 @@ public final class NetworkView implements WeakQuorums {
       return;
     }
     flushPending = true;
-    long delayNanos = flushedNanos + FLUSH_SPACING_NANOS - clock.getNanos();
+    long delayNanos =
+        flushedNanos
+            + FLUSH_SPACING_NANOS
+            + Math.min(4 * scheduler.getLagNanos(), ViewClock.TICK_NANOS)
+            - clock.getNanos();
     if (delayNanos > 0) {
       scheduler.schedule(delayNanos, this::flushChanges);
     } else {

@@ -181,6 +181,13 @@ final class TopologyTable implements LinkStateTable {
       recordSupersession(feed, report);
       return;
     }
+    // In a storm nearly every report changes one port; the other links need not be touched.
+    boolean isSameSource =
+        entry.feed.equals(feed)
+            && !entry.report.getExcluded()
+            && !report.getExcluded()
+            && entry.report.getSequence() < report.getSequence();
+    ByteString appliedPorts = isSameSource ? entry.report.getPorts() : ByteString.EMPTY;
     entry.feed = feed;
     entry.report = report;
     entry.excludedFresh = report.getExcluded() && clock.isFresh(entry.excludedVouchedNanos);
@@ -190,7 +197,7 @@ final class TopologyTable implements LinkStateTable {
     } else {
       freshExcludedSwitches.remove(switchIndex);
     }
-    updateLinks(switchIndex);
+    updateLinks(switchIndex, appliedPorts);
   }
 
   void setFeedFresh(Feed feed, boolean fresh) {
@@ -240,6 +247,11 @@ final class TopologyTable implements LinkStateTable {
   }
 
   private void updateLinks(int switchIndex) {
+    updateLinks(switchIndex, ByteString.EMPTY);
+  }
+
+  /** Skips the links whose flags equal {@code appliedPorts}, which the table already has. */
+  private void updateLinks(int switchIndex, ByteString appliedPorts) {
     if (switchIndex >= inventory.getSwitchCount()) {
       return;
     }
@@ -251,8 +263,12 @@ final class TopologyTable implements LinkStateTable {
             : ByteString.EMPTY;
     int[] links = inventory.getOutgoingLinks(switchIndex);
     char[] current = ends;
+    int comparableCount = Math.min(ports.size(), appliedPorts.size());
     boolean changed = false;
     for (int position = 0; position < links.length; position++) {
+      if (position < comparableCount && ports.byteAt(position) == appliedPorts.byteAt(position)) {
+        continue;
+      }
       int link = links[position];
       char previous = current[link];
       char end =

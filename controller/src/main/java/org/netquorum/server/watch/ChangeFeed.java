@@ -27,6 +27,7 @@ abstract class ChangeFeed<T, M> {
   private static final int MESSAGE_CHANGE_COUNT = 2000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
+  private static final long STALL_TIMEOUT_NANOS = 60_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
 
   private final Scheduler logThread;
@@ -82,6 +83,8 @@ abstract class ChangeFeed<T, M> {
                         Reason.NO_QUORUM,
                         "this controller has no quorum; resume the watch on another one")
                     .toStatusException());
+          } catch (NetquorumException e) {
+            stream.onError(e.toStatusException());
           } catch (InterruptedException e) {
             stream.onError(e);
           } finally {
@@ -127,7 +130,15 @@ abstract class ChangeFeed<T, M> {
       throws InterruptedException {
     int offset = 0;
     do {
+      long deadlineNanos = logThread.getNanos() + STALL_TIMEOUT_NANOS;
       while (!stream.isReady() && !stream.isCancelled()) {
+        if (logThread.getNanos() > deadlineNanos) {
+          throw new NetquorumException(
+              Reason.OVERLOADED,
+              "the watcher has not read for "
+                  + STALL_TIMEOUT_NANOS / 1_000_000_000
+                  + " s; resume the watch");
+        }
         Thread.sleep(POLL_INTERVAL);
       }
       int end =
