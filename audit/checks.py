@@ -78,8 +78,8 @@ def check_linearizability(events):
             yield event is not violation, event
 
 
-def compare_revisions(events, after_timeout):
-    """`after_timeout` selects the replies that keep their revision and took 2 s or more."""
+@register_check("P2 revisions and INSTALLED never go backwards")
+def check_revisions(events):
     def get_version(event):
         return event["reply"]["revision"], event["reply"]["state"] == "INSTALLED"
 
@@ -88,19 +88,7 @@ def compare_revisions(events, after_timeout):
                if event["request"].get("wait_for") != "COMMITTED"]
     for group in group_events(replies, lambda event: event["id"]):
         for earlier, later in pair_with_maximum(group, get_version):
-            if after_timeout == (later["end"] - later["start"] >= 2
-                                 and later["reply"]["revision"] >= earlier["reply"]["revision"]):
-                yield get_version(earlier) <= get_version(later), [earlier, later]
-
-
-@register_check("P2 revisions and INSTALLED never go backwards")
-def check_revisions(events):
-    return compare_revisions(events, False)
-
-
-@register_check("Known limit: INSTALLED holds after a read's 2 s wait")
-def check_revisions_after_timeout(events):
-    return compare_revisions(events, True)
+            yield get_version(earlier) <= get_version(later), [earlier, later]
 
 
 @register_check("P2 bookings never exceed capacity")

@@ -68,7 +68,7 @@ CORRUPTIONS = [
     (checks.check_linearizability, "reserve.outcome", "OVERLOADED"),
     (checks.check_revisions, "get.reply.revision", 4),
     (checks.check_revisions, "get.reply.state", "COMMITTED"),
-    (checks.check_revisions_after_timeout, "slow_get.reply.state", "COMMITTED"),
+    (checks.check_revisions, "slow_get.reply.state", "COMMITTED"),
     (checks.check_capacity, "links.reply.links.0.retiring_mbps", 41),
     (checks.check_capacity, "page.reply.reservations", [RESERVATION] * 2),
     (checks.check_owner_uniqueness, "master.reply.controller", "c2"),

@@ -25,10 +25,10 @@ If the others lose both, they cannot tell an installed path from a stuck one unt
 
 | Option | Verdict |
 |---|---|
-| Reply only on the logged retirement | Exact. By the model in [reservation-protocol.md](reservation-protocol.md), the worst region goes from 114 to 129 ms. Not built |
+| Reply only on the logged retirement | Exact. By the model in [reservation-protocol.md](reservation-protocol.md), the worst region goes from 114 to 129 ms. Built afterwards |
 | Fail the read at the timeout | Exact, but a reservation with an unreachable ingress could never be read |
 | Ask the controller that got the notice | It can be the one that is cut off |
-| A longer wait, and a documented limit | Chosen. The audit still fails on it |
+| A longer wait, and a documented limit | Tried first. The audit still failed on it |
 
 ## Expectations that were wrong
 

@@ -38,7 +38,11 @@ A read elsewhere could then show `COMMITTED` after the write said `INSTALLED`. I
 a read of an unsettled record waits for the logged retirement: up to 2 s, or 250 ms in a listing
 ([the audit](promise-audit.md) showed that 250 ms does not cover a failover).
 
-Releases and shrinks do wait for the retirement. Otherwise a client that releases and then reserves the same
+The notice was built, and removed after the audit: when a partition hid both controllers that knew it, reads said
+`COMMITTED` after `INSTALLED` even with a 2 s wait ([promise-audit.md](promise-audit.md)). Every reply now waits for the
+logged retirement, and no read waits. The commit before "Reply INSTALLED only on the logged retirement" has the notice.
+
+Releases and shrinks always had to wait for the retirement. Otherwise a client that releases and then reserves the same
 capacity is refused, or gets a longer path, because of its own lingering booking.
 
 ## Resize in place

@@ -4,7 +4,7 @@ package org.netquorum.model;
 public interface InstallListener {
   /**
    * A switch that this controller owns has confirmed that its ingress reflects {@code revision}.
-   * The listener proposes the retirement until it is applied, and notifies the origin controller.
+   * The listener proposes the retirement until it is applied.
    */
   void onIngressConfirmed(int slot, long revision);
 }

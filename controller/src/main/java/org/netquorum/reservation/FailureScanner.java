@@ -25,6 +25,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 final class FailureScanner implements ReservationTable.Listener {
   private static final long POLL_NANOS = 10_000_000L;
   private static final long RESCAN_NANOS = 300_000_000L;
+  private static final int SCAN_PAUSE_FACTOR = 10;
   private static final int SLOTS_PER_TASK = 4096;
 
   /** The slots equal to {@code rank} modulo {@code count}. */
@@ -41,6 +42,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private Share share = new Share(0, 1);
   private long polledFailureCount;
   private long nextRescanNanos;
+  private long nextScanNanos;
   private int runningScanCount;
   private int linkQuarter;
   private boolean needsScan;
@@ -62,6 +64,7 @@ final class FailureScanner implements ReservationTable.Listener {
     this.random = random;
     this.onAffected = onAffected;
     nextRescanNanos = scheduler.getNanos();
+    nextScanNanos = nextRescanNanos;
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
@@ -119,7 +122,7 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void poll() {
-    if (!log.isReady() || runningScanCount > 0) {
+    if (!log.isReady() || runningScanCount > 0 || scheduler.getNanos() < nextScanNanos) {
       return;
     }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
@@ -193,6 +196,7 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void scan(int firstSlot, int stride) {
+    long startNanos = scheduler.getNanos();
     int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
       ReservationRecord record = state.getRecord(slot);
@@ -200,6 +204,9 @@ final class FailureScanner implements ReservationTable.Listener {
         report(slot);
       }
     }
+    // In a storm every poll finds a new failure, so scans are limited to a share of the thread.
+    long nowNanos = scheduler.getNanos();
+    nextScanNanos = nowNanos + Math.min(SCAN_PAUSE_FACTOR * (nowNanos - startNanos), RESCAN_NANOS);
     if (endSlot < state.getSlotLimit()) {
       scheduler.schedule(1, () -> scan(endSlot, stride));
     } else {

@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,12 +14,10 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.Revisions;
 
 /**
- * Holds replies until the ingress switch reflects their revision. The log reports that with the
- * retirement; if the retirement frees nothing, the ingress owner's direct notice is enough, and
- * saves one commit.
+ * Holds the replies to writes until the log has the retirement of their revision. A direct notice
+ * from the ingress owner would save that commit, but a later read could then contradict it.
  */
 final class InstallTracker implements ReservationTable.Listener {
   private static final class Waiter {
@@ -47,9 +44,6 @@ final class InstallTracker implements ReservationTable.Listener {
   private final LinkStateTable linkStates;
   private final Int2ObjectOpenHashMap<List<Waiter>> waitersBySlot = new Int2ObjectOpenHashMap<>();
 
-  /** The noticed revision by slot, until it is retired. A notice can overtake its log entry. */
-  private final Int2LongOpenHashMap notices = new Int2LongOpenHashMap();
-
   InstallTracker(
       ReservationLog log,
       ReservationStateMachine state,
@@ -62,13 +56,6 @@ final class InstallTracker implements ReservationTable.Listener {
     scheduler.repeat(50_000_000L, this::checkDeadlines);
   }
 
-  /** Returns whether the retirement of the record's revision frees bandwidth or labels. */
-  static boolean holdsRetiringState(ReservationRecord record) {
-    return record.phase() != Phase.ACTIVE
-        || record.paths().size() > 1
-        || record.paths().getLast().bookedMbps() != record.bandwidthMbps();
-  }
-
   /**
    * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed, down
    * or past the deadline, and {@code dependencyIndex} is visible.
@@ -79,20 +66,10 @@ final class InstallTracker implements ReservationTable.Listener {
       long deadlineNanos,
       Consumer<ReservationView> callback) {
     Waiter waiter = new Waiter(record, dependencyIndex, deadlineNanos, callback);
-    if (record.isSettled() || record.phase() == Phase.DOWN || hasNotice(record)) {
+    if (record.isSettled() || record.phase() == Phase.DOWN) {
       complete(waiter, true);
     } else {
       waitersBySlot.computeIfAbsent(record.slot(), _ -> new ArrayList<>(1)).add(waiter);
-    }
-  }
-
-  void receiveNotices(Revisions received) {
-    for (int position = 0;
-        position < Math.min(received.getSlotsCount(), received.getRevisionsCount());
-        position++) {
-      int slot = received.getSlots(position);
-      notices.mergeLong(slot, received.getRevisions(position), Math::max);
-      removeWaiters(slot, waiter -> hasNotice(waiter.record) && complete(waiter, true));
     }
   }
 
@@ -132,15 +109,6 @@ final class InstallTracker implements ReservationTable.Listener {
               (nowNanos >= waiter.deadlineNanos || isReleaseBlocked(waiter.record))
                   && complete(waiter, false));
     }
-    notices
-        .int2LongEntrySet()
-        .removeIf(notice -> {
-          ReservationRecord record = state.getRecord(notice.getIntKey());
-          return notice.getLongValue() <= log.getAppliedIndex()
-              && (record == null
-                  || record.revision() != notice.getLongValue()
-                  || record.isSettled());
-        });
   }
 
   /** Returns whether the record is released and its ingress switch has failed or is unreachable. */
@@ -149,10 +117,6 @@ final class InstallTracker implements ReservationTable.Listener {
         && Arrays.stream(state.getInventory().getOutgoingLinks(record.demand().source()))
             .mapToObj(linkStates::getState)
             .allMatch(link -> link == LinkState.DOWN || link == LinkState.UNREACHABLE);
-  }
-
-  private boolean hasNotice(ReservationRecord record) {
-    return notices.get(record.slot()) == record.revision() && !holdsRetiringState(record);
   }
 
   private void removeWaiters(int slot, Predicate<Waiter> isComplete) {

@@ -9,11 +9,9 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.routing.PathFinder;
 
 /** Assembles the reservation logic of one controller. Construct and call it on the log thread. */
@@ -38,7 +36,6 @@ public final class ReservationManager {
       ReplicatedLog replicatedLog,
       ReservationStateMachine state,
       Scheduler scheduler,
-      PeerChannel channel,
       PeerHealth health,
       Routing routing,
       Executor backgroundPool,
@@ -47,21 +44,9 @@ public final class ReservationManager {
     PathPlanner planner = new PathPlanner(routing.pathFinders(), routing.linkStates());
     InstallTracker installs = new InstallTracker(log, state, scheduler, routing.linkStates());
     writes = new WriteCoordinator(log, state, scheduler, routing.searchPool(), planner, installs);
-    reader = new ReservationReader(log, state, scheduler, installs);
+    reader = new ReservationReader(log, state);
     inventoryLoader = new InventoryLoader(log, state, scheduler, backgroundPool, random);
-    retirements =
-        new RetirementProposer(
-            log,
-            state,
-            scheduler,
-            (originId, notices) -> {
-              if (originId == replicatedLog.getLocalId()) {
-                installs.receiveNotices(notices);
-              } else {
-                channel.send(originId, notices.toByteArray());
-              }
-            });
-    channel.setReceiver((_, message) -> installs.receiveNotices(Revisions.parseFrom(message)));
+    retirements = new RetirementProposer(log, state, scheduler);
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);

@@ -29,6 +29,9 @@ final class Restorer implements CommandListener {
    */
   private static final int BATCH_SIZE = 64;
 
+  /** Searches that fail get a fifth of the time; under overload, more would keep the view stale. */
+  private static final int FAILED_SEARCH_PAUSE_FACTOR = 4;
+
   private static final long RESEND_NANOS = 700_000_000L;
   private static final long NO_PATH_BACKOFF_NANOS = 250_000_000L;
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
@@ -114,7 +117,13 @@ final class Restorer implements CommandListener {
           records.stream().map(record -> planRecord(bookings, record, controllerCount)).toList();
       scheduler.execute(() -> {
         proposeBatch(bookings.getInventory().getRevision(), records, candidates);
-        planBatch();
+        long failedCount = candidates.stream().filter(List::isEmpty).count();
+        long pauseNanos =
+            FAILED_SEARCH_PAUSE_FACTOR
+                * (scheduler.getNanos() - nowNanos)
+                * failedCount
+                / records.size();
+        scheduler.schedule(Math.min(pauseNanos, NO_PATH_BACKOFF_NANOS), this::planBatch);
       });
     });
   }

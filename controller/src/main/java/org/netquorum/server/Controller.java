@@ -58,7 +58,7 @@ public final class Controller {
 
   // The topics of the peer channels are part of the wire format.
   private static final int CONSENSUS_TOPIC = 1;
-  private static final int INSTALL_NOTICE_TOPIC = 2;
+
   private static final int OWNERSHIP_TOPIC = 3;
   private static final int HOP_TOPIC = 4;
   private static final int VIEW_TOPIC = 5;
@@ -154,7 +154,6 @@ public final class Controller {
             countingLog,
             reservationState,
             logThread,
-            network.openChannel(logThread, INSTALL_NOTICE_TOPIC),
             health,
             new ReservationManager.Routing(
                 pathFinders,

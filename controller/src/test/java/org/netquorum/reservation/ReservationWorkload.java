@@ -27,7 +27,6 @@ import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
@@ -45,15 +44,6 @@ final class ReservationWorkload implements Workload {
   private static final int LINK_COUNT = 2 * SWITCH_COUNT;
   private static final Set<Reason> TRANSIENT_REASONS =
       Set.of(Reason.NO_QUORUM, Reason.OVERLOADED, Reason.STALE_VIEW);
-
-  /** Loses every install notice, so that replies depend on the logged retirements. */
-  private static final class LossyChannel implements PeerChannel {
-    @Override
-    public void send(int controllerId, byte[] message) {}
-
-    @Override
-    public void setReceiver(Receiver receiver) {}
-  }
 
   private final RegisterWorkload ownershipWorkload = new RegisterWorkload();
   private final EqualReplicas equalReplicas = new EqualReplicas();
@@ -87,7 +77,6 @@ final class ReservationWorkload implements Workload {
             log,
             state,
             thread,
-            new LossyChannel(),
             links,
             new ReservationManager.Routing(PathFinders::createUnindexed, links, pool),
             pool,

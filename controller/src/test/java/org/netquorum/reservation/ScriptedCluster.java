@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +21,6 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -51,36 +48,15 @@ final class ScriptedCluster {
     final ReservationManager manager;
     boolean ready = true;
     boolean withholdsProposals;
-    private PeerChannel.Receiver receiver;
 
     Replica(int id) {
       this.id = id;
       state = new ReservationStateMachine(id);
-      PeerChannel channel =
-          new PeerChannel() {
-            @Override
-            public void send(int controllerId, byte[] message) {
-              scheduler.execute(() -> {
-                try {
-                  replicas.get(controllerId - 1).receiver.receive(id, message);
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
-            }
-
-            @Override
-            public void setReceiver(Receiver value) {
-              receiver = value;
-            }
-          };
-
       manager =
           new ReservationManager(
               this,
               state,
               scheduler,
-              channel,
               linkStates,
               new ReservationManager.Routing(PathFinders::createUnindexed, linkStates, scheduler),
               scheduler,

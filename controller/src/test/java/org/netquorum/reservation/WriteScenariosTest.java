@@ -148,25 +148,31 @@ class WriteScenariosTest {
   }
 
   @Test
-  void readThatRacesAReleaseDoesNotShowAnUnconfirmedRevision() {
-    cluster.confirmsIngress = false;
-    cluster.reserve(1, "r", "a", "b", 100);
-    cluster.advanceMillis(20);
-    CompletableFuture<ReservationView> read = new CompletableFuture<>();
-    cluster.replicas.getLast().manager.getReader().getReservation("r", read);
+  void writeDoesNotShowAnInstallationThatAReleaseKeptOutOfTheLog() {
+    cluster.replicas.getLast().withholdsProposals = true;
+    var write = cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(100);
+    assertFalse(readReservation("r").installed());
     cluster.release("r");
-    cluster.assertRefused(Reason.NOT_FOUND, read);
+    assertFalse(cluster.await(write).orElseThrow().installed());
   }
 
   @Test
-  void readShowsInstalledAlthoughAFailoverDelaysTheLoggedConfirmation() {
+  void writeAndReadShowInstalledOnlyOnceTheConfirmationIsLogged() {
     cluster.replicas.getLast().withholdsProposals = true;
-    assertTrue(cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().installed());
-    CompletableFuture<ReservationView> read = new CompletableFuture<>();
-    cluster.replicas.get(1).manager.getReader().getReservation("r", read);
-    cluster.advanceMillis(1500);
+    var write = cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(3000);
+    assertFalse(readReservation("r").installed());
+    assertFalse(write.isDone());
     cluster.withheldProposals.forEach(cluster::commit);
-    assertTrue(cluster.await(read).installed());
+    assertTrue(cluster.await(write).orElseThrow().installed());
+    assertTrue(readReservation("r").installed());
+  }
+
+  private ReservationView readReservation(String id) {
+    CompletableFuture<ReservationView> read = new CompletableFuture<>();
+    cluster.replicas.get(1).manager.getReader().getReservation(id, read);
+    return cluster.await(read);
   }
 
   @Test

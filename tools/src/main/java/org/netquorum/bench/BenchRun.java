@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,9 +181,12 @@ public final class BenchRun {
         probeThread.scheduleEvery(PROBE_INTERVAL_MILLIS, prober::probeStrongClasses);
         probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordSampledTraces);
       }
+      // Timers with equal times may fire in any order, so each takes the next step of the file.
+      Iterator<FaultSchedule.Step> nextSteps = faults.getSteps().iterator();
       for (FaultSchedule.Step step : faults.getSteps()) {
         faultThread.scheduleAt(
-            originMicros + step.atMicros(), () -> injectFault(faults, step, injector, prober));
+            originMicros + step.atMicros(),
+            () -> injectFault(faults, nextSteps.next(), injector, prober));
       }
       scheduleNetworkEvents(workload, failures, networkEvents, faultThread);
 

@@ -49,14 +49,10 @@ class AuditTest {
   void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
     String output = runPython("audit/run", "--duration", "0");
     assertTrue(output.contains("Probes and final state"), output);
-    // docs/guarantees.md describes the known limit, which a slow failover can reach.
+
     assertEquals(
         List.of(),
-        output
-            .lines()
-            .filter(
-                line -> line.matches("(VIOLATED|no evidence) .*") && !line.contains("Known limit:"))
-            .toList(),
+        output.lines().filter(line -> line.matches("(VIOLATED|no evidence) .*")).toList(),
         output);
   }
 }
