@@ -30,6 +30,10 @@ final class SwitchMonitor {
   private static final long PROBE_PERIOD_NANOS =
       PROBE_PERIOD_TICKS * OwnedSwitches.TICK_NANOS - OwnedSwitches.TICK_NANOS / 2;
 
+  /** Lowers the age of the view by 40 ms while the host has CPU to spare. */
+  private static final long SHORT_PROBE_PERIOD_NANOS =
+      PROBE_PERIOD_NANOS - 2 * OwnedSwitches.TICK_NANOS;
+
   // Probes are the largest fixed cost, so a thread that is short of CPU sends up to 40% fewer.
   private static final long NORMAL_LAG_NANOS = 700_000;
   private static final int EXTENSION_PER_LAG = 100;
@@ -113,10 +117,11 @@ final class SwitchMonitor {
 
   /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
   void onProbeSent(long nowNanos) {
-    long excessLagNanos = context.scheduler().getLagNanos() - NORMAL_LAG_NANOS;
+    long lagNanos = context.scheduler().getLagNanos();
+    long excessLagNanos = lagNanos - NORMAL_LAG_NANOS;
     nextProbeNanos =
         nowNanos
-            + PROBE_PERIOD_NANOS
+            + (lagNanos == 0 ? SHORT_PROBE_PERIOD_NANOS : PROBE_PERIOD_NANOS)
             + Math.clamp(EXTENSION_PER_LAG * excessLagNanos, 0, MAX_PROBE_EXTENSION_NANOS);
   }
 

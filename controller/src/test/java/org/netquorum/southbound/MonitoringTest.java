@@ -44,11 +44,11 @@ class MonitoringTest {
   }
 
   @Test
-  void idleSwitchIsProbedEvery160Milliseconds() {
+  void idleSwitchIsProbedEvery120Milliseconds() {
     int echoCount = monitored.findConnection(owner).echoCount;
-    fixture.events.runFor(16_000);
+    fixture.events.runFor(12_000);
     assertEquals(100, monitored.findConnection(owner).echoCount - echoCount);
-    assertTrue(getAgeMillis() <= 162);
+    assertTrue(getAgeMillis() <= 122);
   }
 
   @Test
