@@ -84,3 +84,42 @@ system properties `netquorum.directFanOut` and `netquorum.commitNoticesOnly`, th
 
 Direct acknowledgements save 10 to 22 ms outside the leader's region. Direct fan-out saves one hop and spends as much in
 the leader, which sends 47 copies instead of 12. Both defaults stay.
+
+## 6. What remains above the floor
+
+A profile of the leader's log thread at 7,900 writes/s showed it 58% busy with no dominant cost: applying entries took 44% of
+its Java time, sending batches 14%, and the policy 11%. A commit crosses 8 tunnel hops of about 1 ms, an fsync (p50 1.5,
+p99 6.4), four batching delays and up to 7 turns of such a thread. At 730 writes/s that is 20 ms above the floor, and at 20,900 it is 30
+to 37.
+
+By mean latency, the policy put the leader in Atlanta (floors: mean 37.9, worst region 56.5) and not in Denver (41.1, 48.0). It now weighs the
+mean and the tail equally (50e358a). The two then differ by 6%, less than the hysteresis, and in the next run the leader was in Atlanta
+again.
+
+## 7. Policy against pinned quorums (2709c24, ZGC)
+
+The figures are in the manual. The policy's `reservation` quorums changed five times in 75 s: (25, 24) 1.7 s after the writes began, (38, 11) 2 s into the loss of the
+region, (44, 5) and (45, 4) as its controllers returned, after (45, 4) in the warm-up. Its `topology` W was less steady: 1, 3, 1, 3, 48, 3 during the loss and the recovery, probably because
+changes of ownership count as topology events.
+
+## 8. Default settings (47acf6e)
+
+| Run | Result |
+|---|---|
+| 60 s at 20,864 writes/s | Commit p50 48 to 93, p99 113 to 168; installed p99 196 to 256; view age p99 328 to 358 |
+| Storm: first 5 s; next 15 s | Commit p99 360 to 1,044; 106 to 201 |
+| Spine failure | 2,629 of one region's 25,000 reservations affected; restored p50 381, p99 508 |
+| The same at 2,000 rule changes/s | 2,760 affected; p50 3,365, p99 8,253; none unrestored; 8,324 replies came after 4.5 s as not yet installed |
+| Leader killed | Longest gap 570 to 965 |
+| 5 owners paused; 5 killed | 22 of 26 and 21 of 24 successors had reconciled within 1.7 and 1.3 s, the others within 2.6 and 3.3 s; polling cannot tell those from later rebalancing |
+| Restart under load | Ready after 5.5, 6.3, 6.6, 9.3, 10.0, 10.1 and 13.6 s |
+| 8 s each at 30,258, 40,362, 50,334 and 60,308 writes/s | Worst commit p99 179, 473, 666 and 1,037; no failure; log threads 83% busy at 50,000 |
+| Resident memory | 1.2 to 2.6 GB at 20,000/s, and 3.3 GB at 50,000/s |
+
+`check --clock-error-ms 50` reported 1,901 rules as written up to a few ms after their installation. I had assumed that bound. Round-trip probes then showed that the
+hosts' clocks differed by up to 108 ms, and with 110 the history passed. The restoration and visibility times of this section
+compare two hosts' clocks, and so have that error. The clocks were set before the following runs.
+
+G1 scales its target for pause time by the ratio of the heap to its maximum, down to 1%, so on a large machine it kept growing the heap.
+5293033 sets `GCTimeRatio`, the free ratios, `MALLOC_ARENA_MAX` and native heap trimming. It also probes switches every 120 ms instead of 160 while the host has
+spare CPU.
