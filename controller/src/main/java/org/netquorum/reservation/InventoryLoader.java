@@ -151,16 +151,18 @@ public final class InventoryLoader implements CommandListener {
   }
 
   @Override
-  public void onChunkApplied(
-      long index, InventoryChunk chunk, Outcome outcome, int overbookedLink) {
+  public void onChunkApplied(long index, InventoryChunk chunk, Outcome outcome, int causeIndex) {
     Load load = current;
     if (load == null || !chunk.equals(load.awaitedChunk)) {
       return;
     }
     load.awaitedChunk = null;
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
-    if (outcome == Outcome.NO_CAPACITY) {
-      NetquorumException refusal = createOverbookingError(overbookedLink);
+    if (outcome == Outcome.NO_CAPACITY || outcome == Outcome.MATCH_IN_USE) {
+      NetquorumException refusal =
+          outcome == Outcome.NO_CAPACITY
+              ? createOverbookingError(causeIndex)
+              : createEgressPortError(causeIndex);
       log.runWhenVisible(index, () -> load.fail(refusal));
     } else if (outcome != Outcome.APPLIED) {
       scheduler.execute(() -> startAttempt(load));
@@ -174,6 +176,18 @@ public final class InventoryLoader implements CommandListener {
   private void complete(Load load) {
     Inventory inventory = state.getInventory();
     log.runWhenVisible(inventory.getRevision(), () -> load.reply.complete(inventory));
+  }
+
+  private NetquorumException createEgressPortError(int slot) {
+    ReservationRecord record = Objects.requireNonNull(state.getRecord(slot));
+    return new NetquorumException(
+        Reason.INVALID_ARGUMENT,
+        "a new link uses port %s of switch \"%s\", the match.egress_port of reservation \"%s\""
+            .formatted(
+                Integer.toUnsignedString(
+                    Objects.requireNonNull(record.demand().match()).egressPort()),
+                state.getInventory().getSwitch(record.demand().destination()).id(),
+                record.id()));
   }
 
   private NetquorumException createOverbookingError(int link) {

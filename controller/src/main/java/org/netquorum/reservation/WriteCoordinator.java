@@ -153,8 +153,8 @@ final class WriteCoordinator implements CommandListener {
           request.endpoints() != null
               ? request.endpoints().resolve(state.getInventory())
               : record == null ? null : record.demand();
-      // A repeated reserve succeeds even if its egress port has become a link since.
-      if (request.endpoints() != null && record == null && write.attempt == 0) {
+      // Every attempt checks, since the inventory may have changed after the previous one.
+      if (request.endpoints() != null && record == null) {
         request.endpoints().checkEgressPort(state.getInventory());
       }
     } catch (NetquorumException invalidEndpoints) {

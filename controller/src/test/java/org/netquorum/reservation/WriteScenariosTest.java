@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -21,6 +22,8 @@ import org.netquorum.reservation.wire.Request;
 class WriteScenariosTest {
   private static final WriteRequest.Endpoints A_TO_B =
       new WriteRequest.Endpoints("a", "b", 1000, null);
+  private static final WriteRequest.Endpoints A_TO_PORT_4_OF_B =
+      new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 4));
 
   // Link 0 is the direct path from a to b; links 1 and 2 are a smaller detour.
   private final ScriptedCluster cluster =
@@ -319,5 +322,32 @@ class WriteScenariosTest {
                 cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, endpoints))
             .getMessage());
     assertEquals(0, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void linkOnAnEgressPortIsRefusedUntilTheRelease() {
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, A_TO_PORT_4_OF_B));
+    assertEquals(
+        "a new link uses port 4 of switch \"b\", the match.egress_port of reservation \"r\"",
+        cluster.assertRefused(Reason.INVALID_ARGUMENT, addLinkOnPort4OfB()).getMessage());
+    assertEquals(3, cluster.getState().getInventory().getSwitchCount());
+    cluster.await(cluster.release("r"));
+    assertEquals(4, cluster.await(addLinkOnPort4OfB()).getSwitchCount());
+  }
+
+  @Test
+  void reserveIsRefusedIfItsEgressPortBecomesALinkBeforeTheCommit() {
+    cluster.replicas.get(1).withholdsProposals = true;
+    var reply = cluster.submit(2, Request.Kind.RESERVE, "r", 0, 1, A_TO_PORT_4_OF_B);
+    cluster.await(addLinkOnPort4OfB());
+    cluster.replicas.get(1).withholdsProposals = false;
+    cluster.commit(cluster.withheldProposals.getFirst());
+    cluster.assertRefused(Reason.INVALID_ARGUMENT, reply);
+    assertNull(cluster.getState().findRecord("r"));
+  }
+
+  private CompletableFuture<Inventory> addLinkOnPort4OfB() {
+    return cluster.loadTopology(
+        ScriptedCluster.createTopology("a b 1000 10", "a c 300 20", "c b 300 20", "b d 100 1"));
   }
 }

@@ -14,7 +14,9 @@ public interface CommandListener {
 
   default void onRestoreApplied(Restore restore) {}
 
-  /** {@code overbookedLink} is the directed link that caused {@code NO_CAPACITY}, otherwise -1. */
-  default void onChunkApplied(
-      long index, InventoryChunk chunk, Outcome outcome, int overbookedLink) {}
+  /**
+   * {@code causeIndex} is the overbooked directed link for {@code NO_CAPACITY}, the slot of the
+   * record whose egress port a new link would use for {@code MATCH_IN_USE}, and otherwise -1.
+   */
+  default void onChunkApplied(long index, InventoryChunk chunk, Outcome outcome, int causeIndex) {}
 }

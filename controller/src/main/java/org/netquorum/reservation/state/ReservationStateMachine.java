@@ -13,6 +13,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -98,22 +99,48 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
       throws InvalidProtocolBufferException {
     ByteString data = state.uploads.addChunk(chunk);
     Outcome outcome = data == null ? Outcome.CONFLICT : Outcome.APPLIED;
-    int overbookedLink = -1;
+    int causeIndex = -1;
     if (data != null && chunk.getLast()) {
       InventoryChange change = InventoryChange.parseFrom(data);
       if (change.getBaseRevision() == getInventory().getRevision()) {
-        overbookedLink =
-            changeInventory(InventoryChanges.applyChange(getInventory(), change, index));
-        outcome = overbookedLink < 0 ? Outcome.APPLIED : Outcome.NO_CAPACITY;
+        Inventory inventory = InventoryChanges.applyChange(getInventory(), change, index);
+        causeIndex = findSlotWithEgressOnNewLink(inventory);
+        if (causeIndex >= 0) {
+          outcome = Outcome.MATCH_IN_USE;
+        } else {
+          causeIndex = changeInventory(inventory);
+          outcome = causeIndex < 0 ? Outcome.APPLIED : Outcome.NO_CAPACITY;
+        }
       } else {
         outcome = Outcome.CONFLICT;
       }
     }
     if (originId == localId) {
       for (CommandListener listener : commandListeners) {
-        listener.onChunkApplied(index, chunk, outcome, overbookedLink);
+        listener.onChunkApplied(index, chunk, outcome, causeIndex);
       }
     }
+  }
+
+  /** Returns the slot of a record whose egress port belongs to a link that is added, or -1. */
+  private int findSlotWithEgressOnNewLink(Inventory inventory) {
+    int firstNewLink = getInventory().getDirectedLinkCount();
+    if (inventory.getDirectedLinkCount() == firstNewLink) {
+      return -1;
+    }
+    for (int slot = 0; slot < getSlotLimit(); slot++) {
+      ReservationRecord record = getRecord(slot);
+      if (record == null) {
+        continue;
+      }
+      TrafficMatch match = record.demand().match();
+      if (match != null
+          && inventory.findLink(record.demand().destination(), match.egressPort())
+              >= firstNewLink) {
+        return slot;
+      }
+    }
+    return -1;
   }
 
   /** Returns -1 after the change, or a directed link that it would overbook. */
