@@ -20,7 +20,7 @@ record PolicyState(
   static PolicyState createInitial(String localRegion, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> sizes = new EnumMap<>(StateClass.class);
     for (StateClass stateClass : StateClass.values()) {
-      sizes.put(stateClass, Choice.create(new QuorumSize(1, 1), "starting", nowNanos));
+      sizes.put(stateClass, Choice.create(new QuorumSize(1, 1), "initial quorums", nowNanos));
     }
     return new PolicyState(
         sizes,
