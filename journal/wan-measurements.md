@@ -123,3 +123,26 @@ compare two hosts' clocks, and so have that error. The clocks were set before th
 G1 scales its target for pause time by the ratio of the heap to its maximum, down to 1%, so on a large machine it kept growing the heap.
 5293033 sets `GCTimeRatio`, the free ratios, `MALLOC_ARENA_MAX` and native heap trimming. It also probes switches every 120 ms instead of 160 while the host has
 spare CPU.
+
+## 9. TLS, another shape, and 512 emulator hosts (5293033)
+
+| Run, 30 s at about 20,850 writes/s | Commit p50 | Commit p99 | Installed p99 | Age p99 |
+|---|---|---|---|---|
+| Clos, TLS, leader in Denver | 65 to 82 | 113 to 143 | 202 to 226 | 277 to 306 |
+| Its storm: first 4 s | 110 to 161 | 654 to 944 | 1,351 to 1,507 | 429 to 475 |
+| Its storm: next 8 s | 71 to 89 | 140 to 169 | 260 to 288 | 307 to 382 |
+| Clos, 512 emulator hosts | 76 to 91 | 129 to 152 | 218 to 238 | 289 to 322 |
+| Mesh, seed 7 | 61 to 81 | 249 to 649 | 308 to 795 | 286 to 319 |
+| Mesh, 512 emulator hosts, wider margins (below) | 73 to 100 | 381 to 915 | 433 to 868 | 300 to 312 |
+
+Resident memory fell to 0.70 to 1.31 GB, and the age by about 45 ms. The leader moved three times in the first 25 s of the TLS run, while the regions'
+preloads started one after another, and then stayed.
+
+The TLS run ended with two partitions of 20 at 10,800 writes/s, the leader first among the 28 and then among the 20, while W was pinned in
+turn to 45, 25, 27 and 25. Writes stall while W is 45, so the longest gap was 1.5 s; 0.3% timed out. `check` passed. Its P5 check had no
+evidence in any run: no reply to a write came from the cut-off side, and the history does not name the controller of a failed call.
+
+On the mesh, 83 of 695,000 requests timed out after 10 s, and reads were unaffected. I assumed that they kept losing races for nearly full links, and doubled the
+margin of the alternative path after each lost race, from 2% up to 32% of a link. That gave 96 timeouts, so I discarded it. The cause is not
+established. If a whole cut is full, no uncontended path exists, and a request can keep seeing freed capacity that another takes first; counting attempts per
+request would show that.
