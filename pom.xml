@@ -106,6 +106,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
+            <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <netquorum.home>${maven.multiModuleProjectDirectory}</netquorum.home>
