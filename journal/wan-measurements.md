@@ -51,6 +51,7 @@ The overload did not end when the rate fell. Goodput stayed near 50 writes/s for
 controller proposed every unanswered write again once per second, so a backlog of more than 1 s multiplied the load on
 the log, and the limit of 4,096 writes per controller admitted 10 s of work. Two changes (929f24d): a proposal is resent
 only if a later one was applied or none was for 1 s, and new writes get `OVERLOADED` while 32 have waited for over 1 s.
+The run that collapsed was not repeated, so the effect of these changes on it is not measured.
 
 After the 24/24 split healed in the first run, three terms passed in 4 s before a leader lasted. The cause was not found.
 
@@ -69,6 +70,7 @@ The floor with the leader in Atlanta is 19.5 there and 56.5 in Seattle.
 Timers lag by 1 to 2 ms on these machines even when half of the cores are idle. That had stretched the batch interval to about
 22 ms: a follower made 44 disk flushes per second. I expected the fix to remove most of the gap to the floor; together with
 ZGC it removed about 10 ms. Shorter batches gain nothing, so the interval stays.
+A storm before that fix had commit p99 717 to 1,451 over its first 15 s.
 
 ## 5. Relays and direct acknowledgements
 
@@ -111,7 +113,7 @@ changes of ownership count as topology events.
 | Spine failure | 2,629 of one region's 25,000 reservations affected; restored p50 381, p99 508 |
 | The same at 2,000 rule changes/s | 2,760 affected; p50 3,365, p99 8,253; none unrestored; 8,324 replies came after 4.5 s as not yet installed |
 | Leader killed | Longest gap 570 to 965 |
-| 5 owners paused; 5 killed | 22 of 26 and 21 of 24 successors had reconciled within 1.7 and 1.3 s, the others within 2.6 and 3.3 s; polling cannot tell those from later rebalancing |
+| 5 owners paused; 5 killed | 22 of 26 and 23 of 26 successors had reconciled within 1.7 and 1.3 s, the others within 2.6 and 3.3 s; polling cannot tell those from later rebalancing |
 | Restart under load | Ready after 5.5, 6.3, 6.6, 9.3, 10.0, 10.1 and 13.6 s |
 | 8 s each at 30,258, 40,362, 50,334 and 60,308 writes/s | Worst commit p99 179, 473, 666 and 1,037; no failure; log threads 83% busy at 50,000 |
 | Resident memory | 1.2 to 2.6 GB at 20,000/s, and 3.3 GB at 50,000/s |
@@ -121,10 +123,10 @@ hosts' clocks differed by up to 108 ms, and with 110 the history passed. The res
 compare two hosts' clocks, and so have that error. The clocks were set before the following runs.
 
 G1 scales its target for pause time by the ratio of the heap to its maximum, down to 1%, so on a large machine it kept growing the heap.
-5293033 sets `GCTimeRatio`, the free ratios, `MALLOC_ARENA_MAX` and native heap trimming. It also probes switches every 120 ms instead of 160 while the host has
+821214f sets `GCTimeRatio`, the free ratios, `MALLOC_ARENA_MAX` and native heap trimming. It also probes switches every 120 ms instead of 160 while the host has
 spare CPU.
 
-## 9. TLS, another shape, and 512 emulator hosts (5293033)
+## 9. TLS, another shape, and 512 emulator hosts (821214f)
 
 | Run, 30 s at about 20,850 writes/s | Commit p50 | Commit p99 | Installed p99 | Age p99 |
 |---|---|---|---|---|
