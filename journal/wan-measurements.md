@@ -126,7 +126,7 @@ G1 scales its target for pause time by the ratio of the heap to its maximum, dow
 821214f sets `GCTimeRatio`, the free ratios, `MALLOC_ARENA_MAX` and native heap trimming. It also probes switches every 120 ms instead of 160 while the host has
 spare CPU.
 
-## 9. TLS, another shape, and 512 emulator hosts (821214f)
+## 9. TLS, another shape, and 512 emulator hosts (374a67e plus the change in 821214f)
 
 | Run, 30 s at about 20,850 writes/s | Commit p50 | Commit p99 | Installed p99 | Age p99 |
 |---|---|---|---|---|
