@@ -47,3 +47,51 @@ The state of one id is small, so the search keeps a set of configurations and ad
 Unknown writes stay pending for ever and would double that set each. Keeping only the configurations with
 minimal sets of them, and rotating the hot ids, keeps a check at a few seconds. The self-test compares the search
 with all permutations of 2,000 random histories.
+
+## Repetition after the last fixes
+
+All runs used commit 6f406f1 and seeds that no earlier run had used. None showed a defect of the product.
+
+- **Separate machines, seed 9101.** 7 controllers with TLS on 2-core virtual machines in 3 sites (round trips of
+  24, 44 and 66 ms, jitter, 0.2% loss on one pair), 30 emulated switches, and `audit/run --url` for 170 s. Faults: a
+  3/4 partition, a pause of 2, a power loss of 3, old disks on 2, a 3/2/2 partition, a power loss of all 7, empty
+  disks on 3, and a one-way 3/4 partition. A second process ran the audit's recording switches, quorum changes and link
+  failures. Its events and the fault times were merged with `--check`; every restart counted as a `rollback` for P6.
+- **One machine, seeds 9102 (5 controllers) and 9103 (7).** `audit/run`, at a load average of 40 to 70 on 32 cores.
+- **Consensus simulator.** 380,000 seeds passed, with 223 million operations checked: 90,000 each from 15,000,000
+  and 16,000,000, and 100,000 each from 17,000,000 and 18,000,000.
+
+| Evidence count | 9101, first run | 9101, repeated | 9102 | 9103 |
+|---|---:|---:|---:|---:|
+| P1 acknowledged reservations survive | 1,163,681 | 317,668 | 45,327 | 70,856 |
+| P2 linearizable | 30,463 | 32,757 | 11,944 | 16,151 |
+| P2 revisions and `INSTALLED` | 2,177 | 2,256 | 997 | 982 |
+| P2 capacity | 296,229 | 183,440 | 21,363 | 32,796 |
+| P3 one owner per epoch | 4,460 | 4,656 | 2,430 | 2,174 |
+| P3 fencing | 851 | 1,601 | 808 | 708 |
+| P4 age label | 4,920 | 5,056 | 2,242 | 2,021 |
+| P4 link states match the age | 2,362 | 2,008 | 1,355 | 850 |
+| P4 sessions | 7,548 | 7,459 | 3,438 | 2,965 |
+| P5 minority | 951 | 878 | 204 | 139 |
+| P6 catch-up | 36,801 | 37,860 | 3,501 | 4,927 |
+| Probes and final state | 15 | 15 | 577 | 581 |
+| **Violations, of all 18 checks** | **7** | 0 | 0 | 0 |
+
+P1 and P6 count pairs of a write and a later listing. The linearizability count includes requests that failed.
+
+**The first run failed because of the test setup.** Each of the 7 final comparisons found the 3 reservations of the
+recording switches still `COMMITTED`. These switches only answer, and a power loss closes no connection, so they
+waited on half-open sockets: their last command coincides with the power loss of all controllers. The emulator,
+which probes idle connections, reconnected. TCP keepalive on the recording switches was the only change before
+the repetition, which had the same seed and fault schedule. A local run is not affected, since a killed process
+closes its sockets.
+
+### Review of the replaced tests
+
+"Reply INSTALLED only on the logged retirement" replaced two tests of `WriteScenariosTest` and merged two checks.
+
+- The merged check is stricter. The two old ones partitioned the same pairs under the same comparison, and
+  `AuditTest` tolerated violations of one. It now tolerates none.
+- The new tests are as strict. The old ones asserted how a read waits for the log, which no read does now. The new
+  ones assert the cause: neither a write nor a read shows `INSTALLED` before it is logged. They caught 3 of 3 mutants:
+  a write that does not wait, a write that reports `INSTALLED` when a release ends its wait, and a read that always does.
