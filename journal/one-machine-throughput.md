@@ -57,6 +57,25 @@ reaching it takes minutes of gentle load. `NETQUORUM_JAVA_OPTIONS=-XX:TieredStop
 
 Young collections still pause for 35 to 120 ms; 48 processes make about 25 of them per second, so they set the p99.
 
+## The storm
+
+At 40,000 events/s with a spine failure, the view went stale and restoration waited for the end of the storm (p99 33 s).
+Each attempt kept that result:
+
+| Attempt | Observation |
+|---|---|
+| Touch only the changed ports of a report; no boxing in the feed | Reports fell to 8% of a controller's CPU; failed searches took 18% and failure scans 8% |
+| Limit failed searches and scans to a share of the time | Search threads 3.3 to 1.3 cores; p99 32 s |
+| 24 emulators instead of 12 | No fresh link; 30.6 cores busy |
+
+I expected the reports to dominate. No single cost does: port events to three controllers each, echoes, some 70,000 reroutes (estimated) and
+the clients' retries together exceed the machine.
+
+## Long runs
+
+After about 6 minutes of the peer comparison, trials below rates that had just worked failed, and an old generation was 99% full. The serial
+collector's full collections are the likely cause. G1 with the fast compiler was not tried.
+
 ## Not built
 
 - A streaming call for the Java client, to avoid the per-call HTTP/2 code.
