@@ -148,3 +148,25 @@ On the mesh, 83 of 695,000 requests timed out after 10 s, and reads were unaffec
 margin of the alternative path after each lost race, from 2% up to 32% of a link. That gave 96 timeouts, so I discarded it. The cause is not
 established. If a whole cut is full, no uncontended path exists, and a request can keep seeing freed capacity that another takes first; counting attempts per
 request would show that.
+
+## 10. Replies after the logged retirement (cdab71f)
+
+Since 3120515, every `INSTALLED` reply waits for a second commit, so sections 8 and 9 no longer described the product. One run repeated the measurement
+on new machines with the default settings and TLS: 50 s of warm-up, 60 s without faults, then 10 s with a spine failure after 3 s. The leader was in Denver.
+The clocks were set before the run, and after it they were within -3 to +9 ms of one reference host.
+
+| Phase | Writes/s | Commit p50 | Commit p99 | Installed p50 | Installed p99 | Age p99 |
+|---|---|---|---|---|---|---|
+| 60 s without faults | 20,879 | 62 to 81 | 130 to 156 | 147 to 165 | 243 to 264 | 276 to 296 |
+| 10 s with the spine failure | 20,841 | 68 to 86 | 283 to 503 | 161 to 179 | 646 to 788 | 342 to 392 |
+
+- Against the TLS run of section 9, the installed p50 rose by about 17 (from 129 to 149) and the p99 by about 40. The commit p50 is unchanged and its
+  p99 rose by about 15, so part of the installed tail may be variation between machines.
+- The failure affected 2,867 of one region's 25,000 reservations. 84 were released first, and the other 2,783 were restored with p50 734, p99 1,103 and maximum 1,234.
+  That misses the target of 1 s, which section 8 met with 508. 3120515 also limits the time that failure scans take, and section 8 had no TLS, no history
+  in that run and a clock error of up to 108. One run does not separate these causes.
+- Resident memory at the end of the 60 s was 0.66 to 1.45 GiB, median 0.90; 19 of the 48 controllers exceeded 1 GiB.
+- No request timed out or was refused as unavailable. `check --clock-error-ms 20` passed on 2.9 million calls and on the final audit of 200,014 reservations and
+  30,000 switches. P5 and the `NO_PATH` check had no evidence.
+
+The storm, the ceiling, failover, restarts and the variations were not repeated.
