@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param revision the log index of the last change that the ingress must reflect
  * @param retiredRevision the last revision that the ingress is known to reflect, or 0
  * @param modifiedIndex the log index of the last change of any field
- * @param originId the controller that proposed {@code revision}
  * @param paths the paths that are not retired, oldest first
  */
 public record ReservationRecord(
@@ -33,7 +32,6 @@ public record ReservationRecord(
     long revision,
     long retiredRevision,
     long modifiedIndex,
-    int originId,
     List<PathVersion> paths) {
   /** Bounds the paths of a record whose ingress confirms nothing. */
   private static final int MAX_PATHS = 16;

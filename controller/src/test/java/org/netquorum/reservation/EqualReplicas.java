@@ -47,8 +47,7 @@ final class EqualReplicas {
             record.bandwidthMbps(),
             record.revision(),
             record.retiredRevision(),
-            record.modifiedIndex(),
-            record.originId());
+            record.modifiedIndex());
     for (PathVersion path : record.paths()) {
       hash =
           Objects.hash(

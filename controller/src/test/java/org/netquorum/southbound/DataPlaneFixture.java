@@ -156,7 +156,6 @@ final class DataPlaneFixture {
             index,
             0,
             index,
-            1,
             List.of(createPath(bandwidthMbps, route))));
     return slot;
   }
@@ -222,7 +221,6 @@ final class DataPlaneFixture {
         revision,
         retiredRevision,
         log.size() + 1,
-        1,
         List.copyOf(paths));
   }
 

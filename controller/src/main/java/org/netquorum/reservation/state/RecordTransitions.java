@@ -24,13 +24,7 @@ final class RecordTransitions {
     this.listener = listener;
   }
 
-  Outcome create(
-      long index,
-      int originId,
-      String id,
-      Demand demand,
-      long bandwidthMbps,
-      List<Route> candidates) {
+  Outcome create(long index, String id, Demand demand, long bandwidthMbps, List<Route> candidates) {
     int[] links = selectCandidate(candidates, bandwidthMbps, List.of());
     if (links == null) {
       return Outcome.CONFLICT;
@@ -52,13 +46,12 @@ final class RecordTransitions {
             index,
             0,
             index,
-            originId,
             List.of(createPath(index, links, bandwidthMbps))));
     return Outcome.APPLIED;
   }
 
   /** Changes the bandwidth on the current path, and returns whether it fits there. */
-  boolean resizeInPlace(long index, int originId, ReservationRecord record, long bandwidthMbps) {
+  boolean resizeInPlace(long index, ReservationRecord record, long bandwidthMbps) {
     PathVersion current = record.getCurrentPath();
     if (current == null
         || !store.getBookings().hasCapacity(current.links(), bandwidthMbps, record.paths())) {
@@ -68,18 +61,13 @@ final class RecordTransitions {
       List<PathVersion> paths = new ArrayList<>(record.paths());
       paths.set(
           paths.size() - 1, withBooking(current, Math.max(current.bookedMbps(), bandwidthMbps)));
-      revise(index, originId, record, Phase.ACTIVE, bandwidthMbps, paths);
+      revise(index, record, Phase.ACTIVE, bandwidthMbps, paths);
     }
     return true;
   }
 
   /** Adds the first candidate that fits as the current path. The older paths stay booked. */
-  Outcome move(
-      long index,
-      int originId,
-      ReservationRecord record,
-      long bandwidthMbps,
-      List<Route> candidates) {
+  Outcome move(long index, ReservationRecord record, long bandwidthMbps, List<Route> candidates) {
     int[] links = selectCandidate(candidates, bandwidthMbps, record.paths());
     if (links == null || !record.canAddPath()) {
       return Outcome.CONFLICT;
@@ -89,13 +77,13 @@ final class RecordTransitions {
     }
     List<PathVersion> paths = new ArrayList<>(record.paths());
     paths.add(createPath(index, links, bandwidthMbps));
-    revise(index, originId, record, Phase.ACTIVE, bandwidthMbps, paths);
+    revise(index, record, Phase.ACTIVE, bandwidthMbps, paths);
     return Outcome.APPLIED;
   }
 
   /** Moves the record to {@code DOWN} or {@code RELEASED}. */
-  void deactivate(long index, int originId, ReservationRecord record, Phase phase) {
-    revise(index, originId, record, phase, record.bandwidthMbps(), record.paths());
+  void deactivate(long index, ReservationRecord record, Phase phase) {
+    revise(index, record, phase, record.bandwidthMbps(), record.paths());
   }
 
   /** Frees what the ingress can no longer use, given that it reflects {@code revision}. */
@@ -144,13 +132,11 @@ final class RecordTransitions {
             record.revision(),
             revision,
             index,
-            record.originId(),
             kept));
   }
 
   private void revise(
       long index,
-      int originId,
       ReservationRecord record,
       Phase phase,
       long bandwidthMbps,
@@ -168,7 +154,6 @@ final class RecordTransitions {
             index,
             record.retiredRevision(),
             index,
-            originId,
             List.copyOf(paths)));
   }
 

@@ -21,7 +21,7 @@ final class RequestRules {
     this.transitions = transitions;
   }
 
-  Outcome applyRequest(long index, int originId, Request request) {
+  Outcome applyRequest(long index, Request request) {
     Outcome earlier = history.findOutcome(request.getRequestId());
     if (earlier != null) {
       return earlier;
@@ -31,9 +31,9 @@ final class RequestRules {
     ReservationRecord record = store.findRecord(request.getId());
     Outcome outcome =
         switch (request.getKind()) {
-          case RESERVE -> reserve(index, originId, request, record, superseded);
-          case RESIZE -> resize(index, originId, request, record, superseded);
-          case RELEASE -> release(index, originId, record, superseded);
+          case RESERVE -> reserve(index, request, record, superseded);
+          case RESIZE -> resize(index, request, record, superseded);
+          case RELEASE -> release(index, record, superseded);
           case UNRECOGNIZED -> Outcome.CONFLICT;
         };
     if (outcome.isFinal()) {
@@ -49,11 +49,7 @@ final class RequestRules {
   }
 
   private Outcome reserve(
-      long index,
-      int originId,
-      Request request,
-      @Nullable ReservationRecord record,
-      boolean superseded) {
+      long index, Request request, @Nullable ReservationRecord record, boolean superseded) {
     Demand demand = WireValues.decodeDemand(request.getDemand());
     if (record != null) {
       boolean sameBody =
@@ -73,7 +69,6 @@ final class RequestRules {
         ? Outcome.SUPERSEDED
         : transitions.create(
             index,
-            originId,
             request.getId(),
             demand,
             request.getBandwidthMbps(),
@@ -81,18 +76,14 @@ final class RequestRules {
   }
 
   private Outcome resize(
-      long index,
-      int originId,
-      Request request,
-      @Nullable ReservationRecord record,
-      boolean superseded) {
+      long index, Request request, @Nullable ReservationRecord record, boolean superseded) {
     if (record == null) {
       return Outcome.NOT_FOUND;
     }
     if (superseded) {
       return Outcome.SUPERSEDED;
     }
-    if (transitions.resizeInPlace(index, originId, record, request.getBandwidthMbps())) {
+    if (transitions.resizeInPlace(index, record, request.getBandwidthMbps())) {
       return Outcome.APPLIED;
     }
     // A search is valid only for the endpoints and delay bound for which it was made.
@@ -102,19 +93,17 @@ final class RequestRules {
     }
     return request.hasRefusal()
         ? checkRefusal(request, record.paths())
-        : transitions.move(
-            index, originId, record, request.getBandwidthMbps(), request.getCandidatesList());
+        : transitions.move(index, record, request.getBandwidthMbps(), request.getCandidatesList());
   }
 
-  private Outcome release(
-      long index, int originId, @Nullable ReservationRecord record, boolean superseded) {
+  private Outcome release(long index, @Nullable ReservationRecord record, boolean superseded) {
     if (record == null) {
       return Outcome.NOT_FOUND;
     }
     if (superseded) {
       return Outcome.SUPERSEDED;
     }
-    transitions.deactivate(index, originId, record, Phase.RELEASED);
+    transitions.deactivate(index, record, Phase.RELEASED);
     return Outcome.APPLIED;
   }
 

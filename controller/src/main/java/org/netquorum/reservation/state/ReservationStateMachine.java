@@ -57,7 +57,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   private void applyRequest(long index, int originId, Request request) {
     ReservationRecord before = originId == localId ? findRecord(request.getId()) : null;
-    Outcome outcome = state.rules.applyRequest(index, originId, request);
+    Outcome outcome = state.rules.applyRequest(index, request);
     if (originId == localId) {
       commandListeners.forEach(
           listener -> listener.onRequestApplied(index, request, outcome, before));
@@ -75,10 +75,9 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
         continue;
       }
       if (change.getCandidatesCount() > 0) {
-        state.transitions.move(
-            index, originId, record, record.bandwidthMbps(), change.getCandidatesList());
+        state.transitions.move(index, record, record.bandwidthMbps(), change.getCandidatesList());
       } else if (record.phase() == Phase.ACTIVE) {
-        state.transitions.deactivate(index, originId, record, Phase.DOWN);
+        state.transitions.deactivate(index, record, Phase.DOWN);
       }
     }
     if (originId == localId) {

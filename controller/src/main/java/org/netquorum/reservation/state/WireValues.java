@@ -68,8 +68,7 @@ public final class WireValues {
             .setBandwidthMbps(record.bandwidthMbps())
             .setRevision(record.revision())
             .setRetiredRevision(record.retiredRevision())
-            .setModifiedIndex(record.modifiedIndex())
-            .setOriginId(record.originId());
+            .setModifiedIndex(record.modifiedIndex());
     for (PathVersion path : record.paths()) {
       StoredRecord.Path.Builder storedPath =
           StoredRecord.Path.newBuilder()
@@ -105,7 +104,6 @@ public final class WireValues {
         stored.getRevision(),
         stored.getRetiredRevision(),
         stored.getModifiedIndex(),
-        stored.getOriginId(),
         List.of(paths));
   }
 
