@@ -1,6 +1,9 @@
 package org.netquorum.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.UnsignedInts;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -44,6 +47,7 @@ final class RetryingCall<Q, R> {
   private final MethodDescriptor<Q, R> method;
   private final Q request;
   private final Kind kind;
+  private final long startNanos = System.nanoTime();
   private final long deadlineNanos;
   private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
   private int attemptCount;
@@ -55,7 +59,7 @@ final class RetryingCall<Q, R> {
     this.method = method;
     this.request = request;
     this.kind = kind;
-    deadlineNanos = System.nanoTime() + settings.timeoutNanos();
+    deadlineNanos = startNanos + settings.timeoutNanos();
   }
 
   CompletableFuture<Reply<R>> start() {
@@ -122,6 +126,17 @@ final class RetryingCall<Q, R> {
     return outcomeUnknown || lastRefusal == null ? failure : lastRefusal;
   }
 
+  /** Adds {@code elapsedNanos} to the write's retry_age_ms, which the caller may have set too. */
+  @SuppressWarnings("unchecked") // The builder of a Q builds a Q.
+  private static <Q> Q addRetryAge(Q request, long elapsedNanos) {
+    Message write = (Message) request;
+    FieldDescriptor field = write.getDescriptorForType().findFieldByName("retry_age_ms");
+    long ageMillis =
+        Integer.toUnsignedLong((Integer) write.getField(field))
+            + Math.ceilDiv(elapsedNanos, 1_000_000);
+    return (Q) write.toBuilder().setField(field, UnsignedInts.saturatedCast(ageMillis)).build();
+  }
+
   private static String describeStatus(Status status) {
     if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
       return "timeout";
@@ -155,7 +170,8 @@ final class RetryingCall<Q, R> {
       endpoint.addCall(this);
       call.start(this, new Metadata());
       call.request(2);
-      call.sendMessage(request);
+      call.sendMessage(
+          outcomeUnknown ? addRetryAge(request, System.nanoTime() - startNanos) : request);
       call.halfClose();
       started = true;
     }

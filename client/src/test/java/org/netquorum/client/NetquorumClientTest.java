@@ -83,9 +83,11 @@ class NetquorumClientTest {
     first.setHandler(RESERVE, (request, observer) -> sendError(observer, Reason.OUTCOME_UNKNOWN));
     assertEquals(RESERVATION, client.reserve(REQUEST));
     assertNotEquals(0, ((ReserveRequest) first.requests.getFirst()).getRequestId());
-    assertEquals(first.requests, second.requests);
+    ReserveRequest retry = (ReserveRequest) second.requests.getFirst();
+    assertNotEquals(0, retry.getRetryAgeMs());
+    assertEquals(first.requests, List.of(retry.toBuilder().clearRetryAgeMs().build()));
     client.reserve(REQUEST);
-    assertNotEquals(second.requests.get(0), second.requests.get(1));
+    assertNotEquals(retry.getRequestId(), ((ReserveRequest) second.requests.get(1)).getRequestId());
   }
 
   @ParameterizedTest

@@ -19,12 +19,14 @@ final class PauseDetector {
   private long lastTickNanos;
   private long backlogEndNanos;
   private long indexBeforePause;
+  private long nanosBeforePause;
 
   PauseDetector(Scheduler scheduler, LongSupplier appliedIndex) {
     this.scheduler = scheduler;
     this.appliedIndex = appliedIndex;
     lastTickNanos = scheduler.getNanos();
     backlogEndNanos = lastTickNanos;
+    nanosBeforePause = lastTickNanos;
     scheduler.repeat(TICK_NANOS, this::mayHaveBacklog);
   }
 
@@ -39,11 +41,17 @@ final class PauseDetector {
       return true;
     }
     indexBeforePause = appliedIndex.getAsLong();
+    nanosBeforePause = nowNanos;
     return false;
   }
 
   /** Returns an applied index from before the pause, or a recent one without a pause. */
   long getIndexBeforePause() {
     return indexBeforePause;
+  }
+
+  /** Returns the earliest time at which a request that is read now may have arrived. */
+  long getNanosBeforePause() {
+    return nanosBeforePause;
   }
 }

@@ -19,6 +19,10 @@ final class PendingWrite {
   final CompletableFuture<Optional<ReservationView>> reply;
   final long arrivalNanos;
   long checkedIndex;
+
+  /** For a retry: an index that precedes all attempts of the request, on any controller. */
+  long indexBeforeRequest;
+
   @Nullable Demand demand;
   int attempt;
 
@@ -70,7 +74,7 @@ final class PendingWrite {
                     + ")"));
   }
 
-  /** Returns the error for a final outcome other than {@code APPLIED}. */
+  /** Returns the error for {@code EXPIRED}, or for a final outcome other than {@code APPLIED}. */
   NetquorumException createRefusal(Outcome outcome, ReservationStateMachine state) {
     String id = "id \"" + request.id() + "\"";
     return switch (outcome) {
@@ -99,6 +103,14 @@ final class PendingWrite {
       case LABELS_EXHAUSTED ->
           new NetquorumException(
               Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
+      case EXPIRED ->
+          new NetquorumException(
+              Reason.OUTCOME_UNKNOWN,
+              "retry_age_ms "
+                  + request.retryAgeMillis()
+                  + " exceeds the request history, so this attempt had no effect; read "
+                  + id
+                  + " to learn whether an earlier one had");
       case APPLIED, CONFLICT, SUPERSEDED ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };

@@ -62,6 +62,7 @@ final class WriteCoordinator implements CommandListener {
   private final PathPlanner planner;
   private final WriteReplier replier;
   private final PauseDetector pauses;
+  private final AppliedIndexHistory appliedIndexes;
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ProposalProgress progress;
@@ -82,6 +83,7 @@ final class WriteCoordinator implements CommandListener {
     this.planner = planner;
     replier = new WriteReplier(log, state, installs, this::removeWrite);
     pauses = new PauseDetector(scheduler, log::getAppliedIndex);
+    appliedIndexes = new AppliedIndexHistory(scheduler, log::getAppliedIndex);
     progress = new ProposalProgress(scheduler.getNanos());
     scheduler.repeat(100_000_000L, () -> checkTimeouts(false));
     log.addLeaderListener(() -> checkTimeouts(true));
@@ -113,6 +115,11 @@ final class WriteCoordinator implements CommandListener {
     if (pauses.mayHaveBacklog()) {
       write.mayBeDelayed = true;
       write.checkedIndex = pauses.getIndexBeforePause();
+    }
+    if (request.retryAgeMillis() > 0) {
+      write.indexBeforeRequest =
+          appliedIndexes.getIndexBeforeRequest(
+              pauses.getNanosBeforePause(), request.retryAgeMillis());
     }
     // Attempt numbers continue, so that a result for the earlier call is not taken for this one's.
     write.attempt = earlier == null ? 0 : earlier.attempt;
@@ -170,6 +177,9 @@ final class WriteCoordinator implements CommandListener {
             .setAttempt(++write.attempt)
             .setCheckedIndex(write.checkedIndex)
             .setBandwidthMbps(request.bandwidthMbps());
+    if (request.retryAgeMillis() > 0) {
+      attempt.setIndexBeforeRequest(write.indexBeforeRequest);
+    }
     boolean needsSearch = needsSearch(request, record);
     if (demand != null && (needsSearch || request.kind() == Request.Kind.RESERVE)) {
       attempt.setDemand(WireValues.encodeDemand(demand));
@@ -291,6 +301,10 @@ final class WriteCoordinator implements CommandListener {
     }
     write.unresolvedCount--;
     write.proposal = null;
+    if (outcome == Outcome.EXPIRED) {
+      write.reply.completeExceptionally(write.createRefusal(outcome, state));
+      return;
+    }
     write.passedBarrier |= attempt.getCandidatesCount() == 0;
     if (outcome == Outcome.SUPERSEDED) {
       if (write.mayBeDelayed || getAgeNanos(write) > RECHECK_NANOS) {

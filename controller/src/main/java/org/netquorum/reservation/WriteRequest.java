@@ -14,6 +14,8 @@ import org.netquorum.reservation.wire.Request;
  * A validated reserve, resize or release.
  *
  * @param requestId equal in all attempts of one call, and never 0
+ * @param retryAgeMillis the time since the first attempt, or 0 unless an attempt may have had
+ *     effect
  * @param endpoints null unless {@code kind} is {@code RESERVE}
  * @param isCancelled whether the caller has stopped waiting
  */
@@ -21,6 +23,7 @@ public record WriteRequest(
     Request.Kind kind,
     String id,
     long requestId,
+    long retryAgeMillis,
     long bandwidthMbps,
     @Nullable Endpoints endpoints,
     boolean waitsForInstall,

@@ -191,6 +191,7 @@ final class ReservationWorkload implements Workload {
               write.kind(),
               write.id(),
               startedWrites.size(),
+              0,
               write.bandwidthMbps(),
               write.kind() == Request.Kind.RESERVE ? endpoints : null,
               random.nextBoolean(),

@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Request;
 
 /** Writes whose attempts are delayed, repeated, or cannot succeed for a long time. */
@@ -65,6 +67,47 @@ class RetryScenariosTest {
     cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 1, 0, null));
     assertNull(cluster.getState().findRecord("r"));
     assertEquals(100, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void retryWhoseOutcomeIsEvictedHasNoEffect() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.advanceMillis(5000);
+    cluster.await(cluster.submit(1, Request.Kind.RESIZE, "r", 11, 200, null));
+    cluster.await(cluster.resize("r", 300));
+    evictRequestHistory();
+    cluster.advanceMillis(5000);
+
+    NetquorumException error =
+        cluster.assertRefused(
+            Reason.OUTCOME_UNKNOWN,
+            cluster.submit(3, Request.Kind.RESIZE, "r", 11, 5100, 200, null));
+    assertTrue(error.getMessage().contains("retry_age_ms 5100"), error.getMessage());
+    // This retry waits in the socket of a paused controller, so it is older than it states.
+    cluster.pauseMillis(20_000);
+    cluster.assertRefused(
+        Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESIZE, "r", 11, 5200, 200, null));
+    assertEquals(300, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  @Test
+  void retryWithinAFullHistoryTakesEffectOnce() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    evictRequestHistory();
+    cluster.advanceMillis(5000);
+    cluster.await(cluster.submit(1, Request.Kind.RESIZE, "r", 11, 1000, 200, null));
+    assertEquals(200, cluster.getState().findRecord("r").bandwidthMbps());
+    cluster.await(cluster.resize("r", 300));
+    cluster.await(cluster.submit(3, Request.Kind.RESIZE, "r", 11, 1100, 200, null));
+    assertEquals(300, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  private void evictRequestHistory() {
+    Request.Builder release = Request.newBuilder().setKind(Request.Kind.RELEASE).setId("absent");
+    for (int requestId = 1; requestId <= 1 << 19; requestId++) {
+      cluster.commit(
+          Command.newBuilder().setRequest(release.setRequestId(requestId)).build().toByteString());
+    }
   }
 
   @Test

@@ -196,6 +196,17 @@ final class ScriptedCluster {
       long requestId,
       long bandwidthMbps,
       WriteRequest.Endpoints endpoints) {
+    return submit(controllerId, kind, id, requestId, 0, bandwidthMbps, endpoints);
+  }
+
+  CompletableFuture<Optional<ReservationView>> submit(
+      int controllerId,
+      Request.Kind kind,
+      String id,
+      long requestId,
+      long retryAgeMillis,
+      long bandwidthMbps,
+      WriteRequest.Endpoints endpoints) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
     replicas
         .get(controllerId - 1)
@@ -205,6 +216,7 @@ final class ScriptedCluster {
                 kind,
                 id,
                 requestId == 0 ? ++sequence + 1000 : requestId,
+                retryAgeMillis,
                 bandwidthMbps,
                 endpoints,
                 true,

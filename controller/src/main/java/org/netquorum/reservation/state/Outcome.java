@@ -14,10 +14,14 @@ public enum Outcome {
    */
   CONFLICT,
   /** The attempt is older than a tombstone of its id or than the retention horizon. */
-  SUPERSEDED;
+  SUPERSEDED,
+  /**
+   * The history may have evicted the outcome of an earlier attempt, so this retry has no effect.
+   */
+  EXPIRED;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {
-    return this != CONFLICT && this != SUPERSEDED;
+    return this != CONFLICT && this != SUPERSEDED && this != EXPIRED;
   }
 }

@@ -12,7 +12,9 @@ import org.netquorum.reservation.wire.StoredHistory;
  * tombstones, which stop a delayed attempt from undoing a release or booking what was refused.
  */
 final class RequestHistory {
-  /** Covers the client's 15 s of retries at up to 35,000 writes/s. */
+  /**
+   * Covers the client's 15 s of retries at up to 30,000 writes/s; a later retry is {@code EXPIRED}.
+   */
   static final int CAPACITY = 1 << 19;
 
   static final long NO_TOMBSTONE = 0;
@@ -30,6 +32,11 @@ final class RequestHistory {
   @Nullable Outcome findOutcome(long requestId) {
     int position = positionByRequestId.getOrDefault(requestId, -1);
     return position < 0 ? null : OUTCOMES[outcomes[position]];
+  }
+
+  /** Returns whether no outcome with an index above {@code index} has been evicted. */
+  boolean isCompleteAfter(long index) {
+    return horizonIndex <= index;
   }
 
   /** Requires that the request has an outcome. */

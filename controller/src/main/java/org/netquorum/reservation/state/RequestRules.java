@@ -26,6 +26,10 @@ final class RequestRules {
     if (earlier != null) {
       return earlier;
     }
+    if (request.hasIndexBeforeRequest()
+        && !history.isCompleteAfter(request.getIndexBeforeRequest())) {
+      return Outcome.EXPIRED;
+    }
     long key = ReservationKeys.hashId(request.getId());
     boolean superseded = request.getCheckedIndex() < history.getTombstoneIndex(key);
     ReservationRecord record = store.findRecord(request.getId());

@@ -55,6 +55,7 @@ final class RequestParser {
         Request.Kind.RESERVE,
         request.getId(),
         request.getRequestId(),
+        request.getRetryAgeMs(),
         checkBandwidth(request.getBandwidthMbps()),
         endpoints,
         request.getWaitFor());
@@ -65,6 +66,7 @@ final class RequestParser {
         Request.Kind.RESIZE,
         request.getId(),
         request.getRequestId(),
+        request.getRetryAgeMs(),
         checkBandwidth(request.getBandwidthMbps()),
         null,
         request.getWaitFor());
@@ -75,6 +77,7 @@ final class RequestParser {
         Request.Kind.RELEASE,
         request.getId(),
         request.getRequestId(),
+        request.getRetryAgeMs(),
         0,
         null,
         request.getWaitFor());
@@ -103,16 +106,22 @@ final class RequestParser {
       Request.Kind kind,
       String id,
       long requestId,
+      int retryAgeMillis,
       long bandwidthMbps,
       WriteRequest.@Nullable Endpoints endpoints,
       ReservationState waitFor) {
     if (waitFor == ReservationState.DOWN || waitFor == ReservationState.UNRECOGNIZED) {
       throw Arguments.createError("wait_for " + waitFor + " must be COMMITTED or INSTALLED");
     }
+    if (retryAgeMillis != 0 && requestId == 0) {
+      throw Arguments.createError(
+          "retry_age_ms " + Integer.toUnsignedString(retryAgeMillis) + " requires request_id");
+    }
     return new WriteRequest(
         kind,
         Arguments.checkName("id", id),
         requestId != 0 ? requestId : REQUEST_IDS.incrementAndGet(),
+        Integer.toUnsignedLong(retryAgeMillis),
         bandwidthMbps,
         endpoints,
         waitFor != ReservationState.COMMITTED,
