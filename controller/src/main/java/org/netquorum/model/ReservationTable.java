@@ -1,5 +1,7 @@
 package org.netquorum.model;
 
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed reservation class in the local replica. Log thread only, unless stated. */
@@ -7,10 +9,20 @@ public interface ReservationTable {
   /** Callable from any thread. */
   Inventory getInventory();
 
+  /** Decodes the record, so two calls return distinct objects and arrays. */
   @Nullable ReservationRecord getRecord(int slot);
 
-  /** Returns a copy of all records, indexed by slot, which any thread may then read. */
-  @Nullable ReservationRecord[] copyRecords();
+  /** Returns the highest used slot plus 1. */
+  int getSlotLimit();
+
+  /**
+   * Returns whether {@code slot} holds a record that starts at one of {@code sources}, or has a
+   * path across one of {@code links}. It is much cheaper than {@link #getRecord}.
+   */
+  boolean usesAny(int slot, IntPredicate sources, IntPredicate links);
+
+  /** Returns the current records in slot order; any one thread may read them later. */
+  Stream<ReservationRecord> copyRecords();
 
   void addListener(Listener listener);
 

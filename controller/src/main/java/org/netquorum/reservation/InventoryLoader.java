@@ -1,7 +1,6 @@
 package org.netquorum.reservation;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,6 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.CommandListener;
-import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Command;
@@ -191,12 +189,10 @@ public final class InventoryLoader implements CommandListener {
   }
 
   private NetquorumException createOverbookingError(int link) {
-    List<String> ids = new ArrayList<>();
-    for (ReservationRecord record : state.copyRecords()) {
-      if (record != null && LinkBookings.getSharedBookingMbps(link, record.paths()) > 0) {
-        ids.add("\"" + record.id() + "\"");
-      }
-    }
+    List<String> ids =
+        state.findRecords(_ -> false, other -> other == link).stream()
+            .map(record -> "\"" + record.id() + "\"")
+            .toList();
     String named = ids.stream().limit(MAX_NAMED_RESERVATIONS).collect(Collectors.joining(", "));
     String others =
         ids.size() > MAX_NAMED_RESERVATIONS

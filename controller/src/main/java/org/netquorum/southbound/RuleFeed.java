@@ -3,7 +3,9 @@ package org.netquorum.southbound;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
@@ -131,16 +133,17 @@ final class RuleFeed implements ReservationTable.Listener {
     scanning = new Selection();
     unscanned.stream().forEach(index -> scanning.set(reservations.getInventory(), index, true));
     unscanned = new BitSet();
-    scanSlots(0, reservations.copyRecords().length);
+    scanSlots(0, reservations.getSlotLimit());
   }
 
   /** Sends the existing records in short tasks; concurrent changes arrive through the listener. */
   private void scanSlots(int startSlot, int slotCount) {
     int endSlot = Math.min(slotCount, startSlot + SLOTS_PER_SCAN_TASK);
+    IntPredicate sources = scanning.switches::get;
+    IntPredicate links = scanning.incomingLinks::get;
     for (int slot = startSlot; slot < endSlot && !scanning.switches.isEmpty(); slot++) {
-      ReservationRecord record = reservations.getRecord(slot);
-      if (record != null) {
-        sendAdditions(null, record, scanning);
+      if (reservations.usesAny(slot, sources, links)) {
+        sendAdditions(null, Objects.requireNonNull(reservations.getRecord(slot)), scanning);
       }
     }
     if (endSlot < slotCount) {

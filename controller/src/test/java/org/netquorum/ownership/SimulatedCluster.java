@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ManualScheduler;
@@ -104,8 +106,18 @@ final class SimulatedCluster implements ReservationTable {
   }
 
   @Override
-  public ReservationRecord[] copyRecords() {
-    return new ReservationRecord[0];
+  public int getSlotLimit() {
+    return 0;
+  }
+
+  @Override
+  public boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
+    return false;
+  }
+
+  @Override
+  public Stream<ReservationRecord> copyRecords() {
+    return Stream.empty();
   }
 
   @Override

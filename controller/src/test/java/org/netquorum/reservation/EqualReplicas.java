@@ -23,8 +23,8 @@ final class EqualReplicas {
 
   private static int computeHash(ReservationStateMachine state) {
     int hash = Long.hashCode(state.getInventory().getRevision());
-    for (ReservationRecord record : state.copyRecords()) {
-      hash = 31 * hash + (record == null ? 0 : computeHash(record));
+    for (ReservationRecord record : state.copyRecords().toList()) {
+      hash = 31 * hash + 31 * record.slot() + computeHash(record);
     }
     for (int link = 0; link < state.getInventory().getDirectedLinkCount(); link++) {
       hash =

@@ -19,9 +19,9 @@ final class ExactBookings {
     Inventory inventory = state.getInventory();
     long[] expectedMbps = new long[inventory.getDirectedLinkCount()];
     Set<List<Integer>> labels = new HashSet<>();
-    for (ReservationRecord record : state.copyRecords()) {
+    for (ReservationRecord record : state.copyRecords().toList()) {
       Map<Integer, Long> largestMbps = new HashMap<>();
-      for (PathVersion path : record == null ? List.<PathVersion>of() : record.paths()) {
+      for (PathVersion path : record.paths()) {
         int[] links = path.links();
         InvariantViolation.check(
             inventory.getSource(links[0]) == record.demand().source()

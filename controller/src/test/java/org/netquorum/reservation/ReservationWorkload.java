@@ -88,10 +88,8 @@ final class ReservationWorkload implements Workload {
 
   private static void confirmIngresses(
       ReplicatedLog log, ReservationStateMachine state, ReservationManager manager) {
-    for (ReservationRecord record : state.copyRecords()) {
-      if (record != null
-          && !record.isSettled()
-          && record.revision() <= log.getVisibleIndex(StateClass.RESERVATION)) {
+    for (ReservationRecord record : state.copyRecords().toList()) {
+      if (!record.isSettled() && record.revision() <= log.getVisibleIndex(StateClass.RESERVATION)) {
         manager.getInstallListener().onIngressConfirmed(record.slot(), record.revision());
       }
     }

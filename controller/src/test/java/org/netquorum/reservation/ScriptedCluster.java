@@ -174,8 +174,8 @@ final class ScriptedCluster {
   }
 
   private void confirmIngresses() {
-    for (ReservationRecord record : getState().copyRecords()) {
-      if (confirmsIngress && record != null && !record.isSettled()) {
+    for (ReservationRecord record : getState().copyRecords().toList()) {
+      if (confirmsIngress && !record.isSettled()) {
         replicas
             .getLast()
             .manager

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Inventory;
@@ -23,6 +25,7 @@ import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerChannel;
+import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
@@ -244,10 +247,19 @@ final class FakeController
   }
 
   @Override
-  public ReservationRecord[] copyRecords() {
-    ReservationRecord[] copy = new ReservationRecord[records.isEmpty() ? 0 : records.lastKey() + 1];
-    records.forEach((slot, record) -> copy[slot] = record);
-    return copy;
+  public int getSlotLimit() {
+    return records.isEmpty() ? 0 : records.lastKey() + 1;
+  }
+
+  @Override
+  public boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
+    return records.containsKey(slot)
+        && RecordCodec.usesAny(RecordCodec.encode(records.get(slot)), 0, sources, links);
+  }
+
+  @Override
+  public Stream<ReservationRecord> copyRecords() {
+    return List.copyOf(records.values()).stream();
   }
 
   @Override

@@ -2,13 +2,13 @@ package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
@@ -30,14 +30,18 @@ final class RecordStore {
           FIRST_LINK_LABEL, FIRST_BINDING_LABEL - FIRST_LINK_LABEL, this::findLinkLabels);
   final LabelAllocator bindingLabels =
       new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
-  private final Object2IntOpenHashMap<String> slotById = new Object2IntOpenHashMap<>();
+  private final RecordPages records = new RecordPages();
+  private final IdIndex ids = new IdIndex();
   private final Map<Selector, String> idBySelector = new HashMap<>();
   private final BitSet usedSlots = new BitSet();
-  private @Nullable ReservationRecord[] records = new ReservationRecord[1024];
+
   private volatile LinkBookings bookings = new LinkBookings(Inventory.EMPTY, null);
 
   /** No slot below this one is free. */
   private int firstFreeSlotBound;
+
+  /** The record that was last read or written; a transition reads it again. */
+  private @Nullable ReservationRecord lastRecord;
 
   private int downCount;
   private int unsettledCount;
@@ -53,12 +57,20 @@ final class RecordStore {
   }
 
   @Nullable ReservationRecord getRecord(int slot) {
-    return slot >= 0 && slot < records.length ? records[slot] : null;
+    if (lastRecord == null || lastRecord.slot() != slot) {
+      lastRecord = records.getRecord(slot);
+    }
+    return lastRecord;
+  }
+
+  boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
+    return records.usesAny(slot, sources, links);
   }
 
   /** Returns the record with this id that is not released. */
   @Nullable ReservationRecord findRecord(String id) {
-    return getRecord(slotById.getOrDefault(id, -1));
+    ReservationRecord record = getRecord(ids.findCandidateSlot(id));
+    return record != null && record.id().equals(id) ? record : null;
   }
 
   /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
@@ -66,8 +78,13 @@ final class RecordStore {
     return demand.match() == null ? null : idBySelector.get(createSelector(demand));
   }
 
-  @Nullable ReservationRecord[] copyRecords() {
-    return Arrays.copyOf(records, getSlotLimit());
+  Stream<ReservationRecord> copyRecords() {
+    return records.copyRecords(getSlotLimit());
+  }
+
+  /** Includes released records. */
+  int getRecordCount() {
+    return usedSlots.cardinality();
   }
 
   int getSlotLimit() {
@@ -80,16 +97,14 @@ final class RecordStore {
   }
 
   ReservationCounts getCounts() {
-    return new ReservationCounts(slotById.size(), downCount, unsettledCount);
+    return new ReservationCounts(ids.getSize(), downCount, unsettledCount);
   }
 
   /** Replaces the record in {@code slot}, and returns the previous one. */
   @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
     ReservationRecord before = getRecord(slot);
-    if (slot >= records.length) {
-      records = Arrays.copyOf(records, slot + slot / 2);
-    }
-    records[slot] = after;
+    records.setRecord(slot, after);
+    lastRecord = after;
     usedSlots.set(slot, after != null);
     if (after == null) {
       firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
@@ -104,12 +119,12 @@ final class RecordStore {
     boolean wasNamed = before != null && before.phase() != Phase.RELEASED;
     boolean isNamed = after != null && after.phase() != Phase.RELEASED;
     if (before != null && wasNamed && !isNamed) {
-      slotById.removeInt(before.id());
+      ids.remove(before.id(), slot);
       if (before.demand().match() != null) {
         idBySelector.remove(createSelector(before.demand()));
       }
     } else if (after != null && isNamed && !wasNamed) {
-      slotById.put(after.id(), slot);
+      ids.add(after.id(), slot);
       if (after.demand().match() != null) {
         idBySelector.put(createSelector(after.demand()), after.id());
       }
@@ -144,8 +159,8 @@ final class RecordStore {
 
   private IntSet findLinkLabels(int link) {
     IntSet labels = new IntOpenHashSet();
-    for (ReservationRecord record : records) {
-      for (PathVersion path : record == null ? List.<PathVersion>of() : record.paths()) {
+    for (ReservationRecord record : findRecords(_ -> false, other -> other == link)) {
+      for (PathVersion path : record.paths()) {
         for (int hop = 0; hop < path.links().length; hop++) {
           if (path.links()[hop] == link) {
             labels.add(path.labels()[hop]);
@@ -158,11 +173,17 @@ final class RecordStore {
 
   private IntSet findBindingLabels(int switchIndex) {
     IntSet labels = new IntOpenHashSet();
-    for (ReservationRecord record : records) {
-      if (record != null && record.demand().source() == switchIndex) {
-        labels.add(record.bindingLabel());
-      }
+    for (ReservationRecord record : findRecords(source -> source == switchIndex, _ -> false)) {
+      labels.add(record.bindingLabel());
     }
     return labels;
+  }
+
+  /** Returns the records that start at one of {@code sources} or cross one of {@code links}. */
+  List<ReservationRecord> findRecords(IntPredicate sources, IntPredicate links) {
+    return usedSlots.stream()
+        .filter(slot -> records.usesAny(slot, sources, links))
+        .mapToObj(slot -> Objects.requireNonNull(records.getRecord(slot)))
+        .toList();
   }
 }

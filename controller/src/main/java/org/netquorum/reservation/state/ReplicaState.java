@@ -6,10 +6,8 @@ import com.google.protobuf.ExtensionRegistryLite;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.Iterator;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
@@ -33,7 +31,8 @@ final class ReplicaState {
 
   StateMachine.Snapshot captureSnapshot() {
     Inventory inventory = store.getBookings().getInventory();
-    @Nullable ReservationRecord[] records = store.copyRecords();
+    Iterator<ReservationRecord> records = store.copyRecords().iterator();
+    int recordCount = store.getRecordCount();
     int[] linkCursors = store.linkLabels.copyCursors();
     int[] bindingCursors = store.bindingLabels.copyCursors();
     Supplier<StoredHistory> capturedHistory = history.capture();
@@ -45,13 +44,11 @@ final class ReplicaState {
           .addAllLinkLabelCursors(IntList.of(linkCursors))
           .addAllBindingLabelCursors(IntList.of(bindingCursors))
           .setHistory(capturedHistory.get())
-          .setRecordCount((int) Arrays.stream(records).filter(Objects::nonNull).count());
+          .setRecordCount(recordCount);
       CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
       coded.writeMessageNoTag(header.build());
-      for (ReservationRecord record : records) {
-        if (record != null) {
-          coded.writeMessageNoTag(WireValues.encodeRecord(record));
-        }
+      while (records.hasNext()) {
+        coded.writeMessageNoTag(WireValues.encodeRecord(records.next()));
       }
       coded.flush();
     };

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Demand;
@@ -204,7 +206,17 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
-  public @Nullable ReservationRecord[] copyRecords() {
+  public boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
+    return state.store.usesAny(slot, sources, links);
+  }
+
+  /** Returns the records that start at one of {@code sources} or cross one of {@code links}. */
+  public List<ReservationRecord> findRecords(IntPredicate sources, IntPredicate links) {
+    return state.store.findRecords(sources, links);
+  }
+
+  @Override
+  public Stream<ReservationRecord> copyRecords() {
     return state.store.copyRecords();
   }
 
@@ -228,7 +240,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.history.getOutcomeIndex(requestId);
   }
 
-  /** Returns the highest used slot plus 1. */
+  @Override
   public int getSlotLimit() {
     return state.store.getSlotLimit();
   }

@@ -1,27 +1,37 @@
 package org.netquorum.server.watch;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The most recent changes of one class, in log order. Log thread only. */
+/**
+ * The most recent changes of one class, in log order. They are encoded in arrays that are reused,
+ * so the garbage collector need not copy them. Log thread only.
+ */
 final class ChangeBuffer<T> {
   /** The changes after some index, complete through {@code throughIndex}. */
   record Batch<T>(List<T> changes, long throughIndex) {}
 
   private final long[] indexes;
-  private final List<@Nullable T> changes;
+  private final int[][] cells;
+  private final Function<T, int[]> encoder;
+  private final Function<int[], T> decoder;
   private long firstSequence;
   private long nextSequence;
 
   /** Every change after this index is in the buffer. */
   private long completeAfterIndex;
 
-  ChangeBuffer(int capacity) {
+  /** {@code decoder} gets an array that begins with the result of {@code encoder}. */
+  ChangeBuffer(int capacity, Function<T, int[]> encoder, Function<int[], T> decoder) {
+    this.encoder = encoder;
+    this.decoder = decoder;
     indexes = new long[capacity];
-    changes = new ArrayList<>(Collections.nCopies(capacity, null));
+    cells = new int[capacity][];
+    Arrays.fill(cells, IntArrays.EMPTY_ARRAY);
   }
 
   void add(long index, T change) {
@@ -31,7 +41,11 @@ final class ChangeBuffer<T> {
       firstSequence++;
     }
     indexes[position] = index;
-    changes.set(position, change);
+    int[] data = encoder.apply(change);
+    if (data.length > cells[position].length || 4 * data.length < cells[position].length) {
+      cells[position] = new int[data.length + data.length / 4];
+    }
+    System.arraycopy(data, 0, cells[position], 0, data.length);
   }
 
   /** Records that the changes through {@code index} were replaced by a snapshot. */
@@ -58,7 +72,7 @@ final class ChangeBuffer<T> {
       if (batch.size() >= limit && index != lastIndex) {
         return new Batch<>(batch, lastIndex);
       }
-      batch.add(Objects.requireNonNull(changes.get(toPosition(sequence))));
+      batch.add(decoder.apply(cells[toPosition(sequence)]));
       lastIndex = index;
     }
     return new Batch<>(batch, Math.max(afterIndex, visibleIndex));

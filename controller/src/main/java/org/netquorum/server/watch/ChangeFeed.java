@@ -3,11 +3,15 @@ package org.netquorum.server.watch;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
@@ -33,18 +37,25 @@ abstract class ChangeFeed<T, M> {
   private final Scheduler logThread;
   private final ReplicatedLog log;
   private final StateClass stateClass;
-  private final ChangeBuffer<T> buffer = new ChangeBuffer<>(BUFFER_CAPACITY);
+  private final ChangeBuffer<T> buffer;
   private final Semaphore permits = new Semaphore(MAX_WATCHERS);
   private boolean hasGap;
 
-  ChangeFeed(Scheduler logThread, ReplicatedLog log, StateClass stateClass) {
+  /** {@code encoder} and {@code decoder} are those of the {@link ChangeBuffer}. */
+  ChangeFeed(
+      Scheduler logThread,
+      ReplicatedLog log,
+      StateClass stateClass,
+      Function<T, int[]> encoder,
+      Function<int[], T> decoder) {
+    buffer = new ChangeBuffer<>(BUFFER_CAPACITY, encoder, decoder);
     this.logThread = logThread;
     this.log = log;
     this.stateClass = stateClass;
   }
 
-  /** Captures the full state on the log thread; the supplier runs on the watcher's thread. */
-  abstract Supplier<List<T>> captureState();
+  /** Captures the full state on the log thread; the watcher's thread reads it. */
+  abstract Stream<T> captureState();
 
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
 
@@ -109,26 +120,28 @@ abstract class ChangeFeed<T, M> {
               .completeOnTimeout(
                   Update.createUnavailable(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
               .join();
-      List<T> changes = update.changes().get();
+      int sentCount = 0;
       if (update.throughIndex() > 0) {
         if (update.reset()
-            || !changes.isEmpty()
+            || update.changes().hasNext()
             || logThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
-          sendUpdate(update, changes, stream);
+          sentCount = sendUpdate(update, stream);
           sendNanos = logThread.getNanos();
         }
         index = update.throughIndex();
         progressNanos = logThread.getNanos();
       }
-      if (changes.size() < MESSAGE_CHANGE_COUNT) {
+      if (sentCount < MESSAGE_CHANGE_COUNT) {
         Thread.sleep(POLL_INTERVAL);
       }
     }
   }
 
-  private void sendUpdate(Update<T> update, List<T> changes, ServerCallStreamObserver<M> stream)
+  /** Returns the number of changes sent. Only a full state is split into several messages. */
+  private int sendUpdate(Update<T> update, ServerCallStreamObserver<M> stream)
       throws InterruptedException {
-    int offset = 0;
+    Iterator<T> remaining = update.changes();
+    int sentCount = 0;
     do {
       long deadlineNanos = logThread.getNanos() + STALL_TIMEOUT_NANOS;
       while (!stream.isReady() && !stream.isCancelled()) {
@@ -141,15 +154,18 @@ abstract class ChangeFeed<T, M> {
         }
         Thread.sleep(POLL_INTERVAL);
       }
-      int end =
-          update.reset() ? Math.min(changes.size(), offset + MESSAGE_CHANGE_COUNT) : changes.size();
+      List<T> changes = new ArrayList<>();
+      while (remaining.hasNext() && (!update.reset() || changes.size() < MESSAGE_CHANGE_COUNT)) {
+        changes.add(remaining.next());
+      }
       stream.onNext(
           encodeMessage(
-              changes.subList(offset, end),
-              update.reset() && offset == 0,
-              end == changes.size() ? update.throughIndex() : 0));
-      offset = end;
-    } while (offset < changes.size() && !stream.isCancelled());
+              changes,
+              update.reset() && sentCount == 0,
+              remaining.hasNext() ? 0 : update.throughIndex()));
+      sentCount += changes.size();
+    } while (remaining.hasNext() && !stream.isCancelled());
+    return sentCount;
   }
 
   /**
@@ -167,7 +183,7 @@ abstract class ChangeFeed<T, M> {
             ? null
             : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
     if (batch != null) {
-      result.complete(new Update<>(false, batch::changes, batch.throughIndex()));
+      result.complete(new Update<>(false, batch.changes().iterator(), batch.throughIndex()));
       return;
     }
     // The read keeps a watcher that comes from another controller from going back in time.
@@ -177,7 +193,7 @@ abstract class ChangeFeed<T, M> {
         confirmed -> {
           Update<T> update =
               confirmed
-                  ? new Update<>(true, captureState(), log.getAppliedIndex())
+                  ? new Update<>(true, captureState().iterator(), log.getAppliedIndex())
                   : Update.createUnavailable();
           log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
         });
@@ -187,9 +203,9 @@ abstract class ChangeFeed<T, M> {
    * The next changes of a watcher, or the full state if {@code reset}; {@code throughIndex} is 0
    * without a quorum.
    */
-  private record Update<T>(boolean reset, Supplier<List<T>> changes, long throughIndex) {
+  private record Update<T>(boolean reset, Iterator<T> changes, long throughIndex) {
     static <T> Update<T> createUnavailable() {
-      return new Update<>(false, List::of, 0);
+      return new Update<>(false, Collections.emptyIterator(), 0);
     }
   }
 }

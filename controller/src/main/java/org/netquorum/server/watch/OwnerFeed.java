@@ -1,8 +1,8 @@
 package org.netquorum.server.watch;
 
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.consensus.ReplicatedLog;
@@ -15,14 +15,27 @@ import org.netquorum.model.StateClass;
 
 /** The watch stream of switch owners. Construct it on the log thread. */
 public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
-  record Change(int switchIndex, Owner owner) {}
+  record Change(int switchIndex, int controllerId, long epoch) {
+    Change(int switchIndex, Owner owner) {
+      this(switchIndex, owner.controllerId(), owner.epoch());
+    }
+
+    int[] encode() {
+      return new int[] {switchIndex, controllerId, (int) (epoch >> Integer.SIZE), (int) epoch};
+    }
+
+    static Change decode(int[] data) {
+      return new Change(
+          data[0], data[1], (long) data[2] << Integer.SIZE | Integer.toUnsignedLong(data[3]));
+    }
+  }
 
   private final OwnerTable owners;
   private final ReservationTable reservations;
 
   public OwnerFeed(
       Scheduler logThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
-    super(logThread, log, StateClass.OWNERSHIP);
+    super(logThread, log, StateClass.OWNERSHIP, Change::encode, Change::decode);
     this.owners = owners;
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {
@@ -42,13 +55,13 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
-  Supplier<List<Change>> captureState() {
+  Stream<Change> captureState() {
     List<Change> state =
         IntStream.range(0, reservations.getInventory().getSwitchCount())
             .mapToObj(index -> new Change(index, owners.getOwner(index)))
-            .filter(change -> change.owner().epoch() > 0)
+            .filter(change -> change.epoch() > 0)
             .toList();
-    return () -> state;
+    return state.stream();
   }
 
   @Override
@@ -59,8 +72,8 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
       events.addChanged(
           SwitchOwner.newBuilder()
               .setSwitch(reservations.getInventory().getSwitch(change.switchIndex()).id())
-              .setController(Member.formatId(change.owner().controllerId()))
-              .setEpoch(change.owner().epoch()));
+              .setController(Member.formatId(change.controllerId()))
+              .setEpoch(change.epoch()));
     }
     return events.build();
   }

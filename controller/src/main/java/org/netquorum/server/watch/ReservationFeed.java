@@ -1,16 +1,15 @@
 package org.netquorum.server.watch;
 
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
@@ -28,7 +27,12 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
       ReplicatedLog log,
       ReservationTable table,
       Function<ReservationView, Reservation> encoder) {
-    super(logThread, log, StateClass.RESERVATION);
+    super(
+        logThread,
+        log,
+        StateClass.RESERVATION,
+        RecordCodec::encode,
+        data -> RecordCodec.decode(data, 0));
     this.table = table;
     this.encoder = encoder;
     table.addListener(
@@ -52,13 +56,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   }
 
   @Override
-  Supplier<List<ReservationRecord>> captureState() {
-    @Nullable ReservationRecord[] records = table.copyRecords();
-    return () ->
-        Arrays.stream(records)
-            .filter(Objects::nonNull)
-            .filter(record -> record.phase() != Phase.RELEASED)
-            .toList();
+  Stream<ReservationRecord> captureState() {
+    return table.copyRecords().filter(record -> record.phase() != Phase.RELEASED);
   }
 
   @Override

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class ChangeBufferTest {
   @Test
   void readsWholeVisibleEntriesAndReportsAGap() {
-    ChangeBuffer<String> buffer = new ChangeBuffer<>(4);
+    ChangeBuffer<String> buffer =
+        new ChangeBuffer<>(4, text -> text.chars().toArray(), data -> Character.toString(data[0]));
     buffer.add(2, "a");
     buffer.add(3, "b");
     buffer.add(3, "c");

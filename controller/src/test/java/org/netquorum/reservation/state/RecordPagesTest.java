@@ -1,0 +1,136 @@
+package org.netquorum.reservation.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.StoredRecord;
+
+class RecordPagesTest {
+  private static final int SLOT_COUNT = 500;
+
+  private final Random random = new Random(1);
+  private final RecordPages pages = new RecordPages();
+  private final TreeMap<Integer, StoredRecord> expected = new TreeMap<>();
+
+  @Test
+  void recordsOfAnySizeReadAsTheyWereWritten() {
+    changeRecords(5000);
+    for (int hopCount : new int[] {8100, 8200, 30_000}) {
+      setRecord(createRecord(hopCount % SLOT_COUNT, hopCount));
+    }
+    changeRecords(100);
+
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      ReservationRecord record = pages.getRecord(slot);
+      assertEquals(expected.get(slot), record == null ? null : WireValues.encodeRecord(record));
+    }
+    assertNull(pages.getRecord(-1));
+    assertNull(pages.getRecord(10 * SLOT_COUNT));
+  }
+
+  @Test
+  void overlappingCopiesKeepTheirRecordsWhileAllSlotsChange() {
+    changeRecords(5000);
+    List<StoredRecord> firstExpected = List.copyOf(expected.values());
+    Stream<ReservationRecord> first = pages.copyRecords(SLOT_COUNT);
+    changeRecords(5000);
+    List<StoredRecord> secondExpected = List.copyOf(expected.values());
+    Stream<ReservationRecord> second = pages.copyRecords(SLOT_COUNT);
+    changeRecords(5000);
+
+    assertEquals(secondExpected, second.map(WireValues::encodeRecord).toList());
+    changeRecords(5000);
+    assertEquals(firstExpected, first.map(WireValues::encodeRecord).toList());
+  }
+
+  @Test
+  void neitherAnUnreadCopyNorManyReadOnesMakeThePagesGrow() {
+    changeRecords(5000);
+    int recordCount = expected.size();
+    Stream<ReservationRecord> unread = pages.copyRecords(SLOT_COUNT);
+    int pageCount = 0;
+    for (int round = 0; round < 50; round++) {
+      Stream<ReservationRecord> copy = pages.copyRecords(SLOT_COUNT);
+      changeRecords(2000);
+      assertFalse(copy.toList().isEmpty());
+      pageCount = round == 5 ? pages.getPageCount() : pageCount;
+    }
+
+    assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
+    assertEquals(recordCount, unread.toList().size());
+  }
+
+  @Test
+  void usesAnyFindsTheSourceAndTheLinksOfEveryPath() {
+    changeRecords(2000);
+    for (int slot : expected.keySet()) {
+      ReservationRecord record = pages.getRecord(slot);
+      assertTrue(pages.usesAny(slot, source -> source == record.demand().source(), _ -> false));
+      List<Integer> testedLinks = new ArrayList<>();
+      assertFalse(pages.usesAny(slot, _ -> false, link -> !testedLinks.add(link)));
+      assertEquals(
+          record.paths().stream().flatMap(path -> Arrays.stream(path.links()).boxed()).toList(),
+          testedLinks);
+    }
+  }
+
+  private void changeRecords(int count) {
+    for (int change = 0; change < count; change++) {
+      int slot = random.nextInt(SLOT_COUNT);
+      if (random.nextInt(4) == 0) {
+        pages.setRecord(slot, null);
+        expected.remove(slot);
+      } else {
+        setRecord(createRecord(slot, 1 + random.nextInt(12)));
+      }
+    }
+  }
+
+  private void setRecord(ReservationRecord record) {
+    pages.setRecord(record.slot(), record);
+    expected.put(record.slot(), WireValues.encodeRecord(record));
+  }
+
+  private ReservationRecord createRecord(int slot, int hopCount) {
+    int[] fields = random.ints(7).toArray();
+    TrafficMatch match =
+        new TrafficMatch(
+            fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6]);
+    return new ReservationRecord(
+        "é😀".repeat(random.nextInt(3)) + random.nextInt(100_000),
+        slot,
+        random.nextLong(),
+        new Demand(
+            random.nextInt(),
+            random.nextInt(),
+            random.nextLong(),
+            random.nextBoolean() ? match : null),
+        random.nextInt(),
+        ReservationRecord.Phase.values()[random.nextInt(3)],
+        random.nextLong(),
+        random.nextLong(),
+        random.nextLong(),
+        random.nextLong(),
+        Stream.generate(() ->
+                new PathVersion(
+                    random.nextLong(),
+                    random.ints(hopCount).toArray(),
+                    random.ints(hopCount).toArray(),
+                    random.nextLong()))
+            .limit(hopCount > 100 ? 1 : random.nextInt(4))
+            .toList());
+  }
+}
