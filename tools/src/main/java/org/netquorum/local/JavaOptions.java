@@ -31,10 +31,9 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+UseTransparentHugePages",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
-    // With more controllers than cores, the optimizing compilers take a third of the machine for
-    // minutes, which makes the view stale (journal/one-machine-throughput.md).
+    // With fewer than two cores per controller, the optimizing compilers take a third of the machine for minutes, which makes the view stale (journal/one-machine-throughput.md).
     List<String> controllerOptions = new ArrayList<>(common);
-    if (coreCount < controllerCount) {
+    if (coreCount < 2 * controllerCount) {
       // The default code cache of this mode is small enough to trigger full collections.
       controllerOptions.addAll(
           List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
