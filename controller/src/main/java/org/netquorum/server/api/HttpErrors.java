@@ -75,6 +75,10 @@ final class HttpErrors implements ServerErrorHandler {
             ? ""
             : ": " + request.method() + " " + JsonMessageReader.quoteText(request.path());
     String message = Objects.requireNonNullElse(description, status.reasonPhrase()) + target;
+    // The library refuses such a path before routing, and does not pass it to this handler.
+    if ("Invalid request path".equals(description)) {
+      message += "; an id in a path must be percent-encoded UTF-8 without control characters";
+    }
     NetquorumException error;
     if (status.equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE)) {
       error = createSizeError(config.maxRequestLength());

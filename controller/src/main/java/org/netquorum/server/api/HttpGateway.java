@@ -75,6 +75,7 @@ final class HttpGateway implements HttpService {
   private static List<Map.Entry<String, String>> getParameters(
       HttpRoute route, Matcher match, QueryStringDecoder target) {
     List<Map.Entry<String, String>> parameters = new ArrayList<>();
+    String field = "the query";
     try {
       target
           .parameters()
@@ -82,22 +83,26 @@ final class HttpGateway implements HttpService {
               (name, values) -> values.forEach(value -> parameters.add(Map.entry(name, value))));
       // An empty segment leaves the id to the query, since a path cannot hold an id such as "..".
       if (route.pathField() != null && !match.group(1).isEmpty()) {
-        parameters.add(Map.entry(route.pathField(), new QueryStringDecoder(match.group(1)).path()));
-      }
-      // The decoder substitutes U+FFFD for malformed UTF-8, which would merge distinct ids.
-      if (parameters.stream().noneMatch(parameter -> parameter.getValue().contains("\uFFFD"))) {
-        return parameters;
+        field = route.pathField();
+        parameters.add(Map.entry(field, new QueryStringDecoder(match.group(1)).path()));
       }
     } catch (IllegalArgumentException malformedEscape) {
-      throw createEncodingError(target);
+      throw createEncodingError(field, target);
     }
-    throw createEncodingError(target);
+    for (Map.Entry<String, String> parameter : parameters) {
+      // The decoder substitutes U+FFFD for malformed UTF-8, which would merge distinct ids.
+      if (parameter.getValue().contains("\uFFFD")) {
+        throw createEncodingError(JsonMessageReader.quoteText(parameter.getKey()), target);
+      }
+    }
+    return parameters;
   }
 
-  private static NetquorumException createEncodingError(QueryStringDecoder target) {
+  private static NetquorumException createEncodingError(String field, QueryStringDecoder target) {
     return new NetquorumException(
         Reason.INVALID_ARGUMENT,
-        "the URL must be percent-encoded UTF-8, but is "
+        field
+            + " must be percent-encoded UTF-8, but the URL is "
             + JsonMessageReader.quoteText(target.uri()));
   }
 
