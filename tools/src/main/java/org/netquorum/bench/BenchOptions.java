@@ -1,5 +1,7 @@
 package org.netquorum.bench;
 
+import static org.netquorum.validation.Ranges.requireRange;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,12 +108,5 @@ public final class BenchOptions {
     requireRange("--interval-ms", intervalMillis, 10, 3_600_000);
     requireRange("--flap-links", flappingLinkCount, 0, Integer.MAX_VALUE);
     requireRange("--rule-limit", ruleChangesPerSecond, 0, Integer.MAX_VALUE);
-  }
-
-  private static void requireRange(String option, double value, double minimum, double maximum) {
-    if (!(value >= minimum && value <= maximum)) {
-      throw new IllegalArgumentException(
-          option + " must be from " + minimum + " to " + maximum + ", but is " + value);
-    }
   }
 }

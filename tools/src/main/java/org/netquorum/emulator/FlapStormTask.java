@@ -1,5 +1,7 @@
 package org.netquorum.emulator;
 
+import static org.netquorum.validation.Ranges.requireRange;
+
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.emulator.wire.FlapStorm;
@@ -50,12 +52,5 @@ final class FlapStormTask implements Runnable {
       storm.getLinkIndexesList().forEach(index -> network.flapLink(index, true, nowMicros));
     }
     network.flushPortEvents();
-  }
-
-  private static void requireRange(String name, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          name + " must be in the range " + minimum + " to " + maximum + ", but is " + value);
-    }
   }
 }
