@@ -3,8 +3,10 @@ package org.netquorum.client;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.net.URI;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 
 /**
@@ -19,10 +21,23 @@ public final class NetquorumException extends RuntimeException {
       Metadata.Key.of(REASON_TRAILER, Metadata.ASCII_STRING_MARSHALLER);
 
   private final Reason reason;
+  private final @Nullable URI controllerUrl;
 
   public NetquorumException(Reason reason, String message) {
+    this(reason, message, null);
+  }
+
+  NetquorumException(Reason reason, @Nullable String message, @Nullable URI controllerUrl) {
     super(message, null, false, false);
     this.reason = reason;
+    this.controllerUrl = controllerUrl;
+  }
+
+  /**
+   * Returns the controller of the attempt that this error describes, or null if it describes none.
+   */
+  public @Nullable URI getControllerUrl() {
+    return controllerUrl;
   }
 
   public Reason getReason() {

@@ -120,7 +120,8 @@ final class RetryingCall<Q, R> {
       return new NetquorumException(
           Reason.OUTCOME_UNKNOWN,
           "an earlier attempt may have taken effect; the last one failed with %s: %s"
-              .formatted(reason, failure.getMessage()));
+              .formatted(reason, failure.getMessage()),
+          failure.getControllerUrl());
     }
     // A controller's explanation says more than a later connection failure.
     return outcomeUnknown || lastRefusal == null ? failure : lastRefusal;
@@ -199,7 +200,10 @@ final class RetryingCall<Q, R> {
         result.complete(new Reply<>(response, endpoint.getUrl()));
       } else if (NetquorumException.hasReason(trailers)) {
         endpoint.recordActivity();
-        lastRefusal = NetquorumException.fromThrowable(status.asRuntimeException(trailers));
+        NetquorumException refusal =
+            NetquorumException.fromThrowable(status.asRuntimeException(trailers));
+        lastRefusal =
+            new NetquorumException(refusal.getReason(), refusal.getMessage(), endpoint.getUrl());
         if (lastRefusal.getReason() == Reason.NO_QUORUM) {
           endpoint.suspend();
         }
@@ -210,7 +214,8 @@ final class RetryingCall<Q, R> {
             endpoint,
             new NetquorumException(
                 tracer.transmitted && kind != Kind.READ ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
-                "no answer from %s: %s".formatted(endpoint.getUrl(), describeStatus(status))));
+                "no answer from %s: %s".formatted(endpoint.getUrl(), describeStatus(status)),
+                endpoint.getUrl()));
       }
     }
   }

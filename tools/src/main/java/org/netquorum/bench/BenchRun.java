@@ -179,6 +179,7 @@ public final class BenchRun {
           2 * PROBE_INTERVAL_MILLIS, () -> prober.sampleCluster(recorder.getChangedSwitches()));
       if (recording) {
         probeThread.scheduleEvery(PROBE_INTERVAL_MILLIS, prober::probeStrongClasses);
+        probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, prober::probeRefusal);
         probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordSampledTraces);
       }
       // Timers with equal times may fire in any order, so each takes the next step of the file.

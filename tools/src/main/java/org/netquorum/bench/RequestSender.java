@@ -1,6 +1,7 @@
 package org.netquorum.bench;
 
 import io.grpc.MethodDescriptor;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -90,21 +91,17 @@ final class RequestSender {
 
   /** Sends the request to the operation's region. The result is passed on an I/O thread. */
   CompletableFuture<Result> send(Operation operation, ReservationState waitFor) {
-    return send(operation, waitFor, clients.getRegionClient(operation.region()), "");
+    return send(operation, waitFor, clients.getRegionClient(operation.region()));
   }
 
   /** Makes one attempt at one controller, whatever its health. */
   CompletableFuture<Result> sendToController(Operation operation, String controllerId) {
-    return send(
-        operation,
-        ReservationState.COMMITTED,
-        clients.getControllerClient(controllerId),
-        controllerId);
+    return send(operation, ReservationState.COMMITTED, clients.getControllerClient(controllerId));
   }
 
   private CompletableFuture<Result> send(
-      Operation operation, ReservationState waitFor, NetquorumClient client, String controllerId) {
-    Exchange exchange = new Exchange(operation, client, controllerId);
+      Operation operation, ReservationState waitFor, NetquorumClient client) {
+    Exchange exchange = new Exchange(operation, client);
     String id = operation.id();
     return switch (operation.kind()) {
       case RESERVE ->
@@ -212,12 +209,10 @@ final class RequestSender {
   private final class Exchange {
     private final Operation operation;
     private final NetquorumClient client;
-    private final String controllerId;
 
-    Exchange(Operation operation, NetquorumClient client, String controllerId) {
+    Exchange(Operation operation, NetquorumClient client) {
       this.operation = operation;
       this.client = client;
-      this.controllerId = controllerId;
     }
 
     <Q, R> CompletableFuture<Result> sendCall(
@@ -231,13 +226,17 @@ final class RequestSender {
     private Result recordCall(
         Call.Kind kind, long startMicros, @Nullable Reply<?> reply, @Nullable Throwable failure) {
       long endMicros = MicrosClock.getMicros();
+      URI controllerUrl =
+          reply != null
+              ? reply.controllerUrl()
+              : NetquorumException.fromThrowable(Objects.requireNonNull(failure))
+                  .getControllerUrl();
       Call.Builder call =
           Call.newBuilder()
               .setKind(kind)
               .setId(operation.id())
               .setReason(getReason(failure))
-              .setController(
-                  reply == null ? controllerId : clients.getControllerId(reply.controllerUrl()))
+              .setController(controllerUrl == null ? "" : clients.getControllerId(controllerUrl))
               .setBandwidthMbps(operation.bandwidthMbps());
       if (kind == Call.Kind.RESERVE) {
         call.setSource(network.findSwitch(operation.switchId()))

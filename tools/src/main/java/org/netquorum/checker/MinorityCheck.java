@@ -3,14 +3,20 @@ package org.netquorum.checker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.netquorum.api.Reason;
 import org.netquorum.history.History;
 import org.netquorum.history.Partitions;
 import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.ControllerFault;
 import org.netquorum.history.wire.Entry;
 
-/** P5: a controller that is cut off from a majority acknowledges no write. */
+/** P5: a controller that is cut off from a majority neither acknowledges nor decides a write. */
 final class MinorityCheck {
+  /** These refusals depend on the replicated state, which a minority cannot know. */
+  private static final Set<Reason> DEFINITE_REFUSALS =
+      Set.of(Reason.NOT_FOUND, Reason.ALREADY_EXISTS, Reason.NO_PATH, Reason.NO_CAPACITY);
+
   private MinorityCheck() {}
 
   static List<Finding> check(History history) {
@@ -45,10 +51,15 @@ final class MinorityCheck {
           && entry.getStartUs() > isolationMicros.getOrDefault(call.getController(), Long.MAX_VALUE)
           && entry.getEndUs() < untilMicros) {
         finding.addEvidence(1);
-        if (History.isSuccess(call) && !returnsEarlierRevision(history, entry)) {
+        if (History.isSuccess(call)
+            ? !returnsEarlierRevision(history, entry)
+            : DEFINITE_REFUSALS.contains(call.getReason())) {
           finding.addViolation(
-              "%s acknowledged %s %s while cut off from a majority",
-              call.getController(), call.getKind(), call.getId());
+              "%s answered %s %s with %s while cut off from a majority",
+              call.getController(),
+              call.getKind(),
+              call.getId(),
+              History.isSuccess(call) ? "OK" : call.getReason());
         }
       }
     }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.Reason;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.checker.Finding;
 import org.netquorum.checker.HistoryChecker;
@@ -33,6 +34,10 @@ import org.netquorum.cli.Main;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.history.History;
+import org.netquorum.history.Partitions;
+import org.netquorum.history.wire.Entry;
+import org.netquorum.local.FaultInjector;
+import org.netquorum.local.FaultInjector.Fault;
 import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFiles;
 import org.netquorum.topologyfile.TopologyGenerator;
@@ -101,11 +106,15 @@ class BenchClusterTest {
                     "--warm-up=0"),
                 Stream.of(options))
             .toArray());
-    for (Finding finding : HistoryChecker.checkHistory(History.read(List.of(historyFile), 0))) {
+    checkHistory(History.read(List.of(historyFile), 0));
+    return new ObjectMapper().readTree(reportFile.toFile());
+  }
+
+  private void checkHistory(History history) {
+    for (Finding finding : HistoryChecker.checkHistory(history)) {
       assertEquals(0, finding.getViolationCount(), finding::toString);
       evidenceCounts.put(finding.getName(), finding.getEvidenceCount());
     }
-    return new ObjectMapper().readTree(reportFile.toFile());
   }
 
   @Test
@@ -126,6 +135,44 @@ class BenchClusterTest {
         report.at("/install_ms/count").asLong() > 1000, report.get("outcome_counts")::toString);
     assertTrue(evidenceCounts.get("P1 durability") > 1000, evidenceCounts::toString);
     assertTrue(evidenceCounts.get("P5 minority refuses writes") > 0, evidenceCounts::toString);
+  }
+
+  @Test
+  void partitionMadeExternallyGivesEvidenceForTheMinorityAndRefusalChecks() throws Exception {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
+    // The workload's client prefers c1, and bench knows nothing of the partition.
+    new FaultInjector(getClusterDirectory()).injectFault(Fault.PARTITION, List.of("c3"));
+    try (ClusterClients clients =
+        new ClusterClients(ClusterFile.read(getClusterDirectory()), Duration.ofSeconds(60), 1, 1)) {
+      while (clients.getControllerClient("c3").getStatus().getReady()) {
+        Thread.sleep(50);
+      }
+    }
+    long startMillis = System.currentTimeMillis();
+    runCheckedBench(
+        "--preload=5",
+        "--bandwidth-mbps=1",
+        "--rate=20",
+        "--duration=8",
+        "--controllers-per-region=1");
+    assertEquals(0, evidenceCounts.get("P5 minority refuses writes"));
+
+    List<Entry> faults =
+        Partitions.parsePartition(startMillis + "-" + System.currentTimeMillis() + "=c3");
+    History history = History.read(List.of(directory.resolve("history")), 0, faults);
+    checkHistory(history);
+    for (String name :
+        List.of("P5 minority refuses writes", "P2 justified NO_PATH", "P2 justified NO_CAPACITY")) {
+      assertTrue(evidenceCounts.get(name) > 0, evidenceCounts::toString);
+    }
+    assertTrue(
+        history.getEntries(Entry.EventCase.CALL).stream()
+            .map(Entry::getCall)
+            .anyMatch(call ->
+                call.getController().equals("c3")
+                    && call.getBandwidthMbps() == 1
+                    && call.getReason() == Reason.NO_QUORUM),
+        "c3 refused no feasible write");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.Reason;
 import org.netquorum.history.History;
 import org.netquorum.history.HistoryFile;
 import org.netquorum.history.wire.Entry;
@@ -62,6 +63,7 @@ class HistoryCheckerTest {
         .addViewRead(150, 10, DOWN)
         .addViewRead(250, 10, UP)
         .addFailure(150, 151, RESERVE, "q", 1, NO_PATH)
+        .addFailure(250, 251, RESERVE, "q", 41, Reason.NO_CAPACITY)
         .addTrace(900, DELIVERED, 3, 5)
         .addLinkRead(true, 60, 0)
         .addTables(0, 1, 1)
@@ -180,6 +182,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void noCapacityWithoutAPathWithinTheBoundIsAViolation() {
+    assertValid(new HistoryBuilder().addFailure(1, 2, RESERVE, "r", 101, Reason.NO_CAPACITY));
+    assertViolated(
+        new HistoryBuilder()
+            .addCall(
+                1,
+                2,
+                createCall(RESERVE, "r", 101).setMaxDelayUs(19).setReason(Reason.NO_CAPACITY)),
+        "P2 justified NO_CAPACITY");
+  }
+
+  @Test
   void overbookedLinkReadViolatesCapacity() {
     assertValid(new HistoryBuilder().addLinkRead(false, 60, 40));
     assertViolated(new HistoryBuilder().addLinkRead(false, 60, 41), "P2 capacity in link reads");
@@ -266,6 +280,19 @@ class HistoryCheckerTest {
         createReserved().addFault(0, "partition", "c2").addFault(0, "partition", "c3"),
         "P5 minority refuses writes");
     assertValid(createReserved().addFault(0, "partition", "c1").addFault(9, "heal"));
+  }
+
+  @Test
+  void definiteRefusalByAMinoritySideIsAViolation() {
+    assertValid(
+        new HistoryBuilder()
+            .addFault(0, "partition", "c1")
+            .addFailure(1, 2, RESERVE, "r", 101, Reason.NO_QUORUM));
+    assertViolated(
+        new HistoryBuilder()
+            .addFault(0, "partition", "c1")
+            .addFailure(1, 2, RESERVE, "r", 101, Reason.NO_CAPACITY),
+        "P5 minority refuses writes");
   }
 
   @Test
