@@ -61,9 +61,12 @@ final class ViewClock {
     return getAgeNanos(vouchedNanos) <= STALE_AGE_NANOS;
   }
 
-  /** Returns the age to put in a peer message, rounded up. */
+  /**
+   * Returns the age to put in a peer message, rounded up. It saturates at 35 minutes, which is
+   * stale for every receiver: a clock step or a pause can produce any age.
+   */
   static int encodeAgeMicros(long nowNanos, long vouchedNanos) {
-    return Math.toIntExact(Math.ceilDiv(nowNanos - vouchedNanos, 1000));
+    return (int) Math.min(Math.ceilDiv(nowNanos - vouchedNanos, 1000), Integer.MAX_VALUE);
   }
 
   /**
