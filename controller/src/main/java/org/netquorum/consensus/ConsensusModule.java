@@ -62,6 +62,7 @@ public final class ConsensusModule implements ReplicatedLog {
     }
     replica.frontiers().start(List.of(reservations, ownership), this::handleProgress);
     replica.log().setDurabilityListener(this::handleDurability);
+    replica.log().setCommandListener(this::notifyAppended);
     replica.channel().setReceiver(this::receive);
     lastTickNanos = replica.getNanos();
     replica.scheduler().repeat(Timing.TICK_NANOS, this::handleTick);
@@ -106,6 +107,11 @@ public final class ConsensusModule implements ReplicatedLog {
   @Override
   public long getAppliedIndex() {
     return replica.frontiers().getAppliedIndex();
+  }
+
+  @Override
+  public long getAppliedTerm() {
+    return replica.log().getTermAt(getAppliedIndex());
   }
 
   @Override
@@ -192,6 +198,13 @@ public final class ConsensusModule implements ReplicatedLog {
     administration.completeCalls();
     snapshots.takeSnapshotIfDue();
     listeners.forEach(Listener::onProgress);
+  }
+
+  private void notifyAppended(LogEntry entry, Command command) {
+    StateClass stateClass = StrongClasses.ALL.get(command.getStateClass());
+    for (Listener listener : listeners) {
+      listener.onAppended(entry.index(), entry.term(), stateClass, command.getBody());
+    }
   }
 
   private void notifyLeaderChanged() {

@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
 
 /**
@@ -19,6 +21,7 @@ final class LocalLog {
   private final EntryCache cache = new EntryCache();
   private final NavigableMap<Long, Long> termByFirstIndex = new TreeMap<>(Map.of(0L, 0L));
   private Runnable durabilityListener = () -> {};
+  private BiConsumer<LogEntry, Command> commandListener = (_, _) -> {};
   private Vote vote = Vote.NONE;
   private Vote durableVote = Vote.NONE;
   private long baseIndex;
@@ -34,6 +37,11 @@ final class LocalLog {
 
   void setDurabilityListener(Runnable listener) {
     durabilityListener = listener;
+  }
+
+  /** {@code listener} is called for each appended command, but not for recovered ones. */
+  void setCommandListener(BiConsumer<LogEntry, Command> listener) {
+    commandListener = listener;
   }
 
   /** Takes over the stored state; the snapshot, if any, has been passed to {@link #startAfter}. */
@@ -117,6 +125,11 @@ final class LocalLog {
     }
     storage.append(entries);
     requestSync();
+    for (int position = 0; position < entries.size(); position++) {
+      if (payloads.get(position).hasCommand()) {
+        commandListener.accept(entries.get(position), payloads.get(position).getCommand());
+      }
+    }
   }
 
   /** Appends new entries of the current term and returns the last index. */

@@ -41,6 +41,9 @@ public interface ReplicatedLog {
 
   long getAppliedIndex();
 
+  /** Returns the term of the entry at the applied index. */
+  long getAppliedTerm();
+
   /** Returns the end of the applied prefix that the write quorum of {@code stateClass} holds. */
   long getVisibleIndex(StateClass stateClass);
 
@@ -78,6 +81,9 @@ public interface ReplicatedLog {
   interface Listener {
     /** A leader of a new term is known; commands sent to an earlier leader may be lost. */
     default void onLeaderChanged() {}
+
+    /** A command was appended to the local log. It may never be committed. */
+    default void onAppended(long index, long term, StateClass stateClass, ByteString command) {}
 
     /** A batch of entries was applied, or a visible index advanced. */
     default void onProgress() {}

@@ -69,6 +69,11 @@ public final class CountingLog implements ReplicatedLog {
   }
 
   @Override
+  public long getAppliedTerm() {
+    return log.getAppliedTerm();
+  }
+
+  @Override
   public long getVisibleIndex(StateClass stateClass) {
     return log.getVisibleIndex(stateClass);
   }

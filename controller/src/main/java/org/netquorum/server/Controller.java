@@ -25,6 +25,7 @@ import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.policy.CountingLog;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.state.CommandForecast;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.server.api.ApiServer;
@@ -175,6 +176,7 @@ public final class Controller {
             switchThread,
             log,
             reservationState,
+            new CommandForecast(reservationState),
             ownershipState,
             network.openChannel(switchThread, HOP_TOPIC),
             reservations.getInstallListener(),

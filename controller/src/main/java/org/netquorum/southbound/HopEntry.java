@@ -4,75 +4,133 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.wire.HopId;
 
-/** The transit or egress rule for one (port, label). It is confirmed to the ingress once held. */
+/**
+ * The transit or egress rule for one (port, label). It is confirmed to the ingress once held.
+ *
+ * <p>A predicted rule keeps the match until its log entry is decided, even against a committed
+ * rule, because an ingress may rely on its confirmation.
+ */
 final class HopEntry extends TableEntry {
-  private final RuleTable table;
-  private final FlowMatch match;
-  private @Nullable HopRule expected;
-  private @Nullable FlowRule installed;
-  private boolean confirmationDue;
-
-  HopEntry(RuleTable table, FlowMatch match) {
-    this.table = table;
-    this.match = match;
+  /** What the switch is known to hold for the match. */
+  private enum Content {
+    NO_RULE,
+    TARGET_RULE,
+    OTHER_RULE
   }
 
-  void setExpected(@Nullable HopRule hop) {
-    expected = hop;
-    confirmationDue = hop != null && hop.awaited();
+  private final RuleTable table;
+  private final long key;
+  private @Nullable HopRule committed;
+  private @Nullable PredictedRule predicted;
+  private Content content = Content.NO_RULE;
+  private boolean confirmationDue;
+  private boolean predictionConfirmed;
+
+  HopEntry(RuleTable table, long key) {
+    this.table = table;
+    this.key = key;
+  }
+
+  /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
+  void setCommitted(@Nullable HopRule rule, boolean awaited) {
+    HopRule previousTarget = getTarget();
+    committed = rule;
+    confirmationDue = awaited && !(predictionConfirmed && isPredictionCommitted());
+    updateContent(previousTarget);
+  }
+
+  @Nullable PredictedRule getPredicted() {
+    return predicted;
+  }
+
+  void setPredicted(@Nullable PredictedRule rule) {
+    HopRule previousTarget = getTarget();
+    predicted = rule;
+    predictionConfirmed = false;
+    updateContent(previousTarget);
   }
 
   void setInstalled(FlowRule rule) {
-    // Sharing the expected instance frees the copy that was read from the switch.
-    installed = expected != null && expected.rule().equals(rule) ? expected.rule() : rule;
+    HopRule target = getTarget();
+    content =
+        target != null && target.hasActionsOf(rule) ? Content.TARGET_RULE : Content.OTHER_RULE;
   }
 
   @Override
   boolean hasInstalledRule() {
-    return installed != null;
+    return content != Content.NO_RULE;
   }
 
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;
-    installed = null;
+    content = Content.NO_RULE;
   }
 
-  boolean isEmpty() {
-    return expected == null && installed == null;
+  /** Returns the rule that the switch must hold, or null if it must hold none. */
+  @Nullable HopRule getTarget() {
+    return predicted == null ? committed : predicted.rule();
   }
 
   boolean isInstalled(HopId hop) {
-    return expected != null
+    return committed != null
         && stage != Stage.IN_FLIGHT
         && stage != Stage.DELETING
-        && expected.slot() == hop.getSlot()
-        && expected.pathRevision() == hop.getPathRevision()
-        && expected.rule().equals(installed);
+        && committed.slot() == hop.getSlot()
+        && committed.pathRevision() == hop.getPathRevision()
+        && holdsCommittedRule();
   }
 
   @Override
   @Nullable Command getNextCommand() {
-    if (expected == null) {
-      if (installed != null) {
-        return new ControllerMessage.DeleteRule(match);
+    HopRule target = getTarget();
+    HopExchange exchange = table.getContext().hopExchange();
+    if (target == null) {
+      if (hasInstalledRule()) {
+        return new ControllerMessage.DeleteRule(HopRule.createMatch(key));
       }
-      table.removeEntry(match, this);
-    } else if (!expected.rule().equals(installed)) {
-      return new AddRule(expected.rule());
-    } else if (confirmationDue) {
-      confirmationDue = false;
-      table.getContext().hopExchange().sendConfirmation(expected);
+      table.removeHopEntry(key, this);
+    } else if (content != Content.TARGET_RULE) {
+      return new AddRule(target.toFlowRule());
+    } else if (committed != null && holdsCommittedRule()) {
+      if (confirmationDue) {
+        confirmationDue = false;
+        exchange.sendConfirmation(committed);
+      }
+    } else if (predicted != null && !predictionConfirmed) {
+      predictionConfirmed = true;
+      exchange.sendEarlyConfirmation(predicted);
     }
     return null;
   }
 
   @Override
   void onSucceeded(Command command) {
-    installed = command instanceof AddRule add ? add.rule() : null;
+    if (command instanceof AddRule add) {
+      setInstalled(add.rule());
+    } else {
+      content = Content.NO_RULE;
+    }
+  }
+
+  private boolean holdsCommittedRule() {
+    return content == Content.TARGET_RULE && (predicted == null || isPredictionCommitted());
+  }
+
+  private boolean isPredictionCommitted() {
+    return committed != null
+        && predicted != null
+        && committed.pathRevision() == predicted.rule().pathRevision()
+        && committed.hop() == predicted.rule().hop()
+        && committed.hasActionsOf(predicted.rule().toFlowRule());
+  }
+
+  private void updateContent(@Nullable HopRule previousTarget) {
+    if (previousTarget != null && content == Content.TARGET_RULE) {
+      setInstalled(previousTarget.toFlowRule());
+    }
   }
 }

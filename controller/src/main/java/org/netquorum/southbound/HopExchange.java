@@ -3,7 +3,6 @@ package org.netquorum.southbound;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
@@ -11,6 +10,7 @@ import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.Scheduler;
+import org.netquorum.southbound.wire.EarlyConfirmation;
 import org.netquorum.southbound.wire.HopBatch;
 import org.netquorum.southbound.wire.HopId;
 import org.netquorum.southbound.wire.HopQuery;
@@ -27,7 +27,14 @@ final class HopExchange {
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
   private Predicate<HopQuery> installedTest = _ -> false;
-  private Consumer<HopId> confirmationListener = _ -> {};
+  private Listener listener = new Listener() {};
+
+  /** Receives the confirmations for the local ingress switches. */
+  interface Listener {
+    default void onConfirmed(HopId hop) {}
+
+    default void onConfirmedEarly(EarlyConfirmation confirmation) {}
+  }
 
   private record Outgoing(int controllerId, HopBatch.Builder batch) {}
 
@@ -39,9 +46,9 @@ final class HopExchange {
   }
 
   /** {@code installedTest} tells whether a local switch holds the rule that a query names. */
-  void start(Predicate<HopQuery> installedTest, Consumer<HopId> confirmationListener) {
+  void start(Predicate<HopQuery> installedTest, Listener listener) {
     this.installedTest = installedTest;
-    this.confirmationListener = confirmationListener;
+    this.listener = listener;
     channel.setReceiver(this::receive);
   }
 
@@ -49,6 +56,23 @@ final class HopExchange {
   void sendConfirmation(HopRule hop) {
     getBatch(owners.getOwner(hop.source()).controllerId())
         .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
+  }
+
+  /** Tells the owner of the path's ingress that the {@code predicted} rule is installed. */
+  void sendEarlyConfirmation(PredictedRule predicted) {
+    HopRule rule = predicted.rule();
+    getBatch(owners.getOwner(rule.source()).controllerId())
+        .addEarlyConfirmations(
+            EarlyConfirmation.newBuilder()
+                .setPathRevision(rule.pathRevision())
+                .setTerm(predicted.term())
+                .setIndex(rule.hop())
+                .setLink(predicted.link())
+                .setEpoch(predicted.epoch())
+                .setLabel(rule.label())
+                .setOutPort(rule.outPort())
+                .setOutLabel(rule.outLabel())
+                .setCreatedIndex(rule.createdIndex()));
   }
 
   /** Asks the owner of {@code switchIndex} to confirm {@code hop} if its rule is installed. */
@@ -68,7 +92,10 @@ final class HopExchange {
   private HopBatch.Builder getBatch(int controllerId) {
     HopBatch.Builder batch = openBatches[controllerId];
     if (batch == null
-        || batch.getConfirmationsCount() + batch.getQueriesCount() == MAX_BATCH_ITEM_COUNT) {
+        || batch.getConfirmationsCount()
+                + batch.getEarlyConfirmationsCount()
+                + batch.getQueriesCount()
+            == MAX_BATCH_ITEM_COUNT) {
       if (outgoing.isEmpty()) {
         scheduler.execute(this::flush);
       }
@@ -95,23 +122,26 @@ final class HopExchange {
   private void receive(int senderId, byte[] message) throws IOException {
     HopBatch batch = HopBatch.parseFrom(message);
     for (HopId hop : batch.getConfirmationsList()) {
-      validateHop(hop);
+      validateHopIndex(hop.getIndex());
+    }
+    for (EarlyConfirmation confirmation : batch.getEarlyConfirmationsList()) {
+      validateHopIndex(confirmation.getIndex());
     }
     for (HopQuery query : batch.getQueriesList()) {
-      validateHop(query.getHop());
+      validateHopIndex(query.getHop().getIndex());
     }
     handleBatch(senderId, batch);
   }
 
-  private static void validateHop(HopId hop) throws IOException {
-    if (hop.getIndex() < 0 || hop.getIndex() > MAX_HOP_INDEX) {
-      throw new IOException(
-          "hop index " + hop.getIndex() + " must be in the range 0 to " + MAX_HOP_INDEX);
+  private static void validateHopIndex(int index) throws IOException {
+    if (index < 0 || index > MAX_HOP_INDEX) {
+      throw new IOException("hop index " + index + " must be in the range 0 to " + MAX_HOP_INDEX);
     }
   }
 
   private void handleBatch(int senderId, HopBatch batch) {
-    batch.getConfirmationsList().forEach(confirmationListener);
+    batch.getConfirmationsList().forEach(listener::onConfirmed);
+    batch.getEarlyConfirmationsList().forEach(listener::onConfirmedEarly);
     for (HopQuery query : batch.getQueriesList()) {
       if (installedTest.test(query)) {
         getBatch(senderId).addConfirmations(query.getHop());

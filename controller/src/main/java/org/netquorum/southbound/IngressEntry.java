@@ -119,7 +119,7 @@ final class IngressEntry extends TableEntry {
     }
     releaseNextMeter();
     if (claims.isEmpty()) {
-      table.removeEntry(match, this);
+      table.removeIngressEntry(match, this);
     }
     return null;
   }

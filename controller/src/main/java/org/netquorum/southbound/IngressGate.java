@@ -1,15 +1,18 @@
 package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
+import org.netquorum.southbound.wire.EarlyConfirmation;
 import org.netquorum.southbound.wire.HopId;
 
 /**
@@ -18,7 +21,7 @@ import org.netquorum.southbound.wire.HopId;
  * <p>Hop owners confirm unasked, which is the fast path. A waiting ingress also asks the current
  * owners of the missing hops, repeatedly, which covers lost messages and changes of either owner.
  */
-final class IngressGate {
+final class IngressGate implements HopExchange.Listener {
   private static final long QUERY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FIRST_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long MAX_QUERY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,12 +33,14 @@ final class IngressGate {
 
   private static final class HopWait {
     final IngressEntry entry;
+    final ReservationRecord record;
     final PathVersion path;
     long queryPeriodNanos = FIRST_QUERY_NANOS;
     long nextQueryNanos;
 
-    HopWait(IngressEntry entry, PathVersion path, long nowNanos) {
+    HopWait(IngressEntry entry, ReservationRecord record, PathVersion path, long nowNanos) {
       this.entry = entry;
+      this.record = record;
       this.path = path;
       nextQueryNanos = nowNanos + queryPeriodNanos;
     }
@@ -44,23 +49,35 @@ final class IngressGate {
   private final Scheduler scheduler;
   private final HopExchange exchange;
   private final Supplier<Inventory> inventory;
+  private final EarlyConfirmations earlyConfirmations;
 
   /** Only the newest path of each slot is kept, which bounds this map by the number of slots. */
   private final Int2ObjectOpenHashMap<Confirmations> confirmations = new Int2ObjectOpenHashMap<>();
 
   private final Int2ObjectOpenHashMap<HopWait> hopWaits = new Int2ObjectOpenHashMap<>();
+
+  /** The paths of a restoration share a revision, but they get no early confirmations. */
+  private final Long2ObjectOpenHashMap<HopWait> hopWaitsByRevision = new Long2ObjectOpenHashMap<>();
+
   private final PriorityQueue<VisibilityWait> visibilityWaits =
       new PriorityQueue<>(Comparator.comparingLong(VisibilityWait::revision));
   private long visibleIndex;
 
-  IngressGate(Scheduler scheduler, HopExchange exchange, Supplier<Inventory> inventory) {
+  IngressGate(
+      Scheduler scheduler, HopExchange exchange, Supplier<Inventory> inventory, OwnerTable owners) {
     this.scheduler = scheduler;
     this.exchange = exchange;
     this.inventory = inventory;
+    earlyConfirmations = new EarlyConfirmations(inventory, owners);
   }
 
   void start() {
     scheduler.repeat(QUERY_TICK_NANOS, this::queryMissingHops);
+    scheduler.repeat(MAX_QUERY_PERIOD_NANOS, earlyConfirmations::discardOlder);
+  }
+
+  void setAppliedTerm(long term) {
+    earlyConfirmations.setAppliedTerm(term);
   }
 
   /** Returns whether {@code revision} is visible; if not, wakes {@code entry} when it is. */
@@ -86,16 +103,23 @@ final class IngressGate {
     }
     HopWait wait = hopWaits.get(record.slot());
     if (wait == null || !wait.entry.equals(entry) || wait.path.revision() != path.revision()) {
-      hopWaits.put(record.slot(), new HopWait(entry, path, scheduler.getNanos()));
+      removeWait(record.slot());
+      wait = new HopWait(entry, record, path, scheduler.getNanos());
+      hopWaits.put(record.slot(), wait);
+      hopWaitsByRevision.put(path.revision(), wait);
+      for (EarlyConfirmation confirmation :
+          earlyConfirmations.removeConfirmations(path.revision())) {
+        acceptEarly(wait, confirmation);
+      }
     }
-    return false;
+    return isConfirmed(record.slot(), path);
   }
 
   /** {@code entry} needs no confirmations for the path that it last awaited in {@code slot}. */
   void cancel(int slot, IngressEntry entry) {
     HopWait wait = hopWaits.get(slot);
     if (wait != null && wait.entry.equals(entry)) {
-      hopWaits.remove(slot);
+      removeWait(slot);
       Confirmations confirmed = confirmations.get(slot);
       if (confirmed != null && confirmed.pathRevision() <= wait.path.revision()) {
         confirmations.remove(slot);
@@ -103,18 +127,53 @@ final class IngressGate {
     }
   }
 
-  void onConfirmed(HopId hop) {
-    Confirmations confirmed = confirmations.get(hop.getSlot());
-    if (confirmed == null || confirmed.pathRevision() < hop.getPathRevision()) {
-      confirmed = new Confirmations(hop.getPathRevision(), new BitSet());
-      confirmations.put(hop.getSlot(), confirmed);
+  @Override
+  public void onConfirmed(HopId hop) {
+    markConfirmed(hop.getSlot(), hop.getPathRevision(), hop.getIndex());
+    HopWait wait = hopWaits.get(hop.getSlot());
+    if (wait != null) {
+      wakeIfConfirmed(wait);
     }
-    if (confirmed.pathRevision() == hop.getPathRevision()) {
-      confirmed.hops().set(hop.getIndex());
-      HopWait wait = hopWaits.get(hop.getSlot());
-      if (wait != null && isConfirmed(hop.getSlot(), wait.path)) {
-        wait.entry.wake();
-      }
+  }
+
+  @Override
+  public void onConfirmedEarly(EarlyConfirmation confirmation) {
+    HopWait wait = hopWaitsByRevision.get(confirmation.getPathRevision());
+    if (wait == null) {
+      earlyConfirmations.addConfirmation(confirmation);
+    } else {
+      acceptEarly(wait, confirmation);
+      wakeIfConfirmed(wait);
+    }
+  }
+
+  private void acceptEarly(HopWait wait, EarlyConfirmation confirmation) {
+    if (earlyConfirmations.isValid(confirmation, wait.record, wait.path)) {
+      markConfirmed(wait.record.slot(), wait.path.revision(), confirmation.getIndex());
+    }
+  }
+
+  private void markConfirmed(int slot, long pathRevision, int hop) {
+    Confirmations confirmed = confirmations.get(slot);
+    if (confirmed == null || confirmed.pathRevision() < pathRevision) {
+      confirmed = new Confirmations(pathRevision, new BitSet());
+      confirmations.put(slot, confirmed);
+    }
+    if (confirmed.pathRevision() == pathRevision) {
+      confirmed.hops().set(hop);
+    }
+  }
+
+  private void wakeIfConfirmed(HopWait wait) {
+    if (isConfirmed(wait.record.slot(), wait.path)) {
+      wait.entry.wake();
+    }
+  }
+
+  private void removeWait(int slot) {
+    HopWait wait = hopWaits.remove(slot);
+    if (wait != null) {
+      hopWaitsByRevision.remove(wait.path.revision(), wait);
     }
   }
 

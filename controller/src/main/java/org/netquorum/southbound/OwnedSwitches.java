@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
-import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.southbound.wire.HopQuery;
 
 /** The switches that this controller owns, and the session through which it programs each. */
@@ -23,7 +23,7 @@ final class OwnedSwitches {
 
   void start() {
     context.ingressGate().start();
-    context.hopExchange().start(this::isInstalled, context.ingressGate()::onConfirmed);
+    context.hopExchange().start(this::isInstalled, context.ingressGate());
     context.scheduler().repeat(TICK_NANOS, this::tick);
   }
 
@@ -33,6 +33,9 @@ final class OwnedSwitches {
     OwnedSwitch previous = switches.put(switchIndex, owned);
     if (previous != null) {
       previous.close();
+      if (previous.getEpoch() == epoch) {
+        owned.getRules().copyPredictions(previous.getRules());
+      }
     }
     owned.setSession(sessions.get(switchIndex));
   }
@@ -63,6 +66,24 @@ final class OwnedSwitches {
     return Objects.requireNonNull(switches.get(switchIndex)).getRules();
   }
 
+  void putPrediction(PredictedRule predicted) {
+    getRules(context.inventory().get().getTarget(predicted.link())).putPrediction(predicted);
+  }
+
+  /** The switch may have been released since the prediction. */
+  void removePrediction(PredictedRule predicted) {
+    OwnedSwitch owned = switches.get(context.inventory().get().getTarget(predicted.link()));
+    if (owned != null) {
+      owned.getRules().removePrediction(predicted);
+    }
+  }
+
+  /** {@code appliedTerm} is the term at the log's applied index, which covers {@code record}. */
+  void putIngress(ReservationRecord record, long appliedTerm) {
+    context.ingressGate().setAppliedTerm(appliedTerm);
+    getRules(record.demand().source()).putIngress(record);
+  }
+
   void onRecordsLoaded(int switchIndex) {
     Objects.requireNonNull(switches.get(switchIndex)).onRecordsLoaded();
   }
@@ -89,8 +110,8 @@ final class OwnedSwitches {
       return false;
     }
     OwnedSwitch owned = switches.get(inventory.getTarget(query.getLink()));
-    FlowMatch match = RuleLayout.getHopMatch(inventory, query.getLink(), query.getLabel());
-    return owned != null && owned.getRules().isInstalled(match, query.getHop());
+    long key = RuleLayout.getHopKey(inventory, query.getLink(), query.getLabel());
+    return owned != null && owned.getRules().isInstalled(key, query.getHop());
   }
 
   private void tick() {

@@ -16,12 +16,11 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
-import org.netquorum.southbound.openflow.FlowMatch;
 
 /**
  * Selects, on the log thread, the changes that concern the owned switches, and passes them to the
  * switch thread in log order. A deposed owner therefore learns of its deposition before any later
- * reservation change, and never writes a rule that its successor's state lacks.
+ * reservation change, and never writes a committed rule that its successor's state lacks.
  */
 final class RuleFeed implements ReservationTable.Listener {
   private static final int SLOTS_PER_SCAN_TASK = 8192;
@@ -34,35 +33,23 @@ final class RuleFeed implements ReservationTable.Listener {
   private final OwnedSwitches switches;
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
-  private final Selection owned = new Selection();
+  private final SwitchSelection owned;
 
   /** The acquired switches that wait for the next scan of the records. */
   private BitSet unscanned = new BitSet();
 
   /** The switches of the running scan. */
-  private Selection scanning = new Selection();
+  private SwitchSelection scanning = new SwitchSelection();
 
   private boolean scanScheduled;
   private long lastAwaitedRevision;
-
-  /** A set of switches, and the directed links that end at them: a filter that fits the cache. */
-  private static final class Selection {
-    final BitSet switches = new BitSet();
-    final BitSet incomingLinks = new BitSet();
-
-    void set(Inventory inventory, int switchIndex, boolean selected) {
-      switches.set(switchIndex, selected);
-      for (int link : inventory.getOutgoingLinks(switchIndex)) {
-        incomingLinks.set(link ^ 1, selected);
-      }
-    }
-  }
 
   RuleFeed(
       Scheduler scheduler,
       ReplicatedLog log,
       ReservationTable reservations,
       OwnerTable owners,
+      SwitchSelection owned,
       Executor toSwitchThread,
       OwnedSwitches switches,
       Runnable inventoryListener) {
@@ -70,6 +57,7 @@ final class RuleFeed implements ReservationTable.Listener {
     this.log = log;
     this.reservations = reservations;
     this.owners = owners;
+    this.owned = owned;
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
     this.inventoryListener = inventoryListener;
@@ -91,7 +79,7 @@ final class RuleFeed implements ReservationTable.Listener {
 
   @Override
   public void onInventoryChanged(Inventory inventory) {
-    owned.switches.stream().forEach(switchIndex -> owned.set(inventory, switchIndex, true));
+    owned.switches.stream().forEach(switchIndex -> owned.setSelected(inventory, switchIndex, true));
     toSwitchThread.execute(inventoryListener);
     for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
       updateOwnership(switchIndex);
@@ -110,8 +98,8 @@ final class RuleFeed implements ReservationTable.Listener {
       }
     } else if (owned.switches.get(switchIndex)) {
       epochs.remove(switchIndex);
-      owned.set(inventory, switchIndex, false);
-      scanning.set(inventory, switchIndex, false);
+      owned.setSelected(inventory, switchIndex, false);
+      scanning.setSelected(inventory, switchIndex, false);
       unscanned.clear(switchIndex);
       toSwitchThread.execute(() -> switches.release(switchIndex));
     }
@@ -119,8 +107,8 @@ final class RuleFeed implements ReservationTable.Listener {
 
   private void acquire(int switchIndex, long epoch) {
     epochs.put(switchIndex, epoch);
-    owned.set(reservations.getInventory(), switchIndex, true);
-    scanning.set(reservations.getInventory(), switchIndex, false);
+    owned.setSelected(reservations.getInventory(), switchIndex, true);
+    scanning.setSelected(reservations.getInventory(), switchIndex, false);
     unscanned.set(switchIndex);
     toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
     if (!scanScheduled) {
@@ -130,8 +118,9 @@ final class RuleFeed implements ReservationTable.Listener {
   }
 
   private void startScan() {
-    scanning = new Selection();
-    unscanned.stream().forEach(index -> scanning.set(reservations.getInventory(), index, true));
+    scanning = new SwitchSelection();
+    unscanned.stream()
+        .forEach(index -> scanning.setSelected(reservations.getInventory(), index, true));
     unscanned = new BitSet();
     scanSlots(0, reservations.getSlotLimit());
   }
@@ -185,15 +174,15 @@ final class RuleFeed implements ReservationTable.Listener {
         int link = path.links()[hop];
         if (owned.incomingLinks.get(link)) {
           int switchIndex = inventory.getTarget(link);
-          FlowMatch match = RuleLayout.getHopMatch(inventory, link, path.labels()[hop]);
-          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(match));
+          long key = RuleLayout.getHopKey(inventory, link, path.labels()[hop]);
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(key));
         }
       }
     }
   }
 
   private void sendAdditions(
-      @Nullable ReservationRecord before, ReservationRecord after, Selection selection) {
+      @Nullable ReservationRecord before, ReservationRecord after, SwitchSelection selection) {
     Inventory inventory = reservations.getInventory();
     int source = after.demand().source();
     for (PathVersion path : after.paths()) {
@@ -203,21 +192,16 @@ final class RuleFeed implements ReservationTable.Listener {
       for (int hop = 0; hop < path.links().length; hop++) {
         if (selection.incomingLinks.get(path.links()[hop])) {
           int switchIndex = inventory.getTarget(path.links()[hop]);
-          HopRule rule =
-              new HopRule(
-                  RuleLayout.getHopRule(inventory, after, path, hop),
-                  after.slot(),
-                  path.revision(),
-                  hop,
-                  source,
-                  path.revision() > after.retiredRevision());
-          toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule));
+          HopRule rule = RuleLayout.getHopRule(inventory, after, path, hop);
+          boolean awaited = path.revision() > after.retiredRevision();
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule, awaited));
         }
       }
     }
     if (selection.switches.get(source)) {
       awaitVisibility(after.revision());
-      toSwitchThread.execute(() -> switches.getRules(source).putIngress(after));
+      long appliedTerm = log.getAppliedTerm();
+      toSwitchThread.execute(() -> switches.putIngress(after, appliedTerm));
     }
   }
 

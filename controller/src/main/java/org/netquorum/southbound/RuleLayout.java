@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -36,21 +38,32 @@ final class RuleLayout {
         inventory.getSourcePort(path.links()[0]));
   }
 
-  static FlowMatch getHopMatch(Inventory inventory, int link, int label) {
-    return FlowMatch.ofLabel(inventory.getTargetPort(link), label);
+  static long getHopKey(Inventory inventory, int link, int label) {
+    return HopRule.createKey(inventory.getTargetPort(link), label);
   }
 
   /** Returns the transit rule of {@code hop}, or the egress rule if it is the last hop. */
-  static FlowRule getHopRule(
+  static HopRule getHopRule(
       Inventory inventory, ReservationRecord record, PathVersion path, int hop) {
-    FlowMatch match = getHopMatch(inventory, path.links()[hop], path.labels()[hop]);
-    if (hop + 1 < path.links().length) {
-      int outPort = inventory.getSourcePort(path.links()[hop + 1]);
-      return new FlowRule(match, record.createdIndex(), 0, path.labels()[hop + 1], outPort);
-    }
-    TrafficMatch traffic = record.demand().match();
-    int egressPort =
-        traffic == null || traffic.egressPort() == 0 ? FlowRule.LOCAL_PORT : traffic.egressPort();
-    return new FlowRule(match, record.createdIndex(), 0, 0, egressPort);
+    return getHopRule(inventory, record.createdIndex(), record.slot(), record.demand(), path, hop);
+  }
+
+  static HopRule getHopRule(
+      Inventory inventory, long createdIndex, int slot, Demand demand, PathVersion path, int hop) {
+    boolean egress = hop + 1 == path.links().length;
+    return new HopRule(
+        inventory.getTargetPort(path.links()[hop]),
+        path.labels()[hop],
+        egress ? getEgressPort(demand.match()) : inventory.getSourcePort(path.links()[hop + 1]),
+        egress ? 0 : path.labels()[hop + 1],
+        createdIndex,
+        slot,
+        path.revision(),
+        hop,
+        demand.source());
+  }
+
+  private static int getEgressPort(@Nullable TrafficMatch match) {
+    return match == null || match.egressPort() == 0 ? FlowRule.LOCAL_PORT : match.egressPort();
   }
 }

@@ -2,6 +2,7 @@ package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +21,7 @@ import org.netquorum.southbound.wire.HopId;
  */
 final class RuleTable {
   private final SwitchContext context;
-  private final Map<FlowMatch, HopEntry> hops = new HashMap<>();
+  private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private final IntSet accessPorts = new IntOpenHashSet(0);
   private MeterTable meters = new MeterTable();
@@ -30,25 +31,51 @@ final class RuleTable {
     this.context = context;
   }
 
-  void putHop(HopRule hop) {
-    HopEntry entry = getHopEntry(hop.rule().match());
-    entry.setExpected(hop);
-    if (hop.rule().outLabel() == 0) {
-      accessPorts.add(hop.rule().outPort());
+  /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
+  void putHop(HopRule rule, boolean awaited) {
+    HopEntry entry = getHopEntry(rule.getKey());
+    entry.setCommitted(rule, awaited);
+    if (rule.outLabel() == 0) {
+      accessPorts.add(rule.outPort());
     }
     enqueue(entry);
   }
 
-  void removeHop(FlowMatch match) {
-    HopEntry entry = hops.get(match);
-    if (entry == null) {
-      return; // The scan of the records has not reached this rule.
+  void removeHop(long key) {
+    HopEntry entry = hops.get(key);
+    if (entry != null) { // Otherwise the scan of the records has not reached this rule.
+      entry.setCommitted(null, false);
+      updateHop(key, entry);
     }
-    entry.setExpected(null);
-    if (writer == null) {
-      hops.remove(match);
-    } else {
-      writer.defer(entry);
+  }
+
+  /** Installs {@code predicted} if the switch is reconciled and nothing else uses the match. */
+  void putPrediction(PredictedRule predicted) {
+    long key = predicted.rule().getKey();
+    if (writer != null && !hops.containsKey(key)) {
+      HopEntry entry = getHopEntry(key);
+      entry.setPredicted(predicted);
+      writer.enqueue(entry);
+    }
+  }
+
+  /** The log entry of {@code predicted} is decided, and its committed rules were put. */
+  void removePrediction(PredictedRule predicted) {
+    long key = predicted.rule().getKey();
+    HopEntry entry = hops.get(key);
+    if (entry != null && predicted.equals(entry.getPredicted())) {
+      entry.setPredicted(null);
+      updateHop(key, entry);
+    }
+  }
+
+  /** Keeps the predicted rules of a table of the same epoch, since they may be confirmed. */
+  void copyPredictions(RuleTable previous) {
+    for (HopEntry entry : previous.hops.values()) {
+      PredictedRule predicted = entry.getPredicted();
+      if (predicted != null) {
+        getHopEntry(predicted.rule().getKey()).setPredicted(predicted);
+      }
     }
   }
 
@@ -79,8 +106,8 @@ final class RuleTable {
   }
 
   /** Returns whether the switch is fenced and reconciled, and holds the rule of {@code hop}. */
-  boolean isInstalled(FlowMatch match, HopId hop) {
-    HopEntry entry = hops.get(match);
+  boolean isInstalled(long key, HopId hop) {
+    HopEntry entry = hops.get(key);
     return writer != null && entry != null && entry.isInstalled(hop);
   }
 
@@ -89,7 +116,8 @@ final class RuleTable {
    * barrier reply.
    */
   boolean isRemovalExpected(FlowMatch match) {
-    TableEntry entry = hops.containsKey(match) ? hops.get(match) : ingresses.get(match);
+    TableEntry entry =
+        isHopMatch(match) ? hops.get(HopRule.createKey(match)) : ingresses.get(match);
     if (entry == null || entry.stage == TableEntry.Stage.DELETING) {
       return true;
     }
@@ -104,8 +132,8 @@ final class RuleTable {
     IntSet usedMeterIds = new IntOpenHashSet(actual.foreignMeterIds);
     for (FlowRule rule : actual.rules) {
       FlowMatch match = rule.match();
-      if (match.isMpls() && match.inPort() != 0) {
-        getHopEntry(match).setInstalled(rule);
+      if (isHopMatch(match)) {
+        getHopEntry(HopRule.createKey(match)).setInstalled(rule);
       } else {
         getIngressEntry(match).setInstalled(rule);
         usedMeterIds.add(rule.meterId());
@@ -125,7 +153,7 @@ final class RuleTable {
   void detach() {
     writer = null;
     hops.values().forEach(HopEntry::reset);
-    hops.values().removeIf(HopEntry::isEmpty);
+    hops.values().removeIf(entry -> entry.getTarget() == null);
     ingresses.values().forEach(IngressEntry::reset);
     ingresses.values().removeIf(entry -> !entry.hasRecords());
   }
@@ -155,14 +183,31 @@ final class RuleTable {
   }
 
   /** Removes an entry that has no expected and no installed rule. */
-  void removeEntry(FlowMatch match, TableEntry entry) {
-    if (!hops.remove(match, entry)) {
-      ingresses.remove(match, entry);
+  void removeHopEntry(long key, HopEntry entry) {
+    hops.remove(key, entry);
+  }
+
+  /** Removes an entry that has no record and no installed rule. */
+  void removeIngressEntry(FlowMatch match, IngressEntry entry) {
+    ingresses.remove(match, entry);
+  }
+
+  private static boolean isHopMatch(FlowMatch match) {
+    return match.isMpls() && match.inPort() != 0;
+  }
+
+  private void updateHop(long key, HopEntry entry) {
+    if (entry.getTarget() != null) {
+      enqueue(entry);
+    } else if (writer == null) {
+      hops.remove(key);
+    } else {
+      writer.defer(entry);
     }
   }
 
-  private HopEntry getHopEntry(FlowMatch match) {
-    return hops.computeIfAbsent(match, key -> new HopEntry(this, key));
+  private HopEntry getHopEntry(long key) {
+    return hops.computeIfAbsent(key, _ -> new HopEntry(this, key));
   }
 
   private IngressEntry getIngressEntry(FlowMatch match) {

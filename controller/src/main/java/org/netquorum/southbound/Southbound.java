@@ -11,6 +11,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathForecast;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
@@ -33,6 +34,7 @@ public final class Southbound {
       Scheduler switchScheduler,
       ReplicatedLog log,
       ReservationTable reservations,
+      PathForecast forecast,
       OwnerTable owners,
       PeerChannel hopChannel,
       InstallListener installListener,
@@ -49,7 +51,7 @@ public final class Southbound {
             switchScheduler,
             reservations::getInventory,
             new FencingReads(log, owners, logScheduler, toLogThread, toSwitchThread),
-            new IngressGate(switchScheduler, hopExchange, reservations::getInventory),
+            new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,
             (slot, revision) ->
                 toLogThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
@@ -57,12 +59,23 @@ public final class Southbound {
             problems);
     ownedSwitches = new OwnedSwitches(context);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toLogThread);
+    SwitchSelection owned = new SwitchSelection();
+    log.addListener(
+        new RulePredictor(
+            log,
+            forecast,
+            reservations::getInventory,
+            owners,
+            owned,
+            toSwitchThread,
+            ownedSwitches));
     feed =
         new RuleFeed(
             logScheduler,
             log,
             reservations,
             owners,
+            owned,
             toSwitchThread,
             ownedSwitches,
             sessions::onInventoryChanged);

@@ -205,6 +205,11 @@ final class SimulatedCluster implements ReservationTable {
     }
 
     @Override
+    public long getAppliedTerm() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long getVisibleIndex(StateClass stateClass) {
       return writeQuorumAvailable ? appliedIndex : 0;
     }

@@ -96,6 +96,11 @@ final class ScriptedCluster {
     }
 
     @Override
+    public long getAppliedTerm() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long getVisibleIndex(StateClass stateClass) {
       return Math.min(lastIndex, visibleLimit);
     }

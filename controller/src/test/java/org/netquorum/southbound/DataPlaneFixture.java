@@ -1,7 +1,9 @@
 package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Owner;
+import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -25,7 +28,11 @@ import org.netquorum.model.TrafficMatch;
 final class DataPlaneFixture {
   static final int SWITCH_COUNT = 5;
   static final int CONTROLLER_COUNT = 3;
+  static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
   static final long INCARNATION = 77;
+
+  /** The path that the controllers expect of an appended entry. */
+  record AppendedPath(long index, long term, PathForecast.Path path) {}
 
   final EventQueue events = new EventQueue();
   final SeededBug bug;
@@ -34,6 +41,7 @@ final class DataPlaneFixture {
   final List<FakeSwitch> switches = new ArrayList<>();
   final List<Consumer<FakeController>> log = new ArrayList<>();
   final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
+  final List<AppendedPath> appendedPaths = new ArrayList<>();
   BooleanSupplier messageLoss = () -> false;
 
   /** Entries after this index are committed but not visible. */
@@ -42,10 +50,16 @@ final class DataPlaneFixture {
   private final List<FakeController> controllers = new ArrayList<>();
   private final Map<Integer, List<Owner>> ownerHistory = new HashMap<>();
   private final BitSet usedSlots = new BitSet();
-  private int nextLabel = 16;
+  private final int[] nextLabelByLink = new int[DIRECTED_LINK_COUNT];
+
+  /** Each element commits one appended entry. */
+  private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
+
+  private long term;
 
   DataPlaneFixture(SeededBug bug) {
     this.bug = bug;
+    Arrays.setAll(nextLabelByLink, DataPlaneFixture::getFirstLabel);
     for (int id = 1; id <= CONTROLLER_COUNT; id++) {
       controllers.add(new FakeController(this, id));
     }
@@ -70,6 +84,11 @@ final class DataPlaneFixture {
     }
     fixture.events.runFor(100);
     return fixture;
+  }
+
+  /** The links have disjoint label ranges, so a label identifies its hop. */
+  static int getFirstLabel(int link) {
+    return 10_000 * (link + 1);
   }
 
   private static Inventory createInventory() {
@@ -138,6 +157,50 @@ final class DataPlaneFixture {
     log.add(controller -> controller.applyOwner(switchIndex, owner));
   }
 
+  /** Appends an entry that {@code commitAction} commits. */
+  void appendEntry(Runnable commitAction) {
+    uncommitted.add(commitAction);
+  }
+
+  /**
+   * Appends an entry that is expected to reserve {@code route}, whatever {@code commitAction} does.
+   */
+  void appendReservation(int[] route, Runnable commitAction) {
+    appendEntry(commitAction);
+    long index = (long) log.size() + uncommitted.size();
+    Demand demand = new Demand(route[0], route[route.length - 1], 1000, null);
+    appendedPaths.add(
+        new AppendedPath(index, term, new PathForecast.Path(findLinks(route), index, demand)));
+    invariants.onAppended(index);
+  }
+
+  /** Appends an entry that reserves {@code route} as expected. */
+  void appendReservation(int... route) {
+    appendReservation(route, () -> reserve(null, 100, route));
+  }
+
+  /** Commits at most {@code count} of the appended entries. */
+  void commitAppended(int count) {
+    for (int position = 0; position < count && !uncommitted.isEmpty(); position++) {
+      uncommitted.remove().run();
+    }
+  }
+
+  void commitAppended() {
+    commitAppended(Integer.MAX_VALUE);
+  }
+
+  void commitNoOperation() {
+    log.add(_ -> {});
+  }
+
+  /** Truncates the uncommitted entries, and commits the first entry of a new term. */
+  void startTerm() {
+    uncommitted.clear();
+    long newTerm = ++term;
+    log.add(controller -> controller.applyTerm(newTerm));
+  }
+
   /** Commits a reservation along {@code route}, a list of switches, and returns its slot. */
   int reserve(TrafficMatch match, long bandwidthMbps, int... route) {
     int slot = usedSlots.nextClearBit(0);
@@ -179,6 +242,7 @@ final class DataPlaneFixture {
 
   /** Commits the retirement of a confirmed revision, if it is still the latest. */
   void retire(int slot, long revision) {
+    commitAppended();
     ReservationRecord record = records.get(slot);
     if (record == null || record.revision() != revision || record.isSettled()) {
       return;
@@ -225,13 +289,15 @@ final class DataPlaneFixture {
   }
 
   private PathVersion createPath(long bandwidthMbps, int[] route) {
-    int[] links = new int[route.length - 1];
-    int[] labels = new int[links.length];
-    for (int hop = 0; hop < links.length; hop++) {
-      links[hop] = inventory.findLink(route[hop], route[hop + 1] + 1);
-      labels[hop] = nextLabel++;
-    }
+    int[] links = findLinks(route);
+    int[] labels = Arrays.stream(links).map(link -> nextLabelByLink[link]++).toArray();
     return new PathVersion(log.size() + 1, links, labels, bandwidthMbps);
+  }
+
+  private int[] findLinks(int[] route) {
+    int[] links = new int[route.length - 1];
+    Arrays.setAll(links, hop -> inventory.findLink(route[hop], route[hop + 1] + 1));
+    return links;
   }
 
   private void commit(int slot, ReservationRecord after) {

@@ -20,8 +20,10 @@ import org.netquorum.southbound.openflow.Role;
 final class DataPlaneInvariants {
   private final DataPlaneFixture fixture;
 
-  /** By path revision: the restart counts of the switches when the path was committed. */
+  /** By path revision: the restart counts of the switches when the path was appended. */
   private final Map<Long, int[]> restartCounts = new HashMap<>();
+
+  private boolean hasPredictions;
 
   DataPlaneInvariants(DataPlaneFixture fixture) {
     this.fixture = fixture;
@@ -47,28 +49,51 @@ final class DataPlaneInvariants {
           fake.rules.values().stream()
               .filter(rule -> rule.meterId() == modify.meterId())
               .forEach(rule -> checkIngress(fake, rule));
-      case DeleteRule(FlowMatch match) -> {
-        for (ReservationRecord record : fixture.records.values()) {
-          for (PathVersion path : record.paths()) {
-            require(
-                Arrays.stream(path.labels()).noneMatch(label -> label == match.label()),
-                "NoValidRuleRemoved",
-                command);
-          }
-        }
-      }
+      case AddRule(FlowRule rule) -> checkHopChange(rule.match(), command);
+      case DeleteRule(FlowMatch match) -> checkHopChange(match, command);
       case DeleteMeter(int meterId) ->
           require(!fake.foreignMeterIds.contains(meterId), "NoValidRuleRemoved", command);
       default -> {}
     }
   }
 
+  /**
+   * No command may disturb a hop that an ingress rule leads to. Without predictions, no rule of a
+   * committed path is deleted at all; with them, a lagging owner may delete a predicted rule whose
+   * label is committed.
+   */
+  private void checkHopChange(FlowMatch match, Command command) {
+    for (ReservationRecord record : fixture.records.values()) {
+      for (PathVersion path : record.paths()) {
+        if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
+          require(hasPredictions || command instanceof AddRule, "NoValidRuleRemoved", command);
+          for (FlowRule ingress : findIngressRules(record)) {
+            require(
+                ingress.outLabel() != path.labels()[0]
+                    || hasRestartedSwitch(path)
+                    || isDelivered(record, path, ingress),
+                "NoValidRuleRemoved",
+                command);
+          }
+        }
+      }
+    }
+  }
+
+  void onAppended(long index) {
+    hasPredictions = true;
+    recordRestartCounts(index);
+  }
+
+  private void recordRestartCounts(long pathRevision) {
+    restartCounts.putIfAbsent(
+        pathRevision, fixture.switches.stream().mapToInt(fake -> fake.restartCount).toArray());
+  }
+
   /** After a commit, the ingress rule must still lead to a path that is booked for its rate. */
   void onCommitted(ReservationRecord before, ReservationRecord after) {
     if (after != null && after.getCurrentPath() != null) {
-      restartCounts.putIfAbsent(
-          after.getCurrentPath().revision(),
-          fixture.switches.stream().mapToInt(fake -> fake.restartCount).toArray());
+      recordRestartCounts(after.getCurrentPath().revision());
     }
     if (before != null) {
       FakeSwitch source = fixture.getSwitch(before.demand().source());

@@ -23,6 +23,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.RecordCodec;
@@ -35,7 +36,12 @@ import org.netquorum.southbound.wire.HopId;
 
 /** A production {@link Southbound} on a replica that applies the fixture's log, and may lag. */
 final class FakeController
-    implements ReplicatedLog, ReservationTable, OwnerTable, PeerChannel, SwitchObserver {
+    implements ReplicatedLog,
+        ReservationTable,
+        PathForecast,
+        OwnerTable,
+        PeerChannel,
+        SwitchObserver {
   final int id;
   final PausableScheduler scheduler;
   final Southbound southbound;
@@ -57,11 +63,17 @@ final class FakeController
   private ReservationTable.Listener tableListener;
   private Consumer<int[]> ownerListener;
   private Receiver receiver;
+  private ReplicatedLog.Listener logListener;
+  private final int[] nextLabelByLink = new int[DataPlaneFixture.DIRECTED_LINK_COUNT];
   private int appliedIndex;
+  private long appliedTerm;
+  private int announcedCount;
+  private PathForecast.Path announcedPath;
 
   FakeController(DataPlaneFixture fixture, int id) {
     this.fixture = fixture;
     this.id = id;
+    rewindLabels();
     scheduler = new PausableScheduler(fixture.events);
     ConnectionListener connectionListener =
         new ConnectionListener() {
@@ -83,6 +95,7 @@ final class FakeController
             this,
             this,
             this,
+            this,
             fixture::retire,
             connectionListener,
             this);
@@ -97,20 +110,42 @@ final class FakeController
     Consumer<int[]> savedOwnerListener = ownerListener;
     ownerListener = _ -> {};
     partitioned = false;
-    catchUp();
+    applyCommitted();
     tableListener = listener;
     ownerListener = savedOwnerListener;
     listener.onSnapshotLoaded();
     ownerListener.accept(IntStream.range(0, inventory.getSwitchCount()).toArray());
   }
 
-  private void catchUp() {
+  private void applyCommitted() {
     while (!partitioned && appliedIndex < fixture.log.size()) {
       fixture.log.get(appliedIndex++).accept(this);
     }
+  }
+
+  private void catchUp() {
+    while (!partitioned && announcedCount < fixture.appendedPaths.size()) {
+      DataPlaneFixture.AppendedPath appended = fixture.appendedPaths.get(announcedCount++);
+      if (appended.index() > appliedIndex) {
+        announcedPath = appended.path();
+        logListener.onAppended(
+            appended.index(), appended.term(), StateClass.RESERVATION, ByteString.EMPTY);
+      }
+    }
+    applyCommitted();
+    logListener.onProgress();
     while (!visibilityWaits.isEmpty() && visibilityWaits.firstKey() <= getVisibleIndex(null)) {
       visibilityWaits.pollFirstEntry().getValue().forEach(Runnable::run);
     }
+  }
+
+  /** Makes the predictions start at the first label of each link, as after a wrap. */
+  void rewindLabels() {
+    Arrays.setAll(nextLabelByLink, DataPlaneFixture::getFirstLabel);
+  }
+
+  void applyTerm(long term) {
+    appliedTerm = term;
   }
 
   void applyInventory(Inventory next) {
@@ -127,6 +162,10 @@ final class FakeController
     ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
     tableListener.onRecordChanged(before, after);
     PathVersion path = after == null ? null : after.getCurrentPath();
+    for (int hop = 0; path != null && hop < path.links().length; hop++) {
+      int link = path.links()[hop];
+      nextLabelByLink[link] = Math.max(nextLabelByLink[link], path.labels()[hop] + 1);
+    }
     if (fixture.bug == SeededBug.INGRESS_FIRST && path != null) {
       HopBatch.Builder batch = HopBatch.newBuilder();
       for (int hop = 0; hop < path.links().length; hop++) {
@@ -217,13 +256,28 @@ final class FakeController
   }
 
   @Override
+  public long getAppliedTerm() {
+    return appliedTerm;
+  }
+
+  @Override
+  public List<PathForecast.Path> predictPaths(long index, ByteString command) {
+    return List.of(announcedPath);
+  }
+
+  @Override
+  public int predictLabel(int link, int skipCount) {
+    return nextLabelByLink[link] + skipCount;
+  }
+
+  @Override
   public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
     throw new UnsupportedOperationException();
   }
 
   @Override
   public void addListener(ReplicatedLog.Listener listener) {
-    throw new UnsupportedOperationException();
+    logListener = listener;
   }
 
   @Override

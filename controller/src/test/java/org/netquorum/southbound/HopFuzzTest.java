@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.MessageFuzzer;
 import org.netquorum.model.PathVersion;
+import org.netquorum.southbound.wire.EarlyConfirmation;
 import org.netquorum.southbound.wire.HopBatch;
 import org.netquorum.southbound.wire.HopId;
 import org.netquorum.southbound.wire.HopQuery;
@@ -34,6 +35,11 @@ class HopFuzzTest {
       HopBatch batch =
           HopBatch.newBuilder()
               .addConfirmations(id)
+              .addEarlyConfirmations(
+                  EarlyConfirmation.newBuilder()
+                      .setPathRevision(path.revision())
+                      .setIndex(hop)
+                      .setLink(path.links()[hop]))
               .addQueries(
                   HopQuery.newBuilder()
                       .setHop(id)

@@ -25,7 +25,12 @@ class RandomFaultSimulationTest {
 
   @Test
   void invariantsHoldAndTablesConvergeUnderFaults() {
-    runSeeds(SeededBug.NONE);
+    runSeeds(SeededBug.NONE, false);
+  }
+
+  @Test
+  void invariantsHoldAndTablesConvergeWithPredictedRules() {
+    runSeeds(SeededBug.NONE, true);
   }
 
   @ParameterizedTest
@@ -36,26 +41,28 @@ class RandomFaultSimulationTest {
     "BARRIER_MEANS_SUCCESS, is violated"
   })
   void seededBugViolatesAnInvariant(SeededBug bug, String expectedText) {
-    String message = assertThrows(AssertionError.class, () -> runSeeds(bug)).getMessage();
+    String message = assertThrows(AssertionError.class, () -> runSeeds(bug, false)).getMessage();
     assertTrue(message.contains(expectedText), message);
   }
 
-  private static void runSeeds(SeededBug bug) {
+  private static void runSeeds(SeededBug bug, boolean withPredictions) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        runSeed(bug, new SplittableRandom(seed));
+        runSeed(bug, withPredictions, new SplittableRandom(seed));
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("seed " + seed + ": " + failure, failure);
       }
     }
   }
 
-  private static void runSeed(SeededBug bug, RandomGenerator random) {
+  private static void runSeed(SeededBug bug, boolean withPredictions, RandomGenerator random) {
     DataPlaneFixture fixture = DataPlaneFixture.start(bug);
     fixture.messageLoss = () -> random.nextInt(10) == 0;
     fixture.switches.forEach(fake -> fake.refusal = _ -> random.nextInt(50) == 0);
     for (int step = 0; step < STEP_COUNT; step++) {
-      if (random.nextInt(4) == 0) {
+      if (withPredictions && random.nextInt(3) == 0) {
+        replicateEntries(fixture, random);
+      } else if (random.nextInt(4) == 0) {
         injectFault(fixture, random);
       } else {
         changeReservation(fixture, random);
@@ -76,6 +83,38 @@ class RandomFaultSimulationTest {
       assertEquals(List.of(), fixture.getController(id).southbound.getProblems());
     }
     assertEquals(SWITCH_COUNT, reconciledCount);
+  }
+
+  /** Appends a few entries, and commits or truncates them while faults occur. */
+  private static void replicateEntries(DataPlaneFixture fixture, RandomGenerator random) {
+    int source = random.nextInt(SWITCH_COUNT);
+    int destination = (source + 1 + random.nextInt(SWITCH_COUNT - 1)) % SWITCH_COUNT;
+    int[] route = createRoute(source, destination, random);
+    int entryCount = 1 + random.nextInt(3);
+    for (int position = 0; position < entryCount; position++) {
+      int[] otherRoute = createRoute(source, destination, random);
+      int switchIndex = route[random.nextInt(route.length)];
+      int controllerId = 1 + random.nextInt(CONTROLLER_COUNT);
+      switch (random.nextInt(8)) {
+        case 0 -> fixture.appendEntry(() -> fixture.assignOwner(switchIndex, controllerId));
+        case 1 -> fixture.appendReservation(route, fixture::commitNoOperation);
+        case 2 -> fixture.appendReservation(route, () -> fixture.reserve(null, 100, otherRoute));
+        default -> fixture.appendReservation(route);
+      }
+    }
+    for (int position = 0; position < entryCount; position++) {
+      fixture.events.runFor(random.nextInt(random.nextInt(10) == 0 ? 300 : 25));
+      switch (random.nextInt(10)) {
+        case 0 -> {
+          fixture.startTerm();
+          fixture.events.runFor(random.nextInt(300));
+          fixture.reserve(null, 100, route);
+        }
+        case 1 -> injectFault(fixture, random);
+        default -> fixture.commitAppended(1);
+      }
+    }
+    fixture.commitAppended();
   }
 
   private static void injectFault(DataPlaneFixture fixture, RandomGenerator random) {

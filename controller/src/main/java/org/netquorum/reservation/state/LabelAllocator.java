@@ -55,6 +55,11 @@ final class LabelAllocator {
     return firstLabel + offset;
   }
 
+  /** Returns the label of the allocation after {@code skipCount} others, if none is in use. */
+  int predictLabel(int scope, int skipCount) {
+    return firstLabel + (cursors[scope] + skipCount) % labelCount;
+  }
+
   void releaseLabel(int scope, int label) {
     IntSet labelsInUse = labelsOfWrappedScopes.get(scope);
     if (labelsInUse != null) {

@@ -195,6 +195,10 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return getBookings().getInventory();
   }
 
+  RecordStore getStore() {
+    return state.store;
+  }
+
   /** Callable from any thread. */
   public LinkBookings getBookings() {
     return state.store.getBookings();
