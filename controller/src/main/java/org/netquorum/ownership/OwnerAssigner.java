@@ -73,7 +73,7 @@ final class OwnerAssigner {
                 StateClass.OWNERSHIP, round.getKeys(), round.encodeCommand(log.getAppliedIndex()))
             == ReplicatedLog.Admission.ACCEPTED) {
       proposalDeadlineNanos = nowNanos + PROPOSAL_TIMEOUT_NANOS;
-      LOGGER.debug("proposed new owners for {} switches", round.getChangeCount());
+      LOGGER.info("Proposed new owners for {} switches", round.getChangeCount());
     }
   }
 }

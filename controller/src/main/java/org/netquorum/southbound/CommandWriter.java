@@ -166,13 +166,20 @@ final class CommandWriter {
       batchCount++;
       monitor.onProbeSent(nowNanos);
     } else if (batches.isEmpty()) {
-      differenceWritten = true;
+      markDifferenceWritten();
       if (refused.isEmpty() && mayHaveProblem) {
         mayHaveProblem = false;
         retryDelayNanos = MIN_RETRY_NANOS;
         metersDiffer = false;
         owned.clearProblem(Problems.Kind.REFUSED_COMMAND);
       }
+    }
+  }
+
+  private void markDifferenceWritten() {
+    if (!differenceWritten) {
+      differenceWritten = true;
+      owned.recordStep(Takeover.Step.RECONCILED);
     }
   }
 
@@ -230,7 +237,9 @@ final class CommandWriter {
         enqueue(sent.entry);
       }
     }
-    differenceWritten |= !batch.backlog();
+    if (!batch.backlog()) {
+      markDifferenceWritten();
+    }
     long latencyNanos = nowNanos - batch.sentNanos();
     if (latencyNanos > SHRINK_ABOVE_NANOS) {
       window = Math.max(MIN_WINDOW, window - Math.ceilDiv(batch.commands().size(), 2));

@@ -107,6 +107,7 @@ final class MasterSession {
       case SwitchMessage.Rules part when isTableReply(xid, rulesXid) -> {
         contents.add(part);
         rulesXid = part.last() ? SwitchSession.NO_XID : rulesXid;
+        owned.recordStep(Takeover.Step.TABLES_READ);
         reconcileIfReady();
       }
       case SwitchMessage.Meters part when isTableReply(xid, metersXid) -> {
@@ -145,6 +146,7 @@ final class MasterSession {
       onRefused("answered the MASTER request with role " + reply.role());
       return;
     }
+    owned.recordStep(Takeover.Step.FENCED);
     passBarrier();
     monitor.stopReporting();
     monitor.startReporting();

@@ -11,6 +11,7 @@ final class OwnedSwitch {
   private final Inventory.Switch identity;
   private final RuleTable rules;
   private @Nullable MasterSession master;
+  private @Nullable Takeover takeover;
   private boolean recordsLoaded;
 
   OwnedSwitch(SwitchContext context, int switchIndex, long epoch) {
@@ -50,10 +51,36 @@ final class OwnedSwitch {
       master.close();
       master = null;
     }
+    leaveTakeover();
+  }
+
+  /** A switch without a connection is not part of a takeover. */
+  void joinTakeover(Takeover joined, int previousOwnerId) {
+    if (master != null) {
+      takeover = joined;
+      joined.addSwitch(previousOwnerId);
+    }
+  }
+
+  void recordStep(Takeover.Step step) {
+    if (takeover != null) {
+      takeover.recordStep(step);
+    }
+    if (step == Takeover.Step.RECONCILED) {
+      leaveTakeover();
+    }
+  }
+
+  private void leaveTakeover() {
+    if (takeover != null) {
+      takeover.removeSwitch();
+      takeover = null;
+    }
   }
 
   void onRecordsLoaded() {
     recordsLoaded = true;
+    recordStep(Takeover.Step.RECORDS_LOADED);
     if (master != null) {
       master.reconcileIfReady();
     }

@@ -40,6 +40,10 @@ final class OwnedSwitches {
     owned.setSession(sessions.get(switchIndex));
   }
 
+  void trackTakeover(int switchIndex, Takeover takeover, int previousOwnerId) {
+    Objects.requireNonNull(switches.get(switchIndex)).joinTakeover(takeover, previousOwnerId);
+  }
+
   void release(int switchIndex) {
     Objects.requireNonNull(switches.remove(switchIndex)).close();
     context.observer().onReleased(switchIndex);

@@ -1,6 +1,7 @@
 package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -34,6 +35,11 @@ final class RuleFeed implements ReservationTable.Listener {
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
   private final SwitchSelection owned;
+
+  /** By switch index: the id of its owner at the last update, or 0. */
+  private final IntArrayList ownerIds = new IntArrayList();
+
+  private @Nullable Takeover takeover;
 
   /** The acquired switches that wait for the next scan of the records. */
   private BitSet unscanned = new BitSet();
@@ -92,9 +98,14 @@ final class RuleFeed implements ReservationTable.Listener {
       return; // A snapshot replaced the owners first; the new inventory repeats this call.
     }
     Owner owner = owners.getOwner(switchIndex);
+    ownerIds.size(inventory.getSwitchCount());
+    int previousOwnerId = ownerIds.set(switchIndex, owner.controllerId());
     if (FencingReads.isLocal(owner, log)) {
       if (!owned.switches.get(switchIndex) || epochs.get(switchIndex) != owner.epoch()) {
         acquire(switchIndex, owner.epoch());
+        if (previousOwnerId != 0) {
+          trackTakeover(switchIndex, owner.index(), previousOwnerId);
+        }
       }
     } else if (owned.switches.get(switchIndex)) {
       epochs.remove(switchIndex);
@@ -115,6 +126,14 @@ final class RuleFeed implements ReservationTable.Listener {
       scanScheduled = true;
       scheduler.execute(this::startScan);
     }
+  }
+
+  private void trackTakeover(int switchIndex, long logIndex, int previousOwnerId) {
+    if (takeover == null || takeover.getLogIndex() != logIndex) {
+      takeover = new Takeover(scheduler, logIndex);
+    }
+    Takeover current = takeover;
+    toSwitchThread.execute(() -> switches.trackTakeover(switchIndex, current, previousOwnerId));
   }
 
   private void startScan() {
