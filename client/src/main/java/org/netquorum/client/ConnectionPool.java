@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -67,9 +68,10 @@ final class ConnectionPool {
   private Endpoint createEndpoint(URI url, ChannelCredentials tls, @Nullable String token) {
     ChannelCredentials credentials =
         url.getScheme().equals("https") ? tls : InsecureChannelCredentials.create();
+    EventLoop eventLoop = eventLoops.next();
     ManagedChannel channel =
         NettyChannelBuilder.forTarget("dns:///" + url.getRawAuthority(), credentials)
-            .eventLoopGroup(eventLoops)
+            .eventLoopGroup(eventLoop)
             .channelType(NioSocketChannel.class)
             .directExecutor()
             .disableRetry()
@@ -77,14 +79,15 @@ final class ConnectionPool {
             .maxInboundMessageSize(MAX_RESPONSE_BYTES)
             .build();
     if (token == null) {
-      return new Endpoint(url, channel, channel);
+      return new Endpoint(url, channel, channel, eventLoop);
     }
     Metadata headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + token);
     return new Endpoint(
         url,
         channel,
-        ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers)));
+        ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers)),
+        eventLoop);
   }
 
   List<Endpoint> getEndpoints(List<URI> urls) {

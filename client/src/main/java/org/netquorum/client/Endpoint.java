@@ -4,12 +4,16 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.netquorum.api.Call;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.GetStatusRequest;
@@ -25,6 +29,9 @@ final class Endpoint {
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
 
+  /** A program that makes fewer calls than this does not repay the set-up of a stream. */
+  private static final int UNARY_CALL_COUNT = 16;
+
   /** A call in flight. */
   interface ActiveCall {
     /** Cancels this call if another controller can take it over. */
@@ -35,11 +42,14 @@ final class Endpoint {
   private final ManagedChannel channel;
   private final Channel authenticatedChannel;
   private final Set<ActiveCall> activeCalls = ConcurrentHashMap.newKeySet();
+  private final CallMultiplexer multiplexer;
+  private final AtomicLong callCount = new AtomicLong();
   private volatile long lastActivityNanos = System.nanoTime();
   private volatile boolean suspended;
   private volatile boolean probing;
 
-  Endpoint(URI url, ManagedChannel channel, Channel authenticatedChannel) {
+  Endpoint(URI url, ManagedChannel channel, Channel authenticatedChannel, EventLoop eventLoop) {
+    multiplexer = new CallMultiplexer(authenticatedChannel, eventLoop);
     this.url = url;
     this.channel = channel;
     this.authenticatedChannel = authenticatedChannel;
@@ -51,6 +61,21 @@ final class Endpoint {
 
   Channel getChannel() {
     return authenticatedChannel;
+  }
+
+  <Q, R> Transmission startCall(
+      MethodDescriptor<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Transmission.Listener<R> listener) {
+    Call.Builder call =
+        callCount.incrementAndGet() > UNARY_CALL_COUNT && !channel.isShutdown()
+            ? CallMultiplexer.createCall(request)
+            : null;
+    return call == null
+        ? new UnaryTransmission<>(authenticatedChannel, method, timeoutNanos, listener)
+            .start(request)
+        : multiplexer.startCall(call, timeoutNanos, listener);
   }
 
   boolean isSuspended() {

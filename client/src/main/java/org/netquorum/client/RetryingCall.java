@@ -4,12 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.UnsignedInts;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import io.grpc.Attributes;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +77,7 @@ final class RetryingCall<Q, R> {
         kind == Kind.WRITE ? remainingNanos : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS);
     // A retry must not inherit the cancellation of the call whose callback started it.
     Context.ROOT.run(
-        () -> new Attempt(settings.selector().selectEndpoint(previous), timeoutNanos).send());
+        () -> new Attempt(settings.selector().selectEndpoint(previous)).send(timeoutNanos));
   }
 
   private void handleFailure(Endpoint endpoint, NetquorumException failure) {
@@ -148,91 +143,60 @@ final class RetryingCall<Q, R> {
     return detail == null ? status.getCode().name() : detail.lines().findFirst().orElse("");
   }
 
-  private final class Attempt extends ClientCall.Listener<R> implements Endpoint.ActiveCall {
+  private final class Attempt implements Transmission.Listener<R>, Endpoint.ActiveCall {
     private final Endpoint endpoint;
-    private final TransmissionTracer tracer = new TransmissionTracer();
-    private final ClientCall<Q, R> call;
-    private @Nullable R response;
-    private boolean started;
+    private volatile @Nullable Transmission transmission;
 
-    Attempt(Endpoint endpoint, long timeoutNanos) {
+    Attempt(Endpoint endpoint) {
       this.endpoint = endpoint;
-      call =
-          endpoint
-              .getChannel()
-              .newCall(
-                  method,
-                  CallOptions.DEFAULT
-                      .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
-                      .withStreamTracerFactory(tracer));
     }
 
-    synchronized void send() {
+    void send(long timeoutNanos) {
       endpoint.addCall(this);
-      call.start(this, new Metadata());
-      call.request(2);
-      call.sendMessage(
-          outcomeUnknown ? addRetryAge(request, System.nanoTime() - startNanos) : request);
-      call.halfClose();
-      started = true;
+      Q sent = outcomeUnknown ? addRetryAge(request, System.nanoTime() - startNanos) : request;
+      transmission = endpoint.startCall(method, sent, timeoutNanos, this);
     }
 
     @Override
-    public synchronized void failOver() {
-      if (started
+    public void failOver() {
+      Transmission started = transmission;
+      if (started != null
           && !settings.singleAttempt()
-          && (kind != Kind.WRITE || !tracer.transmitted)
+          && (kind != Kind.WRITE || !started.isTransmitted())
           && settings.selector().hasAlternative(endpoint)) {
-        call.cancel("the controller is unresponsive or not ready", null);
+        started.cancel("the controller is unresponsive or not ready");
       }
     }
 
     @Override
-    public void onMessage(R message) {
-      response = message;
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
+    public void onResponse(R response) {
       endpoint.removeCall(this);
-      if (status.isOk() && response != null) {
-        endpoint.recordActivity();
-        result.complete(new Reply<>(response, endpoint.getUrl()));
-      } else if (NetquorumException.hasReason(trailers)) {
-        endpoint.recordActivity();
-        NetquorumException refusal =
-            NetquorumException.fromThrowable(status.asRuntimeException(trailers));
-        lastRefusal =
-            new NetquorumException(refusal.getReason(), refusal.getMessage(), endpoint.getUrl());
-        if (lastRefusal.getReason() == Reason.NO_QUORUM) {
-          endpoint.suspend();
-        }
-        handleFailure(endpoint, lastRefusal);
-      } else {
-        endpoint.suspend();
-        handleFailure(
-            endpoint,
-            new NetquorumException(
-                tracer.transmitted && kind != Kind.READ ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
-                "no answer from %s: %s".formatted(endpoint.getUrl(), describeStatus(status)),
-                endpoint.getUrl()));
-      }
+      endpoint.recordActivity();
+      result.complete(new Reply<>(response, endpoint.getUrl()));
     }
-  }
-
-  /** Records whether a call was given to a connection; otherwise no controller can have seen it. */
-  private static final class TransmissionTracer extends ClientStreamTracer.Factory {
-    volatile boolean transmitted;
 
     @Override
-    public ClientStreamTracer newClientStreamTracer(
-        ClientStreamTracer.StreamInfo info, Metadata headers) {
-      return new ClientStreamTracer() {
-        @Override
-        public void streamCreated(Attributes attributes, Metadata streamHeaders) {
-          transmitted = true;
-        }
-      };
+    public void onRefusal(NetquorumException refusal) {
+      endpoint.removeCall(this);
+      endpoint.recordActivity();
+      lastRefusal =
+          new NetquorumException(refusal.getReason(), refusal.getMessage(), endpoint.getUrl());
+      if (refusal.getReason() == Reason.NO_QUORUM) {
+        endpoint.suspend();
+      }
+      handleFailure(endpoint, lastRefusal);
+    }
+
+    @Override
+    public void onFailure(Status status, boolean transmitted) {
+      endpoint.removeCall(this);
+      endpoint.suspend();
+      handleFailure(
+          endpoint,
+          new NetquorumException(
+              transmitted && kind != Kind.READ ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
+              "no answer from %s: %s".formatted(endpoint.getUrl(), describeStatus(status)),
+              endpoint.getUrl()));
     }
   }
 }

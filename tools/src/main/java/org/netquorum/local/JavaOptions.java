@@ -31,7 +31,8 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+UseTransparentHugePages",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
-    // With fewer than two cores per controller, the optimizing compilers take a third of the machine for minutes, which makes the view stale (journal/one-machine-throughput.md).
+    // With fewer than two cores per controller, the optimizing compilers take a third of the
+    // machine for minutes, which makes the view stale (journal/one-machine-throughput.md).
     List<String> controllerOptions = new ArrayList<>(common);
     if (coreCount < 2 * controllerCount) {
       // The default code cache of this mode is small enough to trigger full collections.

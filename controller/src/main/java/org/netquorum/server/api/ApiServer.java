@@ -30,12 +30,14 @@ import java.net.InetSocketAddress;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -55,7 +57,7 @@ public final class ApiServer implements AutoCloseable {
   static final int MAX_REQUEST_BYTES = 64 << 10;
   static final int MAX_TOPOLOGY_BYTES = 64 << 20;
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(60);
-  private static final int MAX_CALLS_PER_CONNECTION = 16_384;
+  static final int MAX_CALLS_PER_CONNECTION = 16_384;
 
   private final String address;
   private final int port;
@@ -104,14 +106,18 @@ public final class ApiServer implements AutoCloseable {
           TlsKeyPair.of(
               identity.getPrivateKey(), (X509Certificate[]) identity.getCertificateChain()));
     }
-    List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
+    Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
     for (BindableService service : services) {
       service
           .bindService()
           .getMethods()
-          .forEach(method -> methods.add(CallTracker.trackMethod(method, registry)));
+          .forEach(method ->
+              methods.put(
+                  method.getMethodDescriptor().getFullMethodName(),
+                  CallTracker.trackMethod(method, registry)));
     }
-    methods.forEach(method -> addGrpcMethod(builder, method, authorizer));
+    methods.values().forEach(method -> addGrpcMethod(builder, method, authorizer));
+    addGrpcMethod(builder, CallStream.createMethod(methods, authorizer), authorizer);
     builder.route().post("regex:^/netquorum\\.v1\\..*$").build(ApiServer::refuseUnknownMethod);
     HttpGateway gateway = new HttpGateway(methods, authorizer);
     builder
@@ -129,10 +135,11 @@ public final class ApiServer implements AutoCloseable {
   private static void addGrpcMethod(
       ServerBuilder builder, ServerMethodDefinition<?, ?> method, Authorizer authorizer) {
     MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
+    boolean isCallStream = descriptor.equals(CallServiceGrpc.getMultiplexCallsMethod());
     int maxBytes =
         descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
             ? MAX_TOPOLOGY_BYTES
-            : MAX_REQUEST_BYTES;
+            : isCallStream ? CallStream.MAX_BATCH_BYTES : MAX_REQUEST_BYTES;
     GrpcService service =
         GrpcService.builder()
             .addService(
@@ -149,7 +156,8 @@ public final class ApiServer implements AutoCloseable {
             .build();
     builder
         .route()
-        .maxRequestLength(maxBytes)
+        // 0 lifts the limit on the total of a stream's messages.
+        .maxRequestLength(isCallStream ? 0 : maxBytes)
         .path("/" + descriptor.getFullMethodName())
         .build(service);
   }

@@ -8,6 +8,7 @@ import io.grpc.ServerInterceptor;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
@@ -40,7 +41,9 @@ final class Authorizer implements ServerInterceptor {
           assignRole(ViewServiceGrpc.getGetLoadMethod(), Role.READER),
           assignRole(ViewServiceGrpc.getWatchTopologyMethod(), Role.READER),
           assignRole(QuorumServiceGrpc.getGetQuorumsMethod(), Role.READER),
-          assignRole(ClusterServiceGrpc.getGetStatusMethod(), Role.READER));
+          assignRole(ClusterServiceGrpc.getGetStatusMethod(), Role.READER),
+          // Each call of the stream also needs the role of its own method.
+          assignRole(CallServiceGrpc.getMultiplexCallsMethod(), Role.READER));
 
   private final @Nullable TokenFile tokens;
 
@@ -61,8 +64,17 @@ final class Authorizer implements ServerInterceptor {
    * Throws {@link NetquorumException} unless {@code authorization} has the role {@code required}.
    */
   void requireRole(Role required, @Nullable String authorization) {
+    checkRole(required, authenticate(authorization));
+  }
+
+  /** Returns the role of an authenticated gRPC call. */
+  Role getRole(Metadata headers) {
+    return authenticate(headers.get(AUTHORIZATION));
+  }
+
+  private Role authenticate(@Nullable String authorization) {
     if (tokens == null) {
-      return;
+      return Role.OPERATOR;
     }
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
@@ -74,6 +86,11 @@ final class Authorizer implements ServerInterceptor {
       throw new NetquorumException(
           Reason.UNAUTHENTICATED, "the bearer token is not valid for this cluster");
     }
+    return role;
+  }
+
+  /** Throws {@link NetquorumException} unless {@code role} includes {@code required}. */
+  static void checkRole(Role required, Role role) {
     if (!role.includes(required)) {
       throw new NetquorumException(
           Reason.PERMISSION_DENIED,

@@ -13,7 +13,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,13 +26,13 @@ import org.netquorum.view.AgeBound;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
-  private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+  private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Authorizer authorizer;
 
-  HttpGateway(List<ServerMethodDefinition<?, ?>> definitions, Authorizer authorizer) {
+  /** {@code methods} has the full name of each method as its key. */
+  HttpGateway(Map<String, ServerMethodDefinition<?, ?>> methods, Authorizer authorizer) {
+    this.methods = methods;
     this.authorizer = authorizer;
-    definitions.forEach(
-        method -> methods.put(method.getMethodDescriptor().getFullMethodName(), method));
   }
 
   @Override
@@ -123,12 +122,19 @@ final class HttpGateway implements HttpService {
                     context,
                     body.content().length(),
                     () -> parseRequest(prototype, body.content().array(), parameters)))
-            .thenComposeAsync(
-                message -> LocalCall.start(context, method, message), context.eventLoop())
+            .thenComposeAsync(message -> startCall(context, method, message), context.eventLoop())
             .thenCompose(response ->
                 convertMessage(
                     context, response.message().getSerializedSize(), () -> writeResponse(response)))
             .thenApply(json -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, json)));
+  }
+
+  /** The call is cancelled if the connection closes first. */
+  private static <Q, R> CompletableFuture<LocalCall.Response> startCall(
+      ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
+    LocalCall<Q, R> call = LocalCall.start(context.eventLoop().withoutContext(), method, request);
+    context.log().whenComplete().thenRun(call::cancel);
+    return call.getResult();
   }
 
   private static byte[] writeResponse(LocalCall.Response response) {

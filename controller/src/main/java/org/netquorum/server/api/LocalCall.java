@@ -1,7 +1,6 @@
 package org.netquorum.server.api;
 
 import com.google.protobuf.Message;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -12,7 +11,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumException;
 
-/** A unary gRPC call made for an HTTP request. It is cancelled if the connection closes first. */
+/** A unary gRPC call made within this process, for an HTTP request or a {@link CallStream}. */
 final class LocalCall<Q, R> extends ServerCall<Q, R> {
   /** A message, and the {@link System#nanoTime} at which the service sent it. */
   record Response(Message message, long sentNanos) {}
@@ -21,6 +20,7 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
   private final Executor eventLoop;
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private @Nullable Response response;
+  private Listener<Q> listener = new Listener<>() {};
   private volatile boolean cancelled;
 
   private LocalCall(MethodDescriptor<Q, R> descriptor, Executor eventLoop) {
@@ -28,26 +28,27 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
     this.eventLoop = eventLoop;
   }
 
-  /** Calls {@code method}. The future completes on the event loop of {@code context}. */
-  static <Q, R> CompletableFuture<Response> start(
-      ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
-    LocalCall<Q, R> call =
-        new LocalCall<>(method.getMethodDescriptor(), context.eventLoop().withoutContext());
-    Listener<Q> listener = method.getServerCallHandler().startCall(call, new Metadata());
-    listener.onMessage(request);
-    listener.onHalfClose();
-    context
-        .log()
-        .whenComplete()
-        .thenRun(() -> {
-          if (call.result.isDone()) {
-            listener.onComplete();
-          } else {
-            call.cancelled = true;
-            listener.onCancel();
-          }
-        });
-    return call.result;
+  /** Calls {@code method}, on {@code eventLoop}. */
+  static <Q, R> LocalCall<Q, R> start(
+      Executor eventLoop, ServerMethodDefinition<Q, R> method, Q request) {
+    LocalCall<Q, R> call = new LocalCall<>(method.getMethodDescriptor(), eventLoop);
+    call.listener = method.getServerCallHandler().startCall(call, new Metadata());
+    call.listener.onMessage(request);
+    call.listener.onHalfClose();
+    return call;
+  }
+
+  /** The future completes on the event loop, in a later task than {@link #start}. */
+  CompletableFuture<Response> getResult() {
+    return result;
+  }
+
+  /** Tells the handler that the caller has gone, unless it has answered. */
+  void cancel() {
+    if (!result.isDone() && !cancelled) {
+      cancelled = true;
+      listener.onCancel();
+    }
   }
 
   @Override

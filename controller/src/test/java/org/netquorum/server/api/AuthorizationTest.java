@@ -136,8 +136,11 @@ class AuthorizationTest {
       assertEquals(
           read,
           getGrpcStatus(client.getReservationAsync(GetReservationRequest.getDefaultInstance())));
-      assertEquals(
-          reserve, getGrpcStatus(client.reserveAsync(ReserveRequest.getDefaultInstance())));
+      // The later calls use the multiplexed stream.
+      for (int count = 0; count < 40; count++) {
+        assertEquals(
+            reserve, getGrpcStatus(client.reserveAsync(ReserveRequest.getDefaultInstance())));
+      }
       assertEquals(
           loadTopology, getGrpcStatus(client.loadTopologyAsync(Topology.getDefaultInstance())));
     }

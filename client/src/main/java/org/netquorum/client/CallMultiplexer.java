@@ -1,0 +1,207 @@
+package org.netquorum.client;
+
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Call;
+import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallResult;
+import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.ResultBatch;
+
+/**
+ * Sends the reservation calls for one controller in batches on one stream. Its state is confined to
+ * an event loop. A call is transmitted only while the stream is connected and writable, so one that
+ * ends before that has no effect.
+ */
+final class CallMultiplexer {
+  /** A larger request is left to a unary call, where its size cannot fail other calls. */
+  private static final int MAX_REQUEST_BYTES = 2048;
+
+  private static final int MAX_BATCH_SIZE = 256;
+
+  private final Channel channel;
+  private final EventLoop eventLoop;
+  private final Map<Long, PendingCall<?>> transmittedCalls = new HashMap<>();
+  private final Set<PendingCall<?>> queuedCalls = new LinkedHashSet<>();
+  private final ArrayDeque<Long> cancelledIds = new ArrayDeque<>();
+  private @Nullable ClientCall<CallBatch, ResultBatch> stream;
+  private long lastCallId;
+  private boolean flushScheduled;
+
+  CallMultiplexer(Channel channel, EventLoop eventLoop) {
+    this.channel = channel;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Returns the call for {@code request}, or null if it needs a unary call. */
+  static Call.@Nullable Builder createCall(Object request) {
+    Call.Builder call =
+        switch (request) {
+          case ReserveRequest reserve -> Call.newBuilder().setReserve(reserve);
+          case ResizeRequest resize -> Call.newBuilder().setResize(resize);
+          case ReleaseRequest release -> Call.newBuilder().setRelease(release);
+          case GetReservationRequest get -> Call.newBuilder().setGetReservation(get);
+          default -> null;
+        };
+    return call != null && ((Message) request).getSerializedSize() <= MAX_REQUEST_BYTES
+        ? call
+        : null;
+  }
+
+  /** Starts {@code call}, whose response must have the type {@code R}. */
+  <R> Transmission startCall(
+      Call.Builder call, long timeoutNanos, Transmission.Listener<R> listener) {
+    PendingCall<R> pending = new PendingCall<>(call, listener);
+    eventLoop.execute(() -> {
+      pending.timer =
+          eventLoop.schedule(
+              () -> abandonCall(pending, Status.DEADLINE_EXCEEDED),
+              timeoutNanos,
+              TimeUnit.NANOSECONDS);
+      queuedCalls.add(pending);
+      scheduleFlush();
+    });
+    return pending;
+  }
+
+  private void abandonCall(PendingCall<?> pending, Status status) {
+    if (queuedCalls.remove(pending)) {
+      pending.fail(status, new Metadata());
+    } else if (transmittedCalls.remove(pending.call.getCallId(), pending)) {
+      cancelledIds.add(pending.call.getCallId());
+      scheduleFlush();
+      pending.fail(status, new Metadata());
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      eventLoop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (stream == null && !queuedCalls.isEmpty()) {
+      stream =
+          channel.newCall(
+              CallServiceGrpc.getMultiplexCallsMethod(),
+              CallOptions.DEFAULT.withExecutor(eventLoop));
+      stream.start(new StreamListener(), new Metadata());
+      stream.request(Integer.MAX_VALUE);
+    }
+    while (stream != null && stream.isReady() && queuedCalls.size() + cancelledIds.size() > 0) {
+      CallBatch.Builder batch = CallBatch.newBuilder();
+      while (batch.getCallsCount() < MAX_BATCH_SIZE && !cancelledIds.isEmpty()) {
+        batch.addCalls(Call.newBuilder().setCallId(cancelledIds.remove()).setCancel(true));
+      }
+      for (Iterator<PendingCall<?>> calls = queuedCalls.iterator();
+          batch.getCallsCount() < MAX_BATCH_SIZE && calls.hasNext(); ) {
+        PendingCall<?> pending = calls.next();
+        calls.remove();
+        pending.transmitted = true;
+        transmittedCalls.put(++lastCallId, pending);
+        batch.addCalls(pending.call.setCallId(lastCallId));
+      }
+      stream.sendMessage(batch.build());
+    }
+  }
+
+  private final class StreamListener extends ClientCall.Listener<ResultBatch> {
+    private boolean accepted;
+
+    @Override
+    public void onHeaders(Metadata headers) {
+      accepted = true;
+    }
+
+    @Override
+    public void onReady() {
+      scheduleFlush();
+    }
+
+    @Override
+    public void onMessage(ResultBatch batch) {
+      for (CallResult result : batch.getResultsList()) {
+        PendingCall<?> pending = transmittedCalls.remove(result.getCallId());
+        if (pending != null) {
+          pending.complete(result);
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      stream = null;
+      List<PendingCall<?>> calls = new ArrayList<>(transmittedCalls.values());
+      calls.addAll(queuedCalls);
+      transmittedCalls.clear();
+      queuedCalls.clear();
+      cancelledIds.clear();
+      // Once the stream has run calls, the reason for its end says nothing about their outcomes.
+      calls.forEach(pending -> pending.fail(status, accepted ? new Metadata() : trailers));
+    }
+  }
+
+  private final class PendingCall<R> implements Transmission {
+    final Call.Builder call;
+    final Transmission.Listener<R> listener;
+    @Nullable Future<?> timer;
+    volatile boolean transmitted;
+
+    PendingCall(Call.Builder call, Transmission.Listener<R> listener) {
+      this.call = call;
+      this.listener = listener;
+    }
+
+    @Override
+    public boolean isTransmitted() {
+      return transmitted;
+    }
+
+    @Override
+    public void cancel(String description) {
+      eventLoop.execute(() -> abandonCall(this, Status.CANCELLED.withDescription(description)));
+    }
+
+    @SuppressWarnings("unchecked") // The controller answers with the response type of the request.
+    void complete(CallResult result) {
+      Objects.requireNonNull(timer).cancel(false);
+      if (result.hasFailure()) {
+        listener.onRefusal(
+            new NetquorumException(
+                result.getFailure().getReason(), result.getFailure().getMessage()));
+      } else {
+        listener.onResponse(
+            (R) (call.hasRelease() ? result.getReleased() : result.getReservation()));
+      }
+    }
+
+    void fail(Status status, Metadata trailers) {
+      Objects.requireNonNull(timer).cancel(false);
+      listener.onClose(status, trailers, transmitted);
+    }
+  }
+}

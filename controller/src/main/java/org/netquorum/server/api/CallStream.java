@@ -1,0 +1,213 @@
+package org.netquorum.server.api;
+
+import com.google.protobuf.Message;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.netquorum.api.Call;
+import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallResult;
+import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ResultBatch;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.security.Role;
+
+/**
+ * Serves one {@code MultiplexCalls} stream by calling the unary handlers in this process. Confined
+ * to the stream's event loop. It stops reading while the client does not read its results.
+ */
+final class CallStream extends ServerCall.Listener<CallBatch> {
+  static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private final ServerCall<CallBatch, ResultBatch> stream;
+  private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
+  private final Role role;
+  private final Executor eventLoop;
+  private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
+  private ResultBatch.Builder results = ResultBatch.newBuilder();
+  private int resultBytes;
+  private boolean batchRequested = true;
+  private boolean halfClosed;
+  private boolean closed;
+
+  private CallStream(
+      ServerCall<CallBatch, ResultBatch> stream,
+      Map<String, ServerMethodDefinition<?, ?>> methodsByName,
+      Role role,
+      Executor eventLoop) {
+    this.stream = stream;
+    this.methodsByName = methodsByName;
+    this.role = role;
+    this.eventLoop = eventLoop;
+  }
+
+  /** {@code methodsByName} has the full name of each unary method as its key. */
+  static ServerMethodDefinition<CallBatch, ResultBatch> createMethod(
+      Map<String, ServerMethodDefinition<?, ?>> methodsByName, Authorizer authorizer) {
+    return ServerMethodDefinition.create(
+        CallServiceGrpc.getMultiplexCallsMethod(),
+        (stream, headers) -> {
+          stream.sendHeaders(new Metadata());
+          stream.request(1);
+          return new CallStream(
+              stream,
+              methodsByName,
+              authorizer.getRole(headers),
+              ServiceRequestContext.current().eventLoop().withoutContext());
+        });
+  }
+
+  @Override
+  public void onMessage(CallBatch batch) {
+    batchRequested = false;
+    // A call whose cancellation is in the same batch must not start.
+    LongOpenHashSet cancelledIds = new LongOpenHashSet(0);
+    for (Call call : batch.getCallsList()) {
+      if (call.hasCancel()) {
+        cancelledIds.add(call.getCallId());
+      }
+    }
+    for (Call call : batch.getCallsList()) {
+      if (call.hasCancel()) {
+        LocalCall<?, ?> running = callsById.get(call.getCallId());
+        if (running != null) {
+          running.cancel();
+        }
+      } else if (!closed && !cancelledIds.contains(call.getCallId())) {
+        startCall(call);
+      }
+    }
+    requestBatch();
+  }
+
+  @Override
+  public void onReady() {
+    requestBatch();
+  }
+
+  @Override
+  public void onHalfClose() {
+    halfClosed = true;
+    sendResults();
+  }
+
+  @Override
+  public void onCancel() {
+    closed = true;
+    List.copyOf(callsById.values()).forEach(LocalCall::cancel);
+  }
+
+  private void requestBatch() {
+    if (!batchRequested
+        && !closed
+        && stream.isReady()
+        && callsById.size() < ApiServer.MAX_CALLS_PER_CONNECTION) {
+      batchRequested = true;
+      stream.request(1);
+    }
+  }
+
+  private void startCall(Call call) {
+    long callId = call.getCallId();
+    if (callsById.containsKey(callId)) {
+      // A failed result would be taken for the result of the running call.
+      onCancel();
+      CallTracker.closeCall(
+          stream,
+          new NetquorumException(
+              Reason.OUTCOME_UNKNOWN,
+              "call_id "
+                  + Long.toUnsignedString(callId)
+                  + " is already in progress; the stream's calls are cancelled"));
+      return;
+    }
+    try {
+      switch (call.getActionCase()) {
+        case RESERVE ->
+            startMethod(callId, ReservationServiceGrpc.getReserveMethod(), call.getReserve());
+        case RESIZE ->
+            startMethod(callId, ReservationServiceGrpc.getResizeMethod(), call.getResize());
+        case RELEASE ->
+            startMethod(callId, ReservationServiceGrpc.getReleaseMethod(), call.getRelease());
+        case GET_RESERVATION ->
+            startMethod(
+                callId, ReservationServiceGrpc.getGetReservationMethod(), call.getGetReservation());
+        case CANCEL, ACTION_NOT_SET ->
+            throw new NetquorumException(Reason.INVALID_ARGUMENT, "action is required");
+      }
+    } catch (NetquorumException refusal) {
+      addResult(createFailure(refusal).setCallId(callId).build());
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The method of that name has the descriptor's types.
+  private <Q extends Message, R> void startMethod(
+      long callId, MethodDescriptor<Q, R> descriptor, Q request) {
+    Authorizer.checkRole(Authorizer.getRequiredRole(descriptor), role);
+    if (request.getSerializedSize() > ApiServer.MAX_REQUEST_BYTES) {
+      throw HttpErrors.createSizeError(ApiServer.MAX_REQUEST_BYTES);
+    }
+    var method =
+        (ServerMethodDefinition<Q, R>)
+            Objects.requireNonNull(methodsByName.get(descriptor.getFullMethodName()));
+    LocalCall<Q, R> call = LocalCall.start(eventLoop, method, request);
+    callsById.put(callId, call);
+    call.getResult()
+        .whenComplete((response, failure) -> {
+          callsById.remove(callId);
+          CallResult.Builder result =
+              failure != null
+                  ? createFailure(NetquorumException.fromThrowable(failure))
+                  : response.message() instanceof Reservation reservation
+                      ? CallResult.newBuilder().setReservation(reservation)
+                      : CallResult.newBuilder().setReleased((ReleaseResponse) response.message());
+          addResult(result.setCallId(callId).build());
+        });
+  }
+
+  private static CallResult.Builder createFailure(NetquorumException error) {
+    return CallResult.newBuilder()
+        .setFailure(
+            CallResult.Failure.newBuilder()
+                .setReason(error.getReason())
+                .setMessage(Objects.requireNonNull(error.getMessage())));
+  }
+
+  /** The results that are queued on the event loop at the same time share a message. */
+  private void addResult(CallResult result) {
+    if (results.getResultsCount() == 0) {
+      eventLoop.execute(this::sendResults);
+    }
+    results.addResults(result);
+    resultBytes += result.getSerializedSize();
+    if (resultBytes >= MAX_BATCH_BYTES) {
+      sendResults();
+    }
+  }
+
+  private void sendResults() {
+    if (results.getResultsCount() > 0 && !closed) {
+      stream.sendMessage(results.build());
+    }
+    results = ResultBatch.newBuilder();
+    resultBytes = 0;
+    if (halfClosed && callsById.isEmpty() && !closed) {
+      closed = true;
+      stream.close(Status.OK, new Metadata());
+    }
+    requestBatch();
+  }
+}
