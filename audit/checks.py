@@ -6,6 +6,7 @@ import itertools
 
 import linearizability
 import network
+import watches
 
 WRITES = ("reserve", "resize", "release")
 MAX_AGE_MS = 500
@@ -13,6 +14,11 @@ HTTP_STATUSES = {
     "INVALID_ARGUMENT": (400, 405, 413), "NOT_FOUND": (404,), "ALREADY_EXISTS": (409,),
     "NO_PATH": (409,), "NO_CAPACITY": (409,), "OVERLOADED": (429,), "NO_QUORUM": (503,),
     "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,)}
+GRPC_STATUSES = {
+    "INVALID_ARGUMENT": "INVALID_ARGUMENT", "NOT_FOUND": "NOT_FOUND", "ALREADY_EXISTS": "ALREADY_EXISTS",
+    "NO_PATH": "FAILED_PRECONDITION", "NO_CAPACITY": "FAILED_PRECONDITION", "OVERLOADED": "RESOURCE_EXHAUSTED",
+    "NO_QUORUM": "UNAVAILABLE", "STALE_VIEW": "UNAVAILABLE", "OUTCOME_UNKNOWN": "DEADLINE_EXCEEDED"}
+OWNER_OBSERVATIONS = ("owner", "owner_change", "master")
 CHECKS = {}
 
 
@@ -41,6 +47,10 @@ def pair_with_maximum(events, get_version):
             yield maxima[count - 1], event
 
 
+def is_within(event, interval):
+    return interval["start"] < event["start"] and event["end"] < interval["end"]
+
+
 def get_directions(events):
     return network.index_directions(select_events(events, "inventory")[0]["reply"])
 
@@ -60,6 +70,14 @@ def compare_listings(events, listings):
 @register_check("P1 acknowledged reservations survive")
 def check_durability(events):
     return compare_listings(events, select_events(events, "listing"))
+
+
+@register_check("P1 a write waits for the syncs of a majority")
+def check_syncs(events):
+    for interval in select_events(events, "slow_disks"):
+        for write in select_events(events, "reserve"):
+            if write.get("permanent") and is_within(write, interval):
+                yield write["end"] - write["start"] >= interval["delay_seconds"], write
 
 
 @register_check("P2 each reservation id is linearizable")
@@ -107,7 +125,7 @@ def check_capacity(events):
 @register_check("P3 one owner per epoch")
 def check_owner_uniqueness(events):
     owners = {}
-    for event in select_events(events, "owner", "master"):
+    for event in select_events(events, *OWNER_OBSERVATIONS):
         reply = event["reply"]
         first = owners.setdefault((reply["switch"], reply["epoch"]), event)
         yield first["reply"]["controller"] == reply["controller"], [first, event]
@@ -179,9 +197,20 @@ def check_sessions(events):
 def check_minority(events):
     for interval in select_events(events, "minority"):
         for event in events:
-            if (event["op"] in WRITES and event["url"] in interval["urls"]
-                    and interval["start"] < event["start"] and event["end"] < interval["end"]):
+            if event["op"] in WRITES and event["url"] in interval["urls"] and is_within(event, interval):
                 yield event["outcome"] not in linearizability.DECISIVE_OUTCOMES, event
+
+
+@register_check("P5 a minority changes no owner")
+def check_minority_owners(events):
+    """Each owner that a minority shows to a client or a switch must be one that the other side showed."""
+    observations = [event for event in events if event["op"] in OWNER_OBSERVATIONS]
+    for interval in select_events(events, "minority"):
+        committed = [event["reply"] for event in observations if event["outcome"] == "OK"
+                     and event["url"] not in interval["urls"] and event["end"] < interval["end"]]
+        for event in observations:
+            if event["url"] in interval["urls"] and is_within(event, interval):
+                yield event["outcome"] != "OK" or event["reply"] in committed, event
 
 
 @register_check("P6 an old or empty disk catches up before it answers")
@@ -191,6 +220,40 @@ def check_catch_up(events):
         later = [listing for listing in listings
                  if listing.get("url") == restart["url"] and listing["start"] > restart["start"]]
         yield from compare_listings(events, later[:3])
+
+
+@register_check("API a resumed watch has no gap")
+def check_watch_gaps(events):
+    """At resume_index i, a watcher holds every permanent reservation whose reply had a revision up to i."""
+    writes = sorted((event["reply"] for event in select_events(events, "reserve") if event.get("permanent")),
+                    key=lambda reply: reply["revision"])
+    for messages in group_events(select_events(events, "watch"), lambda event: event["watcher"]):
+        reservations, checked_count = {}, 0
+        for event in messages:
+            watches.apply_message(reservations, event["reply"])
+            checked_count = 0 if event["reply"]["reset"] else checked_count
+            while checked_count < len(writes) and writes[checked_count]["revision"] <= event["reply"]["resume_index"]:
+                yield writes[checked_count]["id"] in reservations, [writes[checked_count], event["url"], event["end"]]
+                checked_count += 1
+
+
+@register_check("API replies and watches agree on each revision")
+def check_revision_values(events):
+    replies = [event["reply"] for event in select_events(events, "reserve", "resize", "get")]
+    replies += [each for event in select_events(events, "watch") for each in event["reply"]["changed"]]
+    for first, *others in group_events(replies, lambda reply: (reply["id"], reply["revision"])):
+        for reply in others:
+            yield {**reply, "state": None} == {**first, "state": None}, [first, reply]
+
+
+@register_check("API a watch never goes backwards")
+def check_watch_order(events):
+    revisions = {}
+    for event in select_events(events, "watch"):
+        for reservation in event["reply"]["changed"]:
+            key = event["watcher"], reservation["id"]
+            yield reservation["revision"] >= revisions.get(key, 0), [reservation, event["url"], event["end"]]
+            revisions[key] = reservation["revision"]
 
 
 @register_check("API paths are connected and within max_delay_us")
@@ -239,9 +302,9 @@ def check_paging(events):
 @register_check("API errors have a documented reason, status and message")
 def check_errors(events):
     for event in events:
-        if event.get("status", 0) not in (0, 200) and event["op"] != "health":
-            yield (event["status"] in HTTP_STATUSES.get(event["outcome"], ())
-                   and bool(event["reply"].get("message"))), event
+        if event.get("status", 0) not in (0, 200, "OK") and event["op"] != "health":
+            statuses = (*HTTP_STATUSES.get(event["outcome"], ()), GRPC_STATUSES.get(event["outcome"]))
+            yield event["status"] in statuses and bool(event["reply"].get("message")), event
 
 
 @register_check("API quorums of strong classes intersect")

@@ -1,7 +1,8 @@
-"""An HTTP/JSON client that records every request and reply. It never retries."""
+"""A client of both APIs that records every request and reply. It never retries."""
 
 import http.client
 import json
+import random
 import ssl
 import threading
 import time
@@ -21,11 +22,14 @@ class Recorder:
 
     An event has `op`, `url`, `id`, `request`, `start`, `end`, `status`, `reply` and `outcome`.
     The outcome is OK, an error reason, NOT_SENT (no connection) or NO_REPLY (it may take effect).
+    With a `grpc_client`, a random half of the requests that have a gRPC method use it; their `status`
+    is the name of the gRPC status.
     """
 
-    def __init__(self, urls, token=None, authority=None):
+    def __init__(self, urls, token=None, authority=None, grpc_client=None):
         self.urls = urls
         self.events = []
+        self.grpc_client = grpc_client
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls_context = ssl.create_default_context(cafile=authority)
         self._thread_state = threading.local()
@@ -39,11 +43,22 @@ class Recorder:
     def record_expectation(self, name, actual, expected, detail=None):
         self.record_event("expectation", name=name, actual=actual, expected=expected, detail=detail)
 
+    def call_grpc(self, op, url, request, **fields):
+        event = {"op": op, "url": url, "request": request, "start": get_time(), **fields}
+        message = {**request, "id": fields["id"]} if "id" in fields else request
+        event.update(self.grpc_client.call_method(op, url, message, TIMEOUT_SECONDS), end=get_time())
+        self.events.append(event)
+        return event
+
     def send_request(self, op, url, method, path, request=None, **fields):
         """`request` is the query of a GET or DELETE, and otherwise the body (JSON or bytes)."""
+        if self.grpc_client and self.grpc_client.has_method(op) and random.random() < 0.5:
+            return self.call_grpc(op, url, request or {}, **fields)
         body = None
         if method in ("GET", "DELETE"):
-            path += "?" + urllib.parse.urlencode(request) if request else ""
+            path += "?" + urllib.parse.urlencode({
+                key: json.dumps(value) if isinstance(value, bool) else value
+                for key, value in request.items()}) if request else ""
         elif isinstance(request, bytes):
             body, request = request, {"raw": request[:200].decode("latin-1")}
         else:
@@ -87,6 +102,9 @@ class Recorder:
 
     def read_path(self, op, url, path, query=None, **fields):
         return self.send_request(op, url, "GET", path, query, **fields)
+
+    def read_owner(self, url, switch):
+        return self.read_path("owner", url, f"/v1/switches/{switch}/owner", id=switch)
 
     def list_reservations(self, choose_url, page_size, **fields):
         """Reads all pages and records them as one `listing` event; returns None after an error."""

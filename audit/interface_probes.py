@@ -1,6 +1,7 @@
 """Probes of the public names, of bad input, and of the benchmark's file formats."""
 
 import json
+import re
 
 RESERVATION_FIELDS = "id state bandwidth_mbps delay_us path binding_label"
 VIEW_FIELDS = "age_ms session_token links"
@@ -71,9 +72,11 @@ def probe_names(probes):
 
 def probe_bad_requests(probes):
     def expect_refusal(field, method, path, request):
+        """`field` is a regular expression, which must match a whole word of the message."""
         event = probes.send_request(method, path, request)
         probes.expect_equal(f"a bad {field} is refused by name", [
-            event["outcome"] in ("INVALID_ARGUMENT", "NOT_FOUND"), field in event["reply"].get("message", "")],
+            event["outcome"] in ("INVALID_ARGUMENT", "NOT_FOUND"),
+            bool(re.search(f"(?<![a-z]){field}(?![a-z])", event["reply"].get("message", "")))],
             [True, True], [method, path[:60], request if isinstance(request, dict) else "", event["reply"]])
 
     def list_cases(table):
@@ -87,11 +90,10 @@ def probe_bad_requests(probes):
         expect_refusal(field, "PUT", "/v1/reservations/bad", probes.create_request(match={field: value}))
     for value in BAD_RESERVE_FIELDS["bandwidth_mbps"]:
         expect_refusal("bandwidth_mbps", "PATCH", "/v1/reservations/kept", {"bandwidth_mbps": value})
-    for encoded_id in ("", "x" * 129, "a%0Ab"):
+    for encoded_id in ("", "x" * 129, "a%0Ab", "%ff"):
         expect_refusal("id", "PUT", f"/v1/reservations/{encoded_id}", probes.create_request())
-    expect_refusal("%ff", "PUT", "/v1/reservations/%ff", probes.create_request())
     for body in (b"", b"{", b"[]", b"null", b"\xff", b"{} {}", b"[" * 5000, b" " * 70000):
-        expect_refusal("", "PUT", "/v1/reservations/bad", body)
+        expect_refusal(".+", "PUT", "/v1/reservations/bad", body)
     for field, value in list_cases(BAD_LINK_FIELDS):
         expect_refusal(field, "PUT", "/v1/inventory", {"links": [{**probes.link, field: value}]})
     for field, value in (("id", ""), ("dpid", 1), ("region", "")):
@@ -105,7 +107,7 @@ def probe_bad_requests(probes):
     count = len(probes.recorder.urls)
     for write_quorum, read_quorum in ((0, 0), (count // 2, count), (count - 1, 1), (count + 1, 1),
                                       (-1, count), (count, 0), (2**31 - 1, 2**31 - 1)):
-        expect_refusal("_quorum", "PUT", "/v1/quorums/reservation",
+        expect_refusal("(write|read)_quorum", "PUT", "/v1/quorums/reservation",
                        {"write_quorum": write_quorum, "read_quorum": read_quorum})
     probes.expect_equal("bad requests change nothing", [
         probes.list_reservations(), probes.send_request("GET", "/v1/inventory")["reply"]], state)

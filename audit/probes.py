@@ -6,20 +6,22 @@ import time
 
 import interface_probes
 import network
+import oracle
 import switch
 from client import Recorder, wait_until
 
 
-def run_probes(cluster, generator):
+def run_probes(cluster, generator, grpc_client):
     """Returns the expectation events; the probes leave the cluster empty and its inventory unchanged."""
-    recorder = Recorder(cluster.get_urls())
+    recorder = Recorder(cluster.get_urls(), grpc_client=grpc_client)
     probes = Probes(cluster, recorder, generator)
     for probe in (probes.compare_with_oracle, probes.race_for_last_capacity, probes.repeat_requests,
                   probes.delay_first_attempts, probes.page_during_writes,
-                  probes.change_inventory_under_load):
+                  probes.change_inventory_under_load, probes.raise_delay_with_detour):
         print(f"probe: {probe.__name__}", flush=True)
         probe()
         probes.release_all()
+    recorder.grpc_client = None  # The remaining probes concern the HTTP names and the command line.
     for probe in interface_probes.PROBES:
         print(f"probe: {probe.__name__}", flush=True)
         probe(probes)
@@ -53,7 +55,6 @@ class Probes:
         self.expect_equal = recorder.record_expectation
         self.directions = network.index_directions(cluster.topology)
         self.link = cluster.topology["links"][5]
-        self.last_write_url = recorder.urls[0]
 
     def choose_url(self):
         return self.generator.choice(self.recorder.urls)
@@ -80,65 +81,7 @@ class Probes:
                 "bandwidth_mbps": bandwidth_mbps, "max_delay_us": 100000, **fields}
 
     def compare_with_oracle(self):
-        """Sequential requests get the minimum-delay path or the exact refusal, on any controller."""
-        held, failed = {}, []
-        failing = self.cluster.topology["links"][0]
-        for step in range(150):
-            if step in (0, 20):
-                state = "up" if step else "down"
-                self.cluster.change_network(
-                    self.recorder, state, failing["source"], failing["source_port"])
-                failed = [] if step else self.recorder.events[-1]["directions"]
-                time.sleep(0.5)  # The age bound of the view.
-            reservation_id = f"oracle-{self.generator.randrange(30)}"
-            if reservation_id in held and self.generator.random() < 0.4:
-                self.expect_equal("release", self.recorder.call_reservation(
-                    "release", self.last_write_url, reservation_id)["outcome"], "OK")
-                del held[reservation_id]
-            else:
-                self.write_with_oracle(reservation_id, held, failed)
-            read = self.call_reservation("get", reservation_id)
-            self.expect_equal("a read on any controller returns the last write",
-                              read["reply"] if read["outcome"] == "OK" else None, held.get(reservation_id))
-
-    def write_with_oracle(self, reservation_id, held, failed):
-        previous = held.get(reservation_id)
-        source, destination = self.generator.sample(["s0", "s1", "s4", "s9"], 2)
-        bandwidth_mbps = self.generator.choice([250, 500, 1000, 2000])
-        request = {**(previous or {"source": source, "destination": destination,
-                                   "max_delay_us": self.generator.randint(300, 5000)}),
-                   "bandwidth_mbps": bandwidth_mbps}
-        bookings = network.sum_bookings(each for each in held.values() if each is not previous)
-        usable = {key: link for key, link in self.directions.items() if key not in failed}
-        fitting = {key: link for key, link in usable.items()
-                   if bookings.get(key, 0) + bandwidth_mbps <= link["capacity_mbps"]}
-        best_us, fitting_us = (
-            network.find_minimum_delay(links.values(), request["source"], request["destination"])
-            for links in (usable, fitting))
-        if previous and all(key in fitting for key in network.list_path_directions(previous)):
-            fitting_us = previous["delay_us"]
-        elif not previous and fitting_us < 5000 and self.generator.random() < 0.3:
-            request["max_delay_us"] = fitting_us - self.generator.randrange(2)
-        expected = (["NO_PATH", None, None] if best_us > request["max_delay_us"]
-                    else ["NO_CAPACITY", None, None] if fitting_us > request["max_delay_us"]
-                    else ["OK", "INSTALLED", fitting_us])
-        url = self.generator.choice([self.last_write_url, self.choose_url()])
-        if url != self.last_write_url and self.generator.random() < 0.5:
-            self.recorder.read_path("links", url, "/v1/links")
-            self.last_write_url = url
-        event = self.recorder.call_reservation(
-            "resize" if previous else "reserve", url, reservation_id,
-            {"bandwidth_mbps": bandwidth_mbps} if previous else request)
-        actual = [event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")]
-        # The search uses the local replica. One that has neither made nor read the last write may
-        # miss the bandwidth which it freed, and choose a longer path, but must never refuse wrongly.
-        if url != self.last_write_url and actual[0] == expected[0] == "OK" and actual[2] > expected[2]:
-            print(f"note: a lagging replica chose delay_us {actual[2]} over {expected[2]}")
-            expected[2] = min(actual[2], request["max_delay_us"])
-        self.expect_equal("the outcome and delay equal the oracle's", actual, expected, event)
-        self.last_write_url = url
-        if event["outcome"] == "OK":
-            held[reservation_id] = event["reply"]
+        oracle.PathOracle(self).run_requests()
 
     def race_for_last_capacity(self):
         """Concurrent requests fill the fastest link exactly: no overbooking and no wrong refusal."""
@@ -231,9 +174,37 @@ class Probes:
             self.expect_equal("after raising capacity_mbps", reserve_direct(9000)["reply"].get("delay_us"), 7)
             self.expect_equal("lowering capacity_mbps below the bookings", put_link(delay_us=7), "NO_CAPACITY")
             self.expect_equal("raising delay_us", put_link(capacity_mbps=9100), "OK")
+            self.expect_current_delay("direct", self.link["delay_us"])
             self.expect_equal("a path over its delay bound becomes DOWN", wait_until(
                 lambda: self.call_reservation("get", "direct")["reply"].get("state") == "DOWN", 10), True)
             self.call_reservation("release", "direct")
             self.expect_equal("restoring the link", wait_until(lambda: put_link() == "OK", 5), True)
 
         self.run_with_writes(change_link)
+
+    def expect_current_delay(self, reservation_id, delay_us):
+        """Until it has moved, a reservation on self.link must show the acknowledged delay_us of that link."""
+        for event in map_concurrently(
+                lambda url: self.recorder.call_reservation("get", url, reservation_id), self.recorder.urls):
+            if network.get_direction(self.link) in network.list_path_directions(event["reply"]):
+                self.expect_equal("a read shows the raised delay_us", event["reply"]["delay_us"], delay_us, event)
+
+    def raise_delay_with_detour(self):
+        def put_delay(delay_us):
+            event = self.send_request("PUT", "/v1/inventory", {"links": [{**self.link, "delay_us": delay_us}]})
+            self.expect_equal(f"setting delay_us to {delay_us}", event["outcome"], "OK")
+
+        def get_path():
+            reply = self.call_reservation("get", "detour")["reply"]
+            return [reply["state"], reply["delay_us"]]
+
+        expected = ["INSTALLED", network.find_minimum_delay(
+            [link for key, link in self.directions.items() if key != network.get_direction(self.link)],
+            self.link["source"], self.link["target"])]
+        put_delay(7)
+        self.call_reservation("reserve", "detour", self.create_request(max_delay_us=expected[1]))
+        put_delay(200000)
+        self.expect_current_delay("detour", 200000)
+        wait_until(lambda: get_path() == expected, 10)
+        self.expect_equal("a path over its delay bound moves to the best detour", get_path(), expected)
+        put_delay(self.link["delay_us"])

@@ -40,11 +40,11 @@ class RecordingSwitch:
             try:
                 with socket.create_connection((host, int(port))) as connection:
                     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    self.serve_connection(connection, controller["id"])
+                    self.serve_connection(connection, controller)
             except OSError:
                 continue  # The controller is down.
 
-    def serve_connection(self, connection, controller_id):
+    def serve_connection(self, connection, controller):
         with self.lock:
             self.roles[connection] = EQUAL, None
         connection.sendall(struct.pack("!BBHI", 4, HELLO, 8, 0))
@@ -55,14 +55,14 @@ class RecordingSwitch:
                 with self.lock:
                     if connection not in self.roles or len(body) < length - 8:
                         return
-                    reply = self.handle_message(connection, controller_id, kind, body)
+                    reply = self.handle_message(connection, controller, kind, body)
                 if reply is not None:
                     is_error = isinstance(reply, tuple)
                     reply = struct.pack("!HH", *reply) + header + body[:56] if is_error else reply
                     connection.sendall(struct.pack(
                         "!BBHI", 4, ERROR if is_error else kind + 1, 8 + len(reply), xid) + reply)
 
-    def handle_message(self, connection, controller_id, kind, body):
+    def handle_message(self, connection, controller, kind, body):
         """Returns the body of the reply, an error (type, code), or None."""
         role, epoch = self.roles[connection]
         if kind in (ECHO_REQUEST, BARRIER_REQUEST):
@@ -74,15 +74,15 @@ class RecordingSwitch:
             size = {PORT_STATISTICS: 112, PORT_DESCRIPTIONS: 64}.get(subtype, 0)
             return struct.pack("!H6x", subtype) + struct.pack("!I", 1).ljust(size, b"\0")[:size]
         if kind == ROLE_REQUEST:
-            return self.change_role(connection, controller_id, *struct.unpack("!I4xQ", body))
+            return self.change_role(connection, controller, *struct.unpack("!I4xQ", body))
         if kind in (FLOW_MOD, METER_MOD):
             self.recorder.record_event(
                 "command", outcome="REJECTED" if role == SLAVE else "OK", dpid=self.dpid,
-                controller=controller_id, epoch=epoch, newest_epoch=self.newest_epoch)
+                controller=controller["id"], epoch=epoch, newest_epoch=self.newest_epoch)
             return IS_SLAVE if role == SLAVE else None
         return None
 
-    def change_role(self, connection, controller_id, role, generation):
+    def change_role(self, connection, controller, role, generation):
         if role in (MASTER, SLAVE):
             if self.generation is not None and (generation - self.generation) % 2**64 >= 2**63:
                 return STALE_GENERATION
@@ -91,8 +91,8 @@ class RecordingSwitch:
             self.roles = {key: (SLAVE, None) if value[0] == MASTER else value
                           for key, value in self.roles.items()}
             self.newest_epoch = max(self.newest_epoch, generation)
-            self.recorder.record_event("master", reply={
-                "switch": f"{PREFIX}{self.dpid}", "controller": controller_id, "epoch": generation})
+            self.recorder.record_event("master", url=controller["api_url"], reply={
+                "switch": f"{PREFIX}{self.dpid}", "controller": controller["id"], "epoch": generation})
         if role != NO_CHANGE:
             self.roles[connection] = role, generation if role == MASTER else None
         return struct.pack("!I4xQ", self.roles[connection][0],
@@ -119,7 +119,7 @@ def start_switches(cluster, recorder, generator, workload_stopped, stopped):
             if client.call_reservation("resize", url, source, request)["outcome"] == "NOT_FOUND":
                 client.call_reservation("reserve", url, source, {
                     **request, "source": source, "destination": destination, "max_delay_us": 1})
-            recorder.read_path("owner", url, f"/v1/switches/{source}/owner")
+            recorder.read_owner(url, source)
             if generator.random() < 0.04:
                 generator.choice(switches).restart()
 

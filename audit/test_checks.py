@@ -21,14 +21,22 @@ def create_history():
 
     owner = {"switch": "a", "controller": "c1", "epoch": 2}
     change = {"op": "network", "switch": "a", "port": 1, "directions": [["a", 1], ["b", 1]]}
+    watch = {"op": "watch", "watcher": 0, "reply": {
+        "reset": False, "changed": [RESERVATION], "released_ids": [], "resume_index": 5}}
     events = {
         "inventory": {"op": "inventory", "reply": {"links": [LINK]}},
         "refused": {"op": "reserve", "id": "x", "outcome": "NO_PATH", "status": 409,
                     "request": {**REQUEST, "max_delay_us": 9}, "reply": {"message": "no path"}},
+        "slow_disks": {"op": "slow_disks", "delay_seconds": 0.4, "end": 3.9},
         "reserve": {"op": "reserve", "id": "r", "permanent": True, "request": REQUEST, "reply": RESERVATION},
         "get": {"op": "get", "id": "r", "reply": RESERVATION},
-        "minority": {"op": "minority", "urls": ["c1"], "end": 5.9},
-        "isolated": {"op": "release", "id": "r", "outcome": "NO_QUORUM"},
+        "minority": {"op": "minority", "urls": ["c1"], "end": 9.9},
+        "isolated": {"op": "release", "id": "r", "outcome": "NO_QUORUM", "status": "UNAVAILABLE",
+                     "reply": {"message": "no quorum"}},
+        "majority_owner": {"op": "owner_change", "url": "c2", "reply": owner},
+        "minority_owner": {"op": "owner_change", "reply": owner},
+        "watch": {**watch, "reply": {**watch["reply"], "reset": True}},
+        "later_watch": watch,
         "rollback": {"op": "rollback"},
         "listing": {"op": "listing", "final": True, "reply": {"reservations": [RESERVATION]}},
         "page": {"op": "page", "reply": {"reservations": [RESERVATION]}},
@@ -80,6 +88,14 @@ CORRUPTIONS = [
     (checks.check_sessions, "later_view.reply.links.0.state", "UP"),
     (checks.check_sessions, "later_load.reply.links.0.transmitted_bytes", 4),
     (checks.check_minority, "isolated.outcome", "OK"),
+    (checks.check_minority_owners, "minority_owner.reply.epoch", 3),
+    (checks.check_minority_owners, "majority_owner.end", 20),
+    (checks.check_owner_uniqueness, "minority_owner.reply.controller", "c2"),
+    (checks.check_syncs, "reserve.end", 3.3),
+    (checks.check_watch_gaps, "watch.reply.changed", []),
+    (checks.check_watch_order, "later_watch.reply.changed.0.revision", 4),
+    (checks.check_revision_values, "watch.reply.changed.0.bandwidth_mbps", 61),
+    (checks.check_errors, "isolated.status", "INTERNAL"),
     (checks.check_catch_up, "listing.reply.reservations", []),
     (checks.check_paths, "get.reply.path.1.in_port", 2),
     (checks.check_paths, "get.reply.max_delay_us", 9),

@@ -6,6 +6,7 @@ import random
 import threading
 
 import network
+import watches
 from client import wait_until
 
 
@@ -15,6 +16,8 @@ class Workload:
         self.seed = seed
         self.prefix = prefix
         self.stopped = threading.Event()
+        self.controller_count = len(recorder.urls)
+        self.watchers = [watches.ReservationWatcher(recorder, index) for index in range(2)]
         self.counter = itertools.count()
         self.hot_counter = itertools.count()
         inventory = wait_until(self.read_inventory, 60)
@@ -35,7 +38,8 @@ class Workload:
         steps = [(self.change_hot_id, None)] * 6 + [(self.read_owner, None)] * 2
         steps += [(self.read_view, None)] * 3 + [(self.read_class, None)]
         steps += [(step, url) for url in self.recorder.urls
-                  for step in (self.reserve_permanently, self.list_on_controller)]
+                  for step in (self.reserve_permanently, self.list_on_controller, self.watch_owners)]
+        steps += [(watcher.read_stream, None) for watcher in self.watchers]
         with concurrent.futures.ThreadPoolExecutor(len(steps)) as pool:
             clients = [pool.submit(self.repeat_step, index, *step) for index, step in enumerate(steps)]
             try:
@@ -94,20 +98,23 @@ class Workload:
         return 1.5 if listing else 0.05
 
     def read_owner(self, generator, url, _session):
-        self.recorder.read_path("owner", url, f"/v1/switches/{generator.choice(self.switches)}/owner")
+        self.recorder.read_owner(url, generator.choice(self.switches))
         return 0.03
+
+    def watch_owners(self, _generator, url, session):
+        return watches.watch_owners(self.recorder, url, session)
 
     def read_view(self, generator, url, session):
         op = generator.choice(["topology", "topology", "load"])
         query = {"session_token": session["token"], "switch": generator.choice(self.switches),
-                 "partial": generator.choice(["true", "false"])}
+                 "partial": generator.choice([True, False])}
         event = self.recorder.read_path(op, url, f"/v1/{op}", query, session=session["index"])
         session["token"] = event["reply"].get("session_token", session["token"])
         return 0.02
 
     def read_class(self, _generator, url, _session):
-        self.recorder.read_path("links", url, "/v1/links", {"fullest": "true", "page_size": 20})
-        self.recorder.read_path("quorums", url, "/v1/quorums", controller_count=len(self.recorder.urls))
+        self.recorder.read_path("links", url, "/v1/links", {"fullest": True, "page_size": 20})
+        self.recorder.read_path("quorums", url, "/v1/quorums", controller_count=self.controller_count)
         return 0.1
 
     def compare_final_state(self):
@@ -120,6 +127,17 @@ class Workload:
                 wait_until(lambda: not self.list_booking_errors(url), 20)
                 self.recorder.record_expectation(
                     f"{url} has no leaked or missing booking", self.list_booking_errors(url), [])
+        for watcher in self.watchers if listing else []:
+            wait_until(lambda: not self.compare_watcher(watcher), 20)
+            self.recorder.record_expectation(
+                "a resumed watch reaches the final state", self.compare_watcher(watcher), [])
+
+    def compare_watcher(self, watcher):
+        watcher.read_stream()
+        listing = self.recorder.list_reservations(lambda: self.recorder.urls[0], 10000)
+        if not listing:
+            return ["the listing failed"]
+        return watcher.list_differences(listing["reply"]["reservations"])
 
     def list_booking_errors(self, url):
         listing = self.recorder.list_reservations(lambda: url, 10000)

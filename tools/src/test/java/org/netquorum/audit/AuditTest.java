@@ -17,10 +17,13 @@ import org.junit.jupiter.api.io.TempDir;
 class AuditTest {
   private static final Path HOME = Path.of(System.getProperty("netquorum.home"));
 
+  /** The interpreter of audit/run, for which the system packages install grpcio. */
+  private static final String PYTHON = "/usr/bin/python3";
+
   @TempDir Path directory;
 
   private String runPython(String... arguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of("python3"));
+    List<String> command = new ArrayList<>(List.of(PYTHON));
     command.addAll(List.of(arguments));
     Path outputFile = directory.resolve("output.txt");
     Process process =
@@ -45,7 +48,7 @@ class AuditTest {
   }
 
   @Test
-  @Timeout(900)
+  @Timeout(1500)
   void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
     String output = runPython("audit/run", "--duration", "0");
     assertTrue(output.contains("Probes and final state"), output);

@@ -1,0 +1,98 @@
+"""Calls the gRPC API through grpcio, and returns replies in the form of the HTTP/JSON API."""
+
+import os
+import pathlib
+import tempfile
+import urllib.parse
+
+# The fork handlers of grpcio would run for every command that the audit starts.
+os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
+# grpcio would log each HTTP error page that races with the deadline of a watch.
+os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+
+import grpc
+from google.protobuf import descriptor_pb2, json_format, message_factory
+from grpc_tools import protoc
+
+SCHEMA_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent / "client/src/main/protobuf"
+METHODS = {
+    "reserve": "ReservationService/Reserve", "resize": "ReservationService/Resize",
+    "release": "ReservationService/Release", "get": "ReservationService/GetReservation",
+    "page": "ReservationService/ListReservations", "links": "InventoryService/ListLinks",
+    "owner": "OwnershipService/GetOwner", "topology": "ViewService/GetTopology",
+    "load": "ViewService/GetLoad", "drain": "ClusterService/Drain",
+    "watch_reservations": "ReservationService/WatchReservations",
+    "watch_owners": "OwnershipService/WatchOwners"}
+CHANNEL_OPTIONS = [
+    ("grpc.enable_retries", 0), ("grpc.enable_http_proxy", 0), ("grpc.max_receive_message_length", -1),
+    ("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 200)]
+
+
+def compile_schema():
+    """Returns {full message name: class}."""
+    with tempfile.NamedTemporaryFile() as output:
+        files = [str(file) for file in SCHEMA_DIRECTORY.rglob("*.proto")]
+        if protoc.main(["protoc", f"-I{SCHEMA_DIRECTORY}", "--include_imports", f"-o{output.name}", *files]):
+            raise RuntimeError(f"protoc failed on the files in {SCHEMA_DIRECTORY}")
+        return message_factory.GetMessages(descriptor_pb2.FileDescriptorSet.FromString(output.read()).file)
+
+
+def convert_message(message):
+    """Unlike json_format, returns 64-bit integers as numbers."""
+    def convert_value(field, value):
+        if field.enum_type:
+            return field.enum_type.values_by_number[value].name
+        return convert_message(value) if field.message_type else value
+
+    return {field.name: [convert_value(field, each) for each in getattr(message, field.name)]
+            if field.label == field.LABEL_REPEATED else convert_value(field, getattr(message, field.name))
+            for field in message.DESCRIPTOR.fields
+            if field.label == field.LABEL_REPEATED or not field.message_type or message.HasField(field.name)}
+
+
+class GrpcClient:
+    def __init__(self, token=None, authority=None):
+        self._classes = compile_schema()
+        self._metadata = [("authorization", f"Bearer {token}")] if token else []
+        self._credentials = grpc.ssl_channel_credentials(authority and pathlib.Path(authority).read_bytes())
+        self._channels = {}
+
+    @staticmethod
+    def has_method(op):
+        return op in METHODS
+
+    def call_method(self, op, url, request, timeout_seconds):
+        """Returns the fields `outcome`, `status` and `reply` of an event."""
+        try:
+            reply = self._start_call(self._get_channel(url).unary_unary, op, request, timeout_seconds)
+            return {"outcome": "OK", "status": "OK", "reply": convert_message(reply)}
+        except grpc.RpcError as error:
+            reply = {"message": error.details()}
+            if reason := dict(error.trailing_metadata() or ()).get("netquorum-reason"):
+                return {"outcome": reason, "status": error.code().name, "reply": reply}
+            is_unsent = error.details().startswith("failed to connect to all addresses")
+            return {"outcome": "NOT_SENT" if is_unsent else "NO_REPLY", "status": 0, "reply": reply}
+
+    def read_stream(self, op, url, request, timeout_seconds):
+        """Yields the messages of a watch until it fails or times out."""
+        try:
+            for message in self._start_call(self._get_channel(url).unary_stream, op, request, timeout_seconds):
+                yield convert_message(message)
+        except grpc.RpcError:
+            return
+
+    def _get_channel(self, url):
+        if url not in self._channels:
+            address = urllib.parse.urlsplit(url)
+            self._channels[url] = (
+                grpc.secure_channel(address.netloc, self._credentials, CHANNEL_OPTIONS)
+                if address.scheme == "https" else grpc.insecure_channel(address.netloc, CHANNEL_OPTIONS))
+        return self._channels[url]
+
+    def _start_call(self, create_stub, op, request, timeout_seconds):
+        pool = self._classes["netquorum.v1.Reservation"].DESCRIPTOR.file.pool
+        service, name = f"netquorum.v1.{METHODS[op]}".split("/")
+        method = pool.FindServiceByName(service).methods_by_name[name]
+        message = json_format.ParseDict(request, self._classes[method.input_type.full_name]())
+        stub = create_stub(f"/{service}/{name}", None, self._classes[method.output_type.full_name].FromString)
+        return stub(message.SerializeToString(), timeout=timeout_seconds, metadata=self._metadata)

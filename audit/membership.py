@@ -1,0 +1,109 @@
+"""The scenario that changes the members under load. It ends with the members that it began with."""
+
+import concurrent.futures
+import contextlib
+import json
+import socket
+import time
+
+from client import get_time, wait_until
+
+
+def change_members(scenarios):
+    """Adds a controller while the leader dies, replaces the next leader with it, and reverses both."""
+    cluster, recorder, ids = scenarios.cluster, scenarios.recorder, scenarios.ids
+    with run_new_controller(cluster, recorder) as (new_id, new_url):
+        killed = scenarios.find_leader()
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            addition = pool.submit(add_controller, cluster, recorder, new_id)
+            time.sleep(scenarios.generator.uniform(0, 0.4))
+            scenarios.inject_fault("kill", [killed])
+            addition.result()
+        expect_members(recorder, new_url, [*ids, new_id])
+        recorder.read_path("quorums", new_url, "/v1/quorums", controller_count=len(ids) + 1)
+        scenarios.inject_fault("restart", [killed])
+        cluster.wait_until_ready(recorder)
+
+        removed = scenarios.find_leader()
+        remaining = [each for each in ids if each != removed]
+        remove_controller(cluster, recorder, removed, cluster.get_urls([removed])[0])
+        expect_members(recorder, new_url, [*remaining, new_id])
+        # The survivors are a majority only with the new controller.
+        minority = scenarios.generator.sample(remaining, len(ids) - scenarios.majority)
+        scenarios.inject_fault("kill", minority)
+        scenarios.lower_quorums_without([removed, *minority])
+        scenarios.inject_fault("restart", minority)
+        wait_until(lambda: all(is_ready(recorder, url) for url in cluster.get_urls(remaining)), 60)
+
+        scenarios.inject_fault("wipe-disk", [removed])
+        scenarios.restart_with_rollback([removed])
+        add_controller(cluster, recorder, removed)
+        remove_controller(cluster, recorder, new_id, new_url)
+    for url in cluster.get_urls():
+        expect_members(recorder, url, ids)
+
+
+@contextlib.contextmanager
+def run_new_controller(cluster, recorder):
+    """Starts a controller with an empty disk, as docs/operations.md describes; the clients use it at once."""
+    with contextlib.ExitStack() as stack:
+        ports = {name: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+                 for name in ("peer_port", "api_port", "openflow_port")}
+    description = cluster.directory.with_name("new-controller.json")
+    description.write_text(json.dumps({"controllers": [{"host": "127.0.0.1", "region": "region1", **ports}]}))
+    old_files = set(cluster.directory.glob("*/config.json"))
+    cluster.run_command("init", description, "--add")
+    config_file, = set(cluster.directory.glob("*/config.json")) - old_files
+    url = f"http://127.0.0.1:{ports['api_port']}"
+    recorder.record_event("rollback", url=url)
+    process = cluster.start_process(config_file)
+    recorder.urls.append(url)
+    try:
+        wait_until(lambda: recorder.read_path("health", url, "/healthz")["outcome"] == "OK", 60)
+        recorder.record_expectation("a controller that was not added answers no listing",
+                                    recorder.list_reservations(lambda: url, 10000, url=url), None)
+        yield config_file.parent.name, url
+    finally:
+        recorder.urls.remove(url)
+        process.kill()
+        process.wait()
+
+
+def is_ready(recorder, url):
+    return recorder.read_path("health", url, "/readyz")["outcome"] == "OK"
+
+
+def repeat_command(cluster, recorder, *arguments):
+    """A change that a fault interrupts must succeed when it is repeated."""
+    results = []
+
+    def run_once():
+        results.append(cluster.run_command(*arguments, check=False))
+        return results[-1].returncode == 0
+
+    recorder.record_expectation(
+        f"{arguments[0]} succeeds", wait_until(run_once, 60), True, [each.stderr for each in results])
+
+
+def add_controller(cluster, recorder, controller_id):
+    repeat_command(cluster, recorder, "add-controller", cluster.directory / controller_id / "config.json")
+
+
+def remove_controller(cluster, recorder, controller_id, url):
+    """The removed controller keeps running and getting requests; like a minority, it must decide none."""
+    repeat_command(cluster, recorder, "remove-controller", controller_id)
+    recorder.record_expectation(
+        "a removed controller is not ready", wait_until(lambda: not is_ready(recorder, url), 30), True)
+    start = get_time()
+    time.sleep(2)
+    recorder.record_event("minority", start=start, urls=[url])
+
+
+def expect_members(recorder, url, expected_ids):
+    """The controller at `url` must serve a complete listing, and then know the acknowledged members."""
+    listing = wait_until(lambda: recorder.list_reservations(lambda: url, 10000, url=url), 60)
+    status = recorder.read_path("status", url, "/v1/status")["reply"]
+    recorder.record_expectation(
+        "a member answers, and lists the members of the last change",
+        [bool(listing), sorted(each["id"] for each in status.get("controllers", []))],
+        [True, sorted(expected_ids)], url)

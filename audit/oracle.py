@@ -1,0 +1,94 @@
+"""Compares sequential requests on random controllers with a shortest-path search."""
+
+import time
+
+import network
+
+
+class PathOracle:
+    """The outcome must be exact on every controller, and the delay minimal on the searching replica.
+
+    A controller searches its local replica. That may lack the writes since its last write or link
+    read, so the oracle keeps every state of the bookings, and the oldest that each controller can have.
+    """
+
+    def __init__(self, probes):
+        self.probes = probes
+        self.recorder = probes.recorder
+        self.generator = probes.generator
+        self.usable = probes.directions
+        self.held = {}
+        self.states = [[]]  # Each is a list of the reservations that are booked.
+        self.oldest_state_indexes = dict.fromkeys(self.recorder.urls, 0)
+
+    def run_requests(self):
+        for step in range(150):
+            if step in (0, 20):
+                self.set_link_state("up" if step else "down")
+            reservation_id = f"oracle-{self.generator.randrange(30)}"
+            url = self.probes.choose_url()
+            if self.generator.random() < 0.3:
+                self.recorder.read_path("links", url, "/v1/links")
+                self.oldest_state_indexes[url] = len(self.states) - 1
+            if reservation_id in self.held and self.generator.random() < 0.4:
+                self.probes.expect_equal(
+                    "release", self.recorder.call_reservation("release", url, reservation_id)["outcome"], "OK")
+                del self.held[reservation_id]
+            else:
+                self.check_write(reservation_id, url)
+            self.states.append(list(self.held.values()))
+            self.oldest_state_indexes[url] = len(self.states) - 1
+            read = self.probes.call_reservation("get", reservation_id)
+            self.probes.expect_equal("a read on any controller returns the last write",
+                                     read["reply"] if read["outcome"] == "OK" else None, self.held.get(reservation_id))
+
+    def set_link_state(self, state):
+        link = self.probes.cluster.topology["links"][0]
+        self.probes.cluster.change_network(self.recorder, state, link["source"], link["source_port"])
+        failed = self.recorder.events[-1]["directions"] if state == "down" else []
+        self.usable = {key: link for key, link in self.probes.directions.items() if key not in failed}
+        time.sleep(0.5)  # The age bound of the view.
+
+    def find_fitting_delay(self, reservation_id, request, state):
+        """Returns the delay that `request` gets in `state`. A resize that fits keeps its path."""
+        bookings = {}
+        for reservation in {each["id"] for each in state} - {reservation_id}:
+            # The old and the new path of a reservation share their bandwidth.
+            versions = [network.sum_bookings([each]) for each in state if each["id"] == reservation]
+            for key in set().union(*versions):
+                bookings[key] = bookings.get(key, 0) + max(version.get(key, 0) for version in versions)
+        fitting = {key: link for key, link in self.usable.items()
+                   if bookings.get(key, 0) + request["bandwidth_mbps"] <= link["capacity_mbps"]}
+        if "path" in request and all(key in fitting for key in network.list_path_directions(request)):
+            return request["delay_us"]
+        return network.find_minimum_delay(fitting.values(), request["source"], request["destination"])
+
+    def check_write(self, reservation_id, url):
+        previous = self.held.get(reservation_id)
+        source, destination = self.generator.sample(["s0", "s1", "s4", "s9"], 2)
+        bandwidth_mbps = self.generator.choice([250, 500, 1000, 2000])
+        request = {**(previous or {"source": source, "destination": destination,
+                                   "max_delay_us": self.generator.randint(300, 5000)}),
+                   "bandwidth_mbps": bandwidth_mbps}
+        best_us = network.find_minimum_delay(self.usable.values(), request["source"], request["destination"])
+        replica_delays = [self.find_fitting_delay(reservation_id, request, state)
+                          for state in self.states[self.oldest_state_indexes[url]:]]
+        fitting_us = replica_delays[-1]
+        if not previous and fitting_us < 5000 and self.generator.random() < 0.3:
+            request["max_delay_us"] = fitting_us - self.generator.randrange(2)
+        expected = (["NO_PATH", None, None] if best_us > request["max_delay_us"]
+                    else ["NO_CAPACITY", None, None] if fitting_us > request["max_delay_us"]
+                    else ["OK", "INSTALLED", fitting_us])
+        event = self.recorder.call_reservation(
+            "resize" if previous else "reserve", url, reservation_id,
+            {"bandwidth_mbps": bandwidth_mbps} if previous else request)
+        actual = [event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")]
+        if actual[0] == expected[0] == "OK" and fitting_us < actual[2] <= request["max_delay_us"] and (
+                actual[2] in replica_delays):
+            print(f"note: delay_us {actual[2]}, not {fitting_us}, is minimal on a state that {url} may have had")
+            expected[2] = actual[2]
+        self.probes.expect_equal("the outcome and delay equal the oracle's", actual, expected, [event, replica_delays])
+        if event["outcome"] == "OK":
+            self.held[reservation_id] = event["reply"]
+            if previous:
+                self.states.append([previous, *self.held.values()])  # Before the old path is retired.
