@@ -135,6 +135,36 @@ class InstallationTest {
   }
 
   @Test
+  void refusedDeletionOfTheOldPathDoesNotDelayItsRetirementAndIsRetried() {
+    int slot = fixture.reserve(MATCH, 100, 0, 1, 2);
+    awaitConvergence();
+    fixture.getSwitch(1).refusal = _ -> true;
+    fixture.reroute(slot, 100, 0, 3, 2);
+    fixture.events.runFor(1000);
+    assertTrue(isSettled(slot), "the old path must be retired, which frees its bandwidth");
+    assertEquals(1, fixture.getSwitch(1).rules.size());
+    fixture.getSwitch(1).refusal = _ -> false;
+    awaitConvergence();
+    assertEquals(0, fixture.getSwitch(1).rules.size());
+  }
+
+  @Test
+  void releaseAtAnyTimeDuringARerouteLeavesNoRuleOrMeter() {
+    for (int delayMillis = 0; delayMillis < 30; delayMillis++) {
+      int slot = fixture.reserve(MATCH, 100, 0, 1, 2);
+      awaitConvergence();
+      fixture.reroute(slot, 100, 0, 3, 4, 2);
+      fixture.events.runFor(delayMillis);
+      fixture.deactivate(slot, Phase.RELEASED);
+      awaitConvergence();
+      for (FakeSwitch fake : fixture.switches) {
+        assertEquals(
+            0, fake.rules.size() + fake.meterRates.size(), "release after " + delayMillis + " ms");
+      }
+    }
+  }
+
+  @Test
   void takeoverOfCorrectTablesWritesNothing() {
     // More records than one task of the scan covers.
     for (int count = 0; count < 9000; count++) {
