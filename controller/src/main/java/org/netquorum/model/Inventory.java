@@ -27,6 +27,7 @@ public final class Inventory {
   private final Object2IntOpenHashMap<String> indexById;
   private final Long2IntOpenHashMap indexByDpid;
   private final int[][] outgoingLinks;
+  private final EncodedIds encodedIds;
 
   /**
    * Takes ownership of the arrays. {@code sources} and {@code ports} are indexed by directed link,
@@ -45,6 +46,7 @@ public final class Inventory {
     this.ports = ports;
     this.capacitiesMbps = capacitiesMbps;
     this.delaysMicros = delaysMicros;
+    encodedIds = new EncodedIds(switches);
     indexById = new Object2IntOpenHashMap<>(switches.size());
     indexByDpid = new Long2IntOpenHashMap(switches.size());
     int[] degrees = new int[switches.size()];
@@ -77,6 +79,10 @@ public final class Inventory {
 
   public Switch getSwitch(int switchIndex) {
     return switches.get(switchIndex);
+  }
+
+  public EncodedIds getEncodedIds() {
+    return encodedIds;
   }
 
   /** Returns the switch index, or -1. */

@@ -226,7 +226,7 @@ public final class Controller {
             ownershipState,
             reservationState,
             new OwnerFeed(logThread, log, ownershipState, reservationState)),
-        new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool),
+        new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, logThread::getNanos),
         new QuorumGrpcService(logThread, policy),
         new ClusterGrpcService(
             logThread,

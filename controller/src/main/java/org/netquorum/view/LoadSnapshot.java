@@ -1,13 +1,13 @@
 package org.netquorum.view;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import org.netquorum.api.LinkLoad;
+import java.io.IOException;
 import org.netquorum.api.LoadView;
 import org.netquorum.model.Inventory;
 import org.netquorum.view.wire.LoadSample;
 
-/** The samples of one load read. Immutable, so that any thread can build the reply. */
-public final class LoadSnapshot {
+/** The samples of one load read. Immutable. */
+public final class LoadSnapshot implements ViewReply {
   private final ViewScope scope;
   private final Int2ObjectOpenHashMap<TimedSample> samplesBySwitch;
   private final ReplyLabel label;
@@ -19,41 +19,53 @@ public final class LoadSnapshot {
     this.label = label;
   }
 
-  /** Throws {@code STALE_VIEW} if the result is too old. */
-  public LoadView buildReply() {
-    LoadView.Builder reply = LoadView.newBuilder();
+  @Override
+  public Inventory getInventory() {
+    return scope.inventory();
+  }
+
+  @Override
+  public int getLinkCount() {
+    return 2 * scope.links().length;
+  }
+
+  @Override
+  public void writeLinks(LinkWriter writer) throws IOException {
     for (int switchIndex : scope.switches()) {
       TimedSample timed = samplesBySwitch.get(switchIndex);
       if (timed != null) {
         for (int link : scope.getLoadLinks(switchIndex)) {
-          addLink(reply, link, timed.sample());
+          writeLink(writer, link, timed.sample());
         }
       }
     }
-    return reply
+  }
+
+  @Override
+  public LoadView buildOtherFields() {
+    return LoadView.newBuilder()
         .addAllStaleSwitches(label.getStaleSwitchIds())
         .setSessionToken(label.sessionToken())
         .setQuorumsIntersect(label.quorumsIntersect())
-        .setAgeMs(label.checkAgeMillis())
         .build();
   }
 
-  /** Adds nothing for a port that the switch does not have. */
-  private void addLink(LoadView.Builder reply, int link, LoadSample sample) {
+  @Override
+  public double checkAgeMillis() {
+    return label.checkAgeMillis();
+  }
+
+  /** Writes nothing for a port that the switch does not have. */
+  private void writeLink(LinkWriter writer, int link, LoadSample sample) throws IOException {
     Inventory inventory = scope.inventory();
     int index = sample.getPortsList().indexOf(inventory.getSourcePort(link));
-    if (index < 0) {
-      return;
+    if (index >= 0) {
+      double loadMbps = sample.getLoadMbps(index);
+      writer.writeLoad(
+          link,
+          loadMbps,
+          loadMbps / Math.max(1, inventory.getCapacityMbps(link)),
+          sample.getTransmittedBytes(index));
     }
-    double loadMbps = sample.getLoadMbps(index);
-    reply.addLinks(
-        LinkLoad.newBuilder()
-            .setSource(inventory.getSwitch(inventory.getSource(link)).id())
-            .setTarget(inventory.getSwitch(inventory.getTarget(link)).id())
-            .setSourcePort(inventory.getSourcePort(link))
-            .setTargetPort(inventory.getTargetPort(link))
-            .setLoadMbps(loadMbps)
-            .setUtilization(loadMbps / Math.max(1, inventory.getCapacityMbps(link)))
-            .setTransmittedBytes(sample.getTransmittedBytes(index)));
   }
 }

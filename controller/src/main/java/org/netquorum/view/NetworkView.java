@@ -131,7 +131,7 @@ public final class NetworkView implements WeakQuorums {
     });
   }
 
-  /** Reads R replicas. The future completes on the switch thread, so build the reply elsewhere. */
+  /** Reads R replicas. The future completes on the switch thread, so encode the reply elsewhere. */
   public CompletableFuture<TopologySnapshot> readTopology(ViewRequest request) {
     return startRead(request, read -> topologyReader.readTopology(read, topologyReadQuorum));
   }
@@ -141,7 +141,7 @@ public final class NetworkView implements WeakQuorums {
     return startRead(request, read -> topologyReader.readTopology(read, 1));
   }
 
-  /** The future completes on the switch thread, so build the reply elsewhere. */
+  /** The future completes on the switch thread, so encode the reply elsewhere. */
   public CompletableFuture<LoadSnapshot> readLoad(ViewRequest request) {
     return startRead(request, loadReader::readLoad);
   }

@@ -19,7 +19,17 @@ record ReplyLabel(
 
   /** Returns the age now, or throws {@code STALE_VIEW} if it exceeds the bound. */
   double checkAgeMillis() {
-    return AgeBound.checkAgeMillis(clock.getAgeNanos(vouchedNanos));
+    return checkAgeMillis(clock.getAgeNanos(vouchedNanos));
+  }
+
+  static double checkAgeMillis(long ageNanos) {
+    double ageMillis = Math.ceilDiv(ageNanos, 1000) / 1000.0;
+    if (ageNanos > ViewClock.MAX_AGE_NANOS) {
+      throw new NetquorumException(
+          Reason.STALE_VIEW,
+          "the reply has age_ms " + ageMillis + "; the limit is 500; retry or narrow the scope");
+    }
+    return ageMillis;
   }
 
   List<String> getStaleSwitchIds() {

@@ -1,5 +1,7 @@
 package org.netquorum.view;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import org.netquorum.api.TopologyView;
 
@@ -16,10 +18,11 @@ public final class TopologyDifference {
   private int nextPosition;
 
   /** Returns the changed links, and records them as sent unless it throws {@code STALE_VIEW}. */
-  public TopologyView buildMessage(TopologySnapshot snapshot) {
+  public TopologyChange buildMessage(TopologySnapshot snapshot) {
     int linkCount = snapshot.getLinkCount();
     byte[] codes = Arrays.copyOf(sentCodes, linkCount);
-    TopologyView.Builder message = TopologyView.newBuilder();
+    TopologyView.Builder message = snapshot.buildOtherFields().toBuilder();
+    IntList positions = new IntArrayList();
     // Continues after the last message, so that a storm cannot starve the links at the end.
     for (int step = 0; step < linkCount; step++) {
       int position = (nextPosition + step) % linkCount;
@@ -30,16 +33,16 @@ public final class TopologyDifference {
       if (code == codes[position]) {
         continue;
       }
-      if (message.getLinksCount() == MAX_LINKS_PER_MESSAGE) {
+      if (positions.size() == MAX_LINKS_PER_MESSAGE) {
         message.setIncomplete(true);
         nextPosition = position;
         break;
       }
       codes[position] = code;
-      message.addLinks(snapshot.buildLink(position));
+      positions.add(position);
     }
-    TopologyView completed = snapshot.completeReply(message);
+    snapshot.checkAgeMillis();
     sentCodes = codes;
-    return completed;
+    return new TopologyChange(snapshot, positions, message.build());
   }
 }

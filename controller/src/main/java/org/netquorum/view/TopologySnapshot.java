@@ -1,12 +1,13 @@
 package org.netquorum.view;
 
+import java.io.IOException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 
-/** The link states of one read. Immutable, so that any thread can build the reply. */
-public final class TopologySnapshot {
+/** The link states of one read. Immutable; as a reply, it has the links that are not stale. */
+public final class TopologySnapshot implements ViewReply {
   private final ViewScope scope;
   private final byte[] linkFlags;
   private final ReplyLabel label;
@@ -17,19 +18,37 @@ public final class TopologySnapshot {
     this.label = label;
   }
 
+  @Override
+  public Inventory getInventory() {
+    return scope.inventory();
+  }
+
+  @Override
   public int getLinkCount() {
     return linkFlags.length;
   }
 
-  /** Returns the links that are not stale. Throws {@code STALE_VIEW} if the result is too old. */
-  public TopologyView buildReply() {
-    TopologyView.Builder reply = TopologyView.newBuilder();
+  @Override
+  public void writeLinks(LinkWriter writer) throws IOException {
     for (int position = 0; position < linkFlags.length; position++) {
       if (PortFlags.getLinkState(linkFlags[position]) != LinkState.STALE) {
-        reply.addLinks(buildLink(position));
+        writeLink(writer, position);
       }
     }
-    return completeReply(reply);
+  }
+
+  @Override
+  public TopologyView buildOtherFields() {
+    return TopologyView.newBuilder()
+        .addAllStaleSwitches(label.getStaleSwitchIds())
+        .setSessionToken(label.sessionToken())
+        .setQuorumsIntersect(label.quorumsIntersect())
+        .build();
+  }
+
+  @Override
+  public double checkAgeMillis() {
+    return label.checkAgeMillis();
   }
 
   /** A link keeps its position when the inventory grows. */
@@ -37,26 +56,10 @@ public final class TopologySnapshot {
     return linkFlags[position];
   }
 
-  LinkStatus buildLink(int position) {
-    Inventory inventory = scope.inventory();
-    int link = scope.links()[position];
-    return LinkStatus.newBuilder()
-        .setSource(inventory.getSwitch(inventory.getSource(link)).id())
-        .setTarget(inventory.getSwitch(inventory.getTarget(link)).id())
-        .setSourcePort(inventory.getSourcePort(link))
-        .setTargetPort(inventory.getTargetPort(link))
-        .setState(convertState(linkFlags[position]))
-        .setDamped((linkFlags[position] & PortFlags.DAMPED) != 0)
-        .build();
-  }
-
-  TopologyView completeReply(TopologyView.Builder reply) {
-    return reply
-        .addAllStaleSwitches(label.getStaleSwitchIds())
-        .setSessionToken(label.sessionToken())
-        .setQuorumsIntersect(label.quorumsIntersect())
-        .setAgeMs(label.checkAgeMillis())
-        .build();
+  void writeLink(LinkWriter writer, int position) throws IOException {
+    byte flags = linkFlags[position];
+    writer.writeStatus(
+        scope.links()[position], convertState(flags), (flags & PortFlags.DAMPED) != 0);
   }
 
   static LinkStatus.State convertState(byte flags) {

@@ -131,7 +131,7 @@ class AgeTruthfulnessTest {
     cluster
         .getView(cluster.network.chooseControllerId())
         .readTopology(request)
-        .thenApply(TopologySnapshot::buildReply)
+        .thenApply(ViewReplies::toTopologyView)
         .thenAccept(reply -> {
           checkedLinkCount += reply.getLinksCount();
           if (reply.getAgeMs() > 500 || !cluster.isAgeTruthful(reply)) {

@@ -168,12 +168,12 @@ final class SimulatedViews {
 
   TopologyView readTopology(int controllerId, ViewRequest.Builder request) {
     return awaitResult(
-        views[controllerId].readTopology(request.build()).thenApply(TopologySnapshot::buildReply));
+        views[controllerId].readTopology(request.build()).thenApply(ViewReplies::toTopologyView));
   }
 
   LoadView readLoad(int controllerId, ViewRequest.Builder request) {
     return awaitResult(
-        views[controllerId].readLoad(request.build()).thenApply(LoadSnapshot::buildReply));
+        views[controllerId].readLoad(request.build()).thenApply(ViewReplies::toLoadView));
   }
 
   <T> T awaitResult(CompletableFuture<T> result) {

@@ -230,7 +230,7 @@ class TopologyViewTest {
         cluster.awaitResult(cluster.getView(1).readTopology(createRequest().build()));
     network.getNode(1).pause(400 * MILLISECOND);
     network.runMillis(399);
-    assertRefused(Reason.STALE_VIEW, snapshot::buildReply);
+    assertRefused(Reason.STALE_VIEW, () -> ViewReplies.toTopologyView(snapshot));
     assertFalse(cluster.getView(1).getLinkStates().isCurrent());
   }
 
@@ -239,8 +239,10 @@ class TopologyViewTest {
     TopologyDifference difference = new TopologyDifference();
     Supplier<TopologyView> next =
         () ->
-            difference.buildMessage(
-                cluster.awaitResult(cluster.getView(5).readLocalTopology(createRequest().build())));
+            ViewReplies.toTopologyView(
+                difference.buildMessage(
+                    cluster.awaitResult(
+                        cluster.getView(5).readLocalTopology(createRequest().build()))));
     assertEquals(36, next.get().getLinksCount());
     toggleLink(1, 2);
     toggleLink(2, 3);

@@ -24,15 +24,15 @@ import org.netquorum.server.service.ViewGrpcService;
 /** Drives the gRPC service over simulated views; its steps run on the test thread. */
 @Timeout(120)
 class TopologyWatchTest {
-  private static final class RecordingStream extends ServerCallStreamObserver<TopologyView> {
+  private static final class RecordingStream extends ServerCallStreamObserver<ViewReply> {
     final List<TopologyView> messages = new ArrayList<>();
     boolean ready = true;
     Reason failure;
     Runnable cancelHandler;
 
     @Override
-    public void onNext(TopologyView message) {
-      messages.add(message);
+    public void onNext(ViewReply reply) {
+      messages.add(ViewReplies.toTopologyView(reply));
     }
 
     @Override
@@ -135,10 +135,25 @@ class TopologyWatchTest {
     assertNull(openWatch(createRequest()).failure);
   }
 
+  @Test
+  void stalledWatchIsEndedAndFreesItsSlot() throws InterruptedException {
+    startCluster(4);
+    List<RecordingStream> streams =
+        Stream.generate(() -> openWatch(createRequest())).limit(64).toList();
+    streams.getFirst().ready = false;
+    cluster.network.runMillis(61_000);
+    runUntil(() -> streams.getFirst().failure != null);
+    assertEquals(Reason.OVERLOADED, streams.getFirst().failure);
+    assertTrue(streams.stream().skip(1).allMatch(stream -> stream.failure == null));
+    assertNull(openWatch(createRequest()).failure);
+  }
+
   private void startCluster(int switchesPerController) {
     cluster = new SimulatedViews(1, 1, 3, switchesPerController);
     cluster.network.runMillis(500);
-    endpoint = new ViewGrpcService(cluster.getView(2), () -> true, tasks::add);
+    endpoint =
+        new ViewGrpcService(
+            cluster.getView(2), () -> true, tasks::add, () -> cluster.network.getTrueNanos());
   }
 
   private RecordingStream openWatch(ViewRequest.Builder request) {

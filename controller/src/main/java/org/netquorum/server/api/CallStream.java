@@ -171,9 +171,9 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
           CallResult.Builder result =
               failure != null
                   ? createFailure(NetquorumException.fromThrowable(failure))
-                  : response.message() instanceof Reservation reservation
+                  : response instanceof Reservation reservation
                       ? CallResult.newBuilder().setReservation(reservation)
-                      : CallResult.newBuilder().setReleased((ReleaseResponse) response.message());
+                      : CallResult.newBuilder().setReleased((ReleaseResponse) response);
           addResult(result.setCallId(callId).build());
         });
   }

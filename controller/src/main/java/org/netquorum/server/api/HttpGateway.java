@@ -1,6 +1,7 @@
 package org.netquorum.server.api;
 
 import com.google.protobuf.Message;
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -11,7 +12,9 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +25,13 @@ import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.view.AgeBound;
+import org.netquorum.view.ViewReply;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
+  /** The approximate protobuf size of one link of a view. */
+  private static final int VIEW_LINK_BYTES = 64;
+
   private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Authorizer authorizer;
 
@@ -123,24 +129,37 @@ final class HttpGateway implements HttpService {
                     body.content().length(),
                     () -> parseRequest(prototype, body.content().array(), parameters)))
             .thenComposeAsync(message -> startCall(context, method, message), context.eventLoop())
-            .thenCompose(response ->
-                convertMessage(
-                    context, response.message().getSerializedSize(), () -> writeResponse(response)))
+            .thenCompose(response -> convertResponse(context, response))
             .thenApply(json -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, json)));
   }
 
   /** The call is cancelled if the connection closes first. */
-  private static <Q, R> CompletableFuture<LocalCall.Response> startCall(
+  private static <Q, R> CompletableFuture<R> startCall(
       ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
     LocalCall<Q, R> call = LocalCall.start(context.eventLoop().withoutContext(), method, request);
     context.log().whenComplete().thenRun(call::cancel);
     return call.getResult();
   }
 
-  private static byte[] writeResponse(LocalCall.Response response) {
-    return JsonMessageWriter.toJson(
-        response.message(),
-        ageMillis -> AgeBound.extendAgeMillis(ageMillis, System.nanoTime() - response.sentNanos()));
+  private static CompletableFuture<HttpData> convertResponse(
+      ServiceRequestContext context, Object response) {
+    if (response instanceof ViewReply view) {
+      // A copy of the chunks would come after the age label.
+      return convertMessage(
+          context,
+          VIEW_LINK_BYTES * view.getLinkCount(),
+          () ->
+              HttpData.wrap(
+                  Unpooled.wrappedBuffer(
+                      JsonMessageWriter.toJson(view)
+                          .asReadOnlyByteBufferList()
+                          .toArray(ByteBuffer[]::new))));
+    }
+    Message message = (Message) response;
+    return convertMessage(
+        context,
+        message.getSerializedSize(),
+        () -> HttpData.wrap(JsonMessageWriter.toJson(message)));
   }
 
   /** Converts a small message at once, and a large one off the event loop. */

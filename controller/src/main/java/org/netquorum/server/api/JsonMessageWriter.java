@@ -6,12 +6,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.DoubleUnaryOperator;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.view.ViewReply;
 
 /**
  * Prints messages with the schema's field names and with default values. Unlike the standard
@@ -19,59 +18,58 @@ import org.netquorum.client.NetquorumException;
  */
 public final class JsonMessageWriter {
   private static final JsonFactory FACTORY = new JsonFactory();
-  private static final String AGE_FIELD = "age_ms";
 
   private JsonMessageWriter() {}
 
   /** Returns {@code message} as one line of UTF-8 JSON, with a line feed. */
   public static byte[] toJson(Message message) {
-    return toJson(message, DoubleUnaryOperator.identity());
+    return writeLine(generator -> writeMessage(generator, message)).toByteArray();
   }
 
-  /**
-   * Writes the {@code age_ms} of a view last and through {@code ageUpdate}, so that it can include
-   * the conversion of the other fields.
-   */
-  static byte[] toJson(Message message, DoubleUnaryOperator ageUpdate) {
-    FieldDescriptor ageField = message.getDescriptorForType().findFieldByName(AGE_FIELD);
+  /** Writes {@code age_ms} last. Throws {@code STALE_VIEW} if the reply is then too old. */
+  static ByteString toJson(ViewReply view) {
     return writeLine(generator -> {
       generator.writeStartObject();
-      for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-        if (!field.equals(ageField)) {
-          writeField(generator, message, field);
+      Message otherFields = view.buildOtherFields();
+      for (FieldDescriptor field : otherFields.getDescriptorForType().getFields()) {
+        if (field.getName().equals("links")) {
+          generator.writeArrayFieldStart("links");
+          view.writeLinks(new JsonLinkWriter(view.getInventory(), generator));
+          generator.writeEndArray();
+        } else if (!field.getName().equals("age_ms")) {
+          writeField(generator, otherFields, field);
         }
       }
-      if (ageField != null) {
-        generator.writeNumberField(
-            AGE_FIELD, ageUpdate.applyAsDouble((Double) message.getField(ageField)));
-      }
+      generator.writeNumberField("age_ms", view.checkAgeMillis());
       generator.writeEndObject();
     });
   }
 
   /** Returns the body of an error response. */
   public static byte[] toJson(NetquorumException error) {
-    return writeLine(generator -> {
-      generator.writeStartObject();
-      generator.writeStringField("reason", error.getReason().name());
-      generator.writeStringField("message", error.getMessage());
-      generator.writeEndObject();
-    });
+    return writeLine(
+            generator -> {
+              generator.writeStartObject();
+              generator.writeStringField("reason", error.getReason().name());
+              generator.writeStringField("message", error.getMessage());
+              generator.writeEndObject();
+            })
+        .toByteArray();
   }
 
   private interface Content {
     void write(JsonGenerator generator) throws IOException;
   }
 
-  private static byte[] writeLine(Content content) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream(256);
+  private static ByteString writeLine(Content content) {
+    ByteString.Output output = ByteString.newOutput(256);
     try (JsonGenerator generator = FACTORY.createGenerator(output)) {
       content.write(generator);
       generator.writeRaw('\n');
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return output.toByteArray();
+    return output.toByteString();
   }
 
   private static void writeMessage(JsonGenerator generator, Message message) throws IOException {

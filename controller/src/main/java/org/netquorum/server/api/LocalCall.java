@@ -1,6 +1,5 @@
 package org.netquorum.server.api;
 
-import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -13,13 +12,10 @@ import org.netquorum.client.NetquorumException;
 
 /** A unary gRPC call made within this process, for an HTTP request or a {@link CallStream}. */
 final class LocalCall<Q, R> extends ServerCall<Q, R> {
-  /** A message, and the {@link System#nanoTime} at which the service sent it. */
-  record Response(Message message, long sentNanos) {}
-
   private final MethodDescriptor<Q, R> descriptor;
   private final Executor eventLoop;
-  private final CompletableFuture<Response> result = new CompletableFuture<>();
-  private @Nullable Response response;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private @Nullable R response;
   private Listener<Q> listener = new Listener<>() {};
   private volatile boolean cancelled;
 
@@ -39,7 +35,7 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
   }
 
   /** The future completes on the event loop, in a later task than {@link #start}. */
-  CompletableFuture<Response> getResult() {
+  CompletableFuture<R> getResult() {
     return result;
   }
 
@@ -59,7 +55,7 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
 
   @Override
   public void sendMessage(R message) {
-    response = new Response((Message) message, System.nanoTime());
+    response = message;
   }
 
   @Override

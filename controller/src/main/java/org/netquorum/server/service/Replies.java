@@ -16,8 +16,9 @@ final class Replies {
    * Runs {@code handler}, which validates the request and starts the work, and sends its result or
    * error.
    */
-  static <T> void reply(StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
-    CompletableFuture<T> result;
+  static <T> void reply(
+      StreamObserver<T> observer, Supplier<CompletableFuture<? extends T>> handler) {
+    CompletableFuture<? extends T> result;
     try {
       result = handler.get();
     } catch (NetquorumException error) {

@@ -1,54 +1,83 @@
 package org.netquorum.server.service;
 
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.ServerCalls.ServerStreamingMethod;
+import io.grpc.stub.ServerCalls.UnaryMethod;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import org.netquorum.api.LoadView;
+import java.util.function.LongSupplier;
 import org.netquorum.api.Reason;
-import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.view.LoadSnapshot;
 import org.netquorum.view.NetworkView;
-import org.netquorum.view.TopologySnapshot;
+import org.netquorum.view.ViewReply;
 
-/** Serves topology and load. Replies are built, and their age is checked, off the switch thread. */
-public final class ViewGrpcService extends ViewServiceGrpc.ViewServiceImplBase {
+/** Serves topology and load. The transport encodes each reply, off the switch thread. */
+public final class ViewGrpcService implements BindableService {
   private static final int MAX_WATCHES = 64;
 
   private final NetworkView view;
   private final BooleanSupplier caughtUp;
-  private final Executor replyExecutor;
+  private final Executor watchExecutor;
+  private final LongSupplier clock;
   private final Semaphore watchPermits = new Semaphore(MAX_WATCHES);
 
   /** {@code caughtUp} tells whether the inventory has caught up with the log since boot. */
-  public ViewGrpcService(NetworkView view, BooleanSupplier caughtUp, Executor replyExecutor) {
+  public ViewGrpcService(
+      NetworkView view, BooleanSupplier caughtUp, Executor watchExecutor, LongSupplier clock) {
     this.view = view;
     this.caughtUp = caughtUp;
-    this.replyExecutor = replyExecutor;
+    this.watchExecutor = watchExecutor;
+    this.clock = clock;
   }
 
   @Override
-  public void getTopology(ViewRequest request, StreamObserver<TopologyView> observer) {
+  public ServerServiceDefinition bindService() {
+    return bindMethods(this::getTopology, this::getLoad, this::watchTopology);
+  }
+
+  /** Binds the schema's methods to handlers whose replies are not yet encoded. */
+  public static ServerServiceDefinition bindMethods(
+      UnaryMethod<ViewRequest, ViewReply> getTopology,
+      UnaryMethod<ViewRequest, ViewReply> getLoad,
+      ServerStreamingMethod<ViewRequest, ViewReply> watchTopology) {
+    return ServerServiceDefinition.builder(ViewServiceGrpc.SERVICE_NAME)
+        .addMethod(
+            adaptMethod(ViewServiceGrpc.getGetTopologyMethod()),
+            ServerCalls.asyncUnaryCall(getTopology))
+        .addMethod(
+            adaptMethod(ViewServiceGrpc.getGetLoadMethod()), ServerCalls.asyncUnaryCall(getLoad))
+        .addMethod(
+            adaptMethod(ViewServiceGrpc.getWatchTopologyMethod()),
+            ServerCalls.asyncServerStreamingCall(watchTopology))
+        .build();
+  }
+
+  private static MethodDescriptor<ViewRequest, ViewReply> adaptMethod(
+      MethodDescriptor<ViewRequest, ?> method) {
+    return method.toBuilder(method.getRequestMarshaller(), new ViewReplyMarshaller()).build();
+  }
+
+  private void getTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
     if (checkCaughtUp(observer)) {
-      sendReply(view.readTopology(request), TopologySnapshot::buildReply, observer);
+      Replies.reply(observer, () -> view.readTopology(request));
     }
   }
 
-  @Override
-  public void getLoad(ViewRequest request, StreamObserver<LoadView> observer) {
+  private void getLoad(ViewRequest request, StreamObserver<ViewReply> observer) {
     if (checkCaughtUp(observer)) {
-      sendReply(view.readLoad(request), LoadSnapshot::buildReply, observer);
+      Replies.reply(observer, () -> view.readLoad(request));
     }
   }
 
-  @Override
-  public void watchTopology(ViewRequest request, StreamObserver<TopologyView> observer) {
+  public void watchTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
     if (!checkCaughtUp(observer)) {
       return;
     }
@@ -56,8 +85,9 @@ public final class ViewGrpcService extends ViewServiceGrpc.ViewServiceImplBase {
       new ViewWatch(
               view,
               request,
-              (ServerCallStreamObserver<TopologyView>) observer,
-              replyExecutor,
+              (ServerCallStreamObserver<ViewReply>) observer,
+              watchExecutor,
+              clock,
               watchPermits::release)
           .start();
     } else {
@@ -77,10 +107,5 @@ public final class ViewGrpcService extends ViewServiceGrpc.ViewServiceImplBase {
               Reason.STALE_VIEW, "this controller has not caught up since it started"));
     }
     return ready;
-  }
-
-  private <S, R> void sendReply(
-      CompletableFuture<S> snapshot, Function<S, R> builder, StreamObserver<R> observer) {
-    Replies.reply(observer, () -> snapshot.thenApplyAsync(builder, replyExecutor));
   }
 }

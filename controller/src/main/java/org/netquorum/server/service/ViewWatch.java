@@ -5,12 +5,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.server.watch.StallTimeout;
 import org.netquorum.view.NetworkView;
+import org.netquorum.view.TopologyChange;
 import org.netquorum.view.TopologyDifference;
 import org.netquorum.view.TopologySnapshot;
+import org.netquorum.view.ViewReply;
 
 /**
  * One topology watch: a loop that sends the difference between the newest snapshot and what the
@@ -27,27 +31,33 @@ final class ViewWatch {
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final NetworkView view;
-  private final ServerCallStreamObserver<TopologyView> stream;
+  private final ServerCallStreamObserver<ViewReply> stream;
   private final Executor executor;
+  private final LongSupplier clock;
   private final Runnable closeListener;
   private final TopologyDifference difference = new TopologyDifference();
   private final AtomicBoolean closed = new AtomicBoolean();
   private ViewRequest request;
   private long periodMillis = MINIMUM_PERIOD_MILLIS;
   private long observedChangeCount = -1;
-  private long sentNanos = System.nanoTime() - HEARTBEAT_NANOS;
+  private long sentNanos;
+  private long readyNanos;
 
   ViewWatch(
       NetworkView view,
       ViewRequest request,
-      ServerCallStreamObserver<TopologyView> stream,
+      ServerCallStreamObserver<ViewReply> stream,
       Executor executor,
+      LongSupplier clock,
       Runnable closeListener) {
     this.view = view;
     this.request = request;
     this.stream = stream;
     this.executor = executor;
+    this.clock = clock;
     this.closeListener = closeListener;
+    readyNanos = clock.getAsLong();
+    sentNanos = readyNanos - HEARTBEAT_NANOS;
   }
 
   void start() {
@@ -64,8 +74,15 @@ final class ViewWatch {
     if (closed.get()) {
       return;
     }
+    boolean ready = stream.isReady();
+    if (ready) {
+      readyNanos = clock.getAsLong();
+    } else if (clock.getAsLong() - readyNanos > StallTimeout.NANOS) {
+      fail(StallTimeout.createError());
+      return;
+    }
     long changeCount = view.getLinkStates().getChangeCount();
-    if (!stream.isReady() || (changeCount == observedChangeCount && !isHeartbeatDue())) {
+    if (!ready || (changeCount == observedChangeCount && !isHeartbeatDue())) {
       scheduleStep(periodMillis);
       return;
     }
@@ -73,28 +90,33 @@ final class ViewWatch {
     view.readLocalTopology(request)
         .thenAcceptAsync(this::sendDifference, executor)
         .exceptionally(failure -> {
-          if (close()) {
-            Replies.sendError(stream, failure);
-          }
+          fail(failure);
           return null;
         });
   }
 
+  private void fail(Throwable failure) {
+    if (close()) {
+      Replies.sendError(stream, failure);
+    }
+  }
+
   private void sendDifference(TopologySnapshot snapshot) {
     periodMillis = MINIMUM_PERIOD_MILLIS + snapshot.getLinkCount() / LINKS_PER_PERIOD_MILLISECOND;
-    TopologyView message;
+    TopologyChange change;
     try {
-      message = difference.buildMessage(snapshot);
+      change = difference.buildMessage(snapshot);
     } catch (NetquorumException _) {
       // The snapshot aged past the bound while it waited; the next one names what is stale.
       observedChangeCount = -1;
       scheduleStep(periodMillis);
       return;
     }
+    TopologyView message = change.otherFields();
     request = request.toBuilder().setSessionToken(message.getSessionToken()).build();
-    if (message.getLinksCount() > 0 || isHeartbeatDue()) {
-      sentNanos = System.nanoTime();
-      stream.onNext(message);
+    if (change.getLinkCount() > 0 || isHeartbeatDue()) {
+      sentNanos = clock.getAsLong();
+      stream.onNext(change);
     }
     if (message.getIncomplete()) {
       observedChangeCount = -1;
@@ -103,7 +125,7 @@ final class ViewWatch {
   }
 
   private boolean isHeartbeatDue() {
-    return System.nanoTime() - sentNanos >= HEARTBEAT_NANOS;
+    return clock.getAsLong() - sentNanos >= HEARTBEAT_NANOS;
   }
 
   /** Returns false if the watch was closed before. */

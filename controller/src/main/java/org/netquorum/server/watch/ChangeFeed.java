@@ -31,7 +31,6 @@ abstract class ChangeFeed<T, M> {
   private static final int MESSAGE_CHANGE_COUNT = 2000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
-  private static final long STALL_TIMEOUT_NANOS = 60_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
 
   private final Scheduler logThread;
@@ -143,14 +142,10 @@ abstract class ChangeFeed<T, M> {
     Iterator<T> remaining = update.changes();
     int sentCount = 0;
     do {
-      long deadlineNanos = logThread.getNanos() + STALL_TIMEOUT_NANOS;
+      long deadlineNanos = logThread.getNanos() + StallTimeout.NANOS;
       while (!stream.isReady() && !stream.isCancelled()) {
         if (logThread.getNanos() > deadlineNanos) {
-          throw new NetquorumException(
-              Reason.OVERLOADED,
-              "the watcher has not read for "
-                  + STALL_TIMEOUT_NANOS / 1_000_000_000
-                  + " s; resume the watch");
+          throw StallTimeout.createError();
         }
         Thread.sleep(POLL_INTERVAL);
       }

@@ -33,7 +33,6 @@ import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.api.TopologyView;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.client.Watch;
@@ -303,20 +302,5 @@ class ApiServerTest {
               .getMessage()
               .contains("127.0.0.1:" + server.getPort()));
     }
-  }
-
-  @Test
-  void viewThatExceedsTheAgeBoundDuringJsonConversionIsRefused() throws Exception {
-    HttpResponse<String> response = sendRequest("GET", "/v1/topology", "");
-    assertEquals(503, response.statusCode());
-    assertTrue(response.body().contains("STALE_VIEW"), response.body());
-  }
-
-  @Test
-  void ageOfAViewIsUpdatedAfterItsOtherFieldsAreWritten() {
-    byte[] json =
-        JsonMessageWriter.toJson(
-            TopologyView.newBuilder().setAgeMs(100).build(), ageMillis -> ageMillis + 25);
-    assertTrue(new String(json, StandardCharsets.UTF_8).endsWith(",\"age_ms\":125.0}\n"));
   }
 }

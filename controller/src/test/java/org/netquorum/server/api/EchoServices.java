@@ -16,9 +16,6 @@ import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.api.TopologyView;
-import org.netquorum.api.ViewRequest;
-import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.api.WatchReservationsRequest;
 import org.netquorum.client.NetquorumException;
 
@@ -28,7 +25,7 @@ final class EchoServices {
   final BlockingQueue<Context> hangingCalls = new LinkedBlockingQueue<>();
 
   List<BindableService> createServices() {
-    return List.of(new Reservations(), new Views(), new Inventories());
+    return List.of(new Reservations(), new Inventories());
   }
 
   private static <R> void sendResponse(StreamObserver<R> observer, R response) {
@@ -83,13 +80,6 @@ final class EchoServices {
       sendResponse(
           observer,
           LoadTopologyResponse.newBuilder().setSwitchCount(request.getNodesCount()).build());
-    }
-  }
-
-  private static final class Views extends ViewServiceGrpc.ViewServiceImplBase {
-    @Override
-    public void getTopology(ViewRequest request, StreamObserver<TopologyView> observer) {
-      sendResponse(observer, TopologyView.newBuilder().setAgeMs(500).build());
     }
   }
 }

@@ -1,0 +1,57 @@
+package org.netquorum.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.IOException;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.model.EncodedIds;
+import org.netquorum.model.Inventory;
+import org.netquorum.view.LinkWriter;
+
+/** Prints the links of a view as {@link JsonMessageWriter} would, without building messages. */
+record JsonLinkWriter(Inventory inventory, JsonGenerator generator) implements LinkWriter {
+  private static final SerializedString SOURCE = new SerializedString("source");
+  private static final SerializedString TARGET = new SerializedString("target");
+  private static final SerializedString SOURCE_PORT = new SerializedString("source_port");
+  private static final SerializedString TARGET_PORT = new SerializedString("target_port");
+  private static final SerializedString STATE = new SerializedString("state");
+  private static final SerializedString DAMPED = new SerializedString("damped");
+
+  @Override
+  public void writeStatus(int link, LinkStatus.State state, boolean damped) throws IOException {
+    startLink(link);
+    generator.writeFieldName(STATE);
+    generator.writeString(state.name());
+    generator.writeFieldName(DAMPED);
+    generator.writeBoolean(damped);
+    generator.writeEndObject();
+  }
+
+  @Override
+  public void writeLoad(int link, double loadMbps, double utilization, long transmittedBytes)
+      throws IOException {
+    startLink(link);
+    generator.writeNumberField("load_mbps", loadMbps);
+    generator.writeNumberField("utilization", utilization);
+    generator.writeFieldName("transmitted_bytes");
+    generator.writeNumber(Long.toUnsignedString(transmittedBytes));
+    generator.writeEndObject();
+  }
+
+  private void startLink(int link) throws IOException {
+    generator.writeStartObject();
+    writeId(SOURCE, inventory.getSource(link));
+    writeId(TARGET, inventory.getTarget(link));
+    generator.writeFieldName(SOURCE_PORT);
+    generator.writeNumber(Integer.toUnsignedLong(inventory.getSourcePort(link)));
+    generator.writeFieldName(TARGET_PORT);
+    generator.writeNumber(Integer.toUnsignedLong(inventory.getTargetPort(link)));
+  }
+
+  private void writeId(SerializedString field, int switchIndex) throws IOException {
+    EncodedIds ids = inventory.getEncodedIds();
+    generator.writeFieldName(field);
+    generator.writeUTF8String(
+        ids.getBytes(), ids.getOffset(switchIndex), ids.getLength(switchIndex));
+  }
+}

@@ -1,0 +1,199 @@
+package org.netquorum.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.Message;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.LinkLoad;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.api.LoadView;
+import org.netquorum.api.Reason;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.client.Watch;
+import org.netquorum.model.Inventory;
+import org.netquorum.server.api.ApiServer;
+import org.netquorum.server.api.JsonMessageWriter;
+import org.netquorum.server.service.ViewGrpcService;
+
+/** Sends replies whose encoding takes simulated time through the real gRPC and HTTP server. */
+@Timeout(120)
+class ViewEncodingTest {
+  private static final String SOURCE = "caf\u00e9 \"1\"\\";
+  private static final ViewRequest REQUEST = ViewRequest.getDefaultInstance();
+  private static final Inventory INVENTORY =
+      new Inventory(
+          1,
+          List.of(new Inventory.Switch(SOURCE, 1, "r"), new Inventory.Switch("b", 2, "r")),
+          new int[] {0, 1},
+          new int[] {7, 0xffff_ff00},
+          new long[] {1000},
+          new int[] {1});
+
+  /** Is 100 ms old at first, and ages by {@code encodingMillis} while its links are written. */
+  private final class SlowReply implements ViewReply {
+    private final Message otherFields;
+    private long ageMillis = 100;
+
+    SlowReply(Message otherFields) {
+      this.otherFields = otherFields;
+    }
+
+    @Override
+    public Inventory getInventory() {
+      return INVENTORY;
+    }
+
+    @Override
+    public int getLinkCount() {
+      return 2;
+    }
+
+    @Override
+    public void writeLinks(LinkWriter writer) throws IOException {
+      if (otherFields instanceof LoadView) {
+        writer.writeLoad(0, 12.5, 0.0125, -1);
+      } else {
+        writer.writeStatus(0, LinkStatus.State.UP, true);
+        writer.writeStatus(0, LinkStatus.State.DOWN, false);
+      }
+      ageMillis += encodingMillis;
+    }
+
+    @Override
+    public Message buildOtherFields() {
+      return otherFields;
+    }
+
+    @Override
+    public double checkAgeMillis() {
+      return ReplyLabel.checkAgeMillis(ageMillis * ViewClock.MILLISECOND_NANOS);
+    }
+  }
+
+  private final TopologyView topologyFields =
+      TopologyView.newBuilder().setSessionToken("token").addStaleSwitches("c").build();
+  private volatile long encodingMillis = 25;
+  private ApiServer server;
+  private NetquorumClient client;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
+        new ApiServer(
+            "127.0.0.1",
+            0,
+            null,
+            List.of(() ->
+                ViewGrpcService.bindMethods(
+                    (_, observer) -> {
+                      observer.onNext(new SlowReply(topologyFields));
+                      observer.onCompleted();
+                    },
+                    (_, observer) -> {
+                      observer.onNext(new SlowReply(LoadView.getDefaultInstance()));
+                      observer.onCompleted();
+                    },
+                    (_, observer) -> observer.onNext(new SlowReply(topologyFields)))),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            () -> true);
+    server.start();
+    client = NetquorumClient.newBuilder(List.of(createUrl(""))).build().withSingleAttempt();
+  }
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void topologyHasAllFieldsAndAnAgeThatIncludesItsEncoding() throws Exception {
+    LinkStatus.Builder link =
+        LinkStatus.newBuilder()
+            .setSource(SOURCE)
+            .setTarget("b")
+            .setSourcePort(7)
+            .setTargetPort(0xffff_ff00);
+    TopologyView expected =
+        topologyFields.toBuilder()
+            .addLinks(link.setState(LinkStatus.State.UP).setDamped(true))
+            .addLinks(link.setState(LinkStatus.State.DOWN).setDamped(false))
+            .setAgeMs(125)
+            .build();
+    assertEquals(expected, client.getTopology(REQUEST));
+    assertJsonEquals(expected, "/v1/topology");
+    CompletableFuture<TopologyView> watched = new CompletableFuture<>();
+    try (Watch _ = client.watchTopology(REQUEST, watched::complete)) {
+      assertEquals(expected, watched.get());
+    }
+  }
+
+  @Test
+  void loadHasAllFieldsAndAnAgeThatIncludesItsEncoding() throws Exception {
+    LoadView expected =
+        LoadView.newBuilder()
+            .addLinks(
+                LinkLoad.newBuilder()
+                    .setSource(SOURCE)
+                    .setTarget("b")
+                    .setSourcePort(7)
+                    .setTargetPort(0xffff_ff00)
+                    .setLoadMbps(12.5)
+                    .setUtilization(0.0125)
+                    .setTransmittedBytes(-1))
+            .setAgeMs(125)
+            .build();
+    assertEquals(expected, client.getLoad(REQUEST));
+    assertJsonEquals(expected, "/v1/load");
+  }
+
+  @Test
+  void replyThatExceedsTheAgeBoundDuringItsEncodingIsRefused() throws Exception {
+    encodingMillis = 401;
+    assertEquals(
+        Reason.STALE_VIEW,
+        assertThrows(NetquorumException.class, () -> client.getTopology(REQUEST)).getReason());
+    CompletableFuture<?> watch = client.call(ViewServiceGrpc.getWatchTopologyMethod(), REQUEST);
+    assertTrue(
+        assertThrows(NetquorumException.class, () -> NetquorumClient.await(watch))
+            .getMessage()
+            .contains("age_ms 501.0"));
+    assertEquals("STALE_VIEW", readJson("/v1/topology").get("reason").asText());
+  }
+
+  private void assertJsonEquals(Message expected, String path) throws Exception {
+    assertEquals(new ObjectMapper().readTree(JsonMessageWriter.toJson(expected)), readJson(path));
+  }
+
+  private JsonNode readJson(String path) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpRequest request = HttpRequest.newBuilder(createUrl(path)).build();
+      return new ObjectMapper()
+          .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+    }
+  }
+
+  private URI createUrl(String path) {
+    return URI.create("http://127.0.0.1:" + server.getPort() + path);
+  }
+}

@@ -1,0 +1,27 @@
+# Wide view replies and their age
+
+**Problem.** A reply was built as protobuf messages, labeled, and then encoded on the API's event loop. A gRPC label
+therefore left out the wait for that loop and the encoding. HTTP added its conversion to the label, which was honest and
+too slow: 2 of 3 reads of 120,000 links were refused on a healthy cluster.
+
+**Choice.** `ViewReply` passes the links from the snapshot straight to a protobuf or JSON encoder, and the transport asks
+for the age after it has copied everything else. No message is built per link and nothing is cached per scope.
+
+The figures are from one process with the real API server, 120,000 links with random targets, a snapshot of age 0, and a
+Python client. Each is the median of 15 calls in milliseconds, for three runs that alternate with the old code. The machine
+was heavily loaded by other work. The age is what producing the reply adds to a label.
+
+| Encoder | HTTP call | HTTP age | gRPC call | gRPC age |
+|---|---|---|---|---|
+| Messages, as before | 193, 170, 243 | 172, 143, 214 | 90, 122, 116 | 15, 21, 21, too low |
+| Direct, ids as `String` | 92, 87, 125 | 63, 64, 99 | 95, 72, 74 | 80, 62, 58 |
+| The same with `getBytes`, and JSON from a `StringBuilder` with ids escaped once | 122, 140, 129 | 105, 117, 112 | 78, 72, 85 | 67, 55, 71 |
+| **Direct, all ids in one UTF-8 array** | 59, 95, 110 | 32, 64, 71 | 49, 41, 43 | 26, 23, 27 |
+
+The first HTTP call of a process was refused in all three runs of the old code, and had an age of 193 to 362 ms with the new.
+
+The third row was a wrong guess. A safepoint-biased profile blamed string encoding; the time was really in the cache misses
+from switch index to `Switch` to `String` to its bytes. `EncodedIds` takes 0.7 MB at the reference size.
+
+Keeping the encoded text of each link would save more, but costs 15 MB per scope and does nothing for the first call or for
+load. Implementing gRPC's `Drainable` would save a copy, but Armeria does not use it for a custom marshaller.
