@@ -22,7 +22,7 @@ final class CandidateRole implements Role {
   static final long RETRY_NANOS = 300 * Timing.MILLISECOND;
 
   private static final long STAGGER_NANOS = 5 * Timing.MILLISECOND;
-  private static final int MAX_BACKOFF_FACTOR = 8;
+  private static final int MAX_BACKOFF_FACTOR = 16;
 
   /** Puts a term that rests on accepted disks above any that an absent controller remembers. */
   private static final int ACCEPTED_DISKS_TERM_STEP = 1000;
@@ -40,7 +40,7 @@ final class CandidateRole implements Role {
   private Map<Integer, ReplicaStatus> preVotes = Map.of();
   private Phase phase = Phase.WAITING;
   private int toleratedRollbacks;
-  private int electionCount;
+
   private long nonce;
   private long preVoteStartNanos;
   private long timerNumber;
@@ -50,6 +50,15 @@ final class CandidateRole implements Role {
     this.transitions = transitions;
     this.installingSnapshot = installingSnapshot;
     toleratedRollbacks = replica.options().toleratedRollbacks();
+  }
+
+  /**
+   * Returns how long the candidate and the voters of {@code term} wait for its leader. The timeout
+   * grows with the terms since the last entry, which elected none, until it covers the syncs of the
+   * votes on slow disks.
+   */
+  static long getVoteTimeoutNanos(long term, LocalLog log) {
+    return RETRY_NANOS * (1 + Math.clamp(term - log.getLastTerm(), 1, MAX_BACKOFF_FACTOR));
   }
 
   /** Abandons any round, and starts the next after {@code delayNanos} plus a delay by rank. */
@@ -86,9 +95,8 @@ final class CandidateRole implements Role {
     phase = Phase.VOTE;
     grants.clear();
     nonce = replica.random().nextLong();
-    electionCount = Math.min(electionCount + 1, MAX_BACKOFF_FACTOR);
-    startTimer(RETRY_NANOS * (1 + electionCount));
     LocalLog log = replica.log();
+    startTimer(getVoteTimeoutNanos(log.getCurrentTerm() + 1, log));
     int termStep = toleratedRollbacks == QuorumRules.TRUST_ALL_DISKS ? ACCEPTED_DISKS_TERM_STEP : 1;
     log.saveVote(
         new Vote(

@@ -82,6 +82,21 @@ class ElectionScenarioTest {
   }
 
   @Test
+  void leaderIsElectedAlthoughAVoteTakesLongerToSyncThanTheFirstTimeout() {
+    Scenario scenario = new Scenario(ClusterSettings.createReference());
+    long term = scenario.getStatus(1).term();
+    // Each sync of these takes 1 to 2 s, and every majority needs one of them.
+    SimulatedCluster.listIds(24, 48).forEach(id -> scenario.getController(id).degradeDisk(2000, 0));
+    scenario.getController(1).crash();
+    scenario.runFor(30_000);
+    long electedTerm = scenario.getStatus(2).term();
+    assertTrue(electedTerm > term, "term " + electedTerm);
+    scenario.runFor(10_000);
+    assertEquals(electedTerm, scenario.getStatus(2).term());
+    assertTrue(scenario.cluster.findLeader().isPresent());
+  }
+
+  @Test
   void majorityOf28KeepsWorkingWhileResizingAndTheOther20Refuse() {
     Scenario scenario = new Scenario(ClusterSettings.createReference());
     scenario.resize(43, 6);
