@@ -27,6 +27,7 @@ public final class ReservationManager {
       LinkStateTable linkStates,
       Executor searchPool) {}
 
+  private final ReservationCounters counters = new ReservationCounters();
   private final WriteCoordinator writes;
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
@@ -43,7 +44,9 @@ public final class ReservationManager {
     ReservationLog log = new ReservationLog(replicatedLog, scheduler);
     PathPlanner planner = new PathPlanner(routing.pathFinders(), routing.linkStates());
     InstallTracker installs = new InstallTracker(log, state, scheduler, routing.linkStates());
-    writes = new WriteCoordinator(log, state, scheduler, routing.searchPool(), planner, installs);
+    writes =
+        new WriteCoordinator(
+            log, state, scheduler, routing.searchPool(), planner, installs, counters);
     reader = new ReservationReader(log, state);
     inventoryLoader = new InventoryLoader(log, state, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
@@ -57,6 +60,7 @@ public final class ReservationManager {
             scheduler,
             routing.searchPool(),
             planner,
+            counters,
             onAffected ->
                 new FailureScanner(
                     replicatedLog,
@@ -74,6 +78,10 @@ public final class ReservationManager {
   public void submitWrite(
       WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
     writes.submitWrite(request, reply);
+  }
+
+  public ReservationCounters getCounters() {
+    return counters;
   }
 
   public ReservationReader getReader() {

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationKeys;
@@ -42,6 +43,7 @@ final class Restorer implements CommandListener {
   private final Executor searchPool;
   private final PathPlanner planner;
   private final FailureScanner scanner;
+  private final ReservationCounters counters;
   private final IntLinkedOpenHashSet queuedSlots = new IntLinkedOpenHashSet();
 
   /** The time before which a slot is not planned again. */
@@ -61,7 +63,9 @@ final class Restorer implements CommandListener {
       Scheduler scheduler,
       Executor searchPool,
       PathPlanner planner,
+      ReservationCounters counters,
       Function<IntConsumer, FailureScanner> createScanner) {
+    this.counters = counters;
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -158,6 +162,9 @@ final class Restorer implements CommandListener {
     LongArrayList keys = new LongArrayList();
     for (int position = 0; position < records.size(); position++) {
       ReservationRecord record = records.get(position);
+      if (candidates.get(position).isEmpty()) {
+        counters.increment(Counter.RESTORE_NO_PATH);
+      }
       if (candidates.get(position).isEmpty() && !scanner.isBroken(record)) {
         backoffNanos.put(record.slot(), scheduler.getNanos() + NO_PATH_BACKOFF_NANOS);
       } else {
@@ -180,8 +187,19 @@ final class Restorer implements CommandListener {
       backoffNanos.remove(change.getSlot());
       // A change that lost a race is planned again at once; planBatch skips the restored records.
       if (change.getCandidatesCount() > 0) {
+        counters.increment(classifyResult(change));
         enqueue(change.getSlot());
       }
     }
+  }
+
+  private Counter classifyResult(Restore.Change change) {
+    ReservationRecord record = state.getRecord(change.getSlot());
+    if (record != null && record.revision() == change.getExpectedRevision()) {
+      return Counter.RESTORE_CONFLICT;
+    }
+    return record != null && record.revision() == state.getLastIndex()
+        ? Counter.RESTORE_MOVED
+        : Counter.RESTORE_OUTDATED;
   }
 }

@@ -14,6 +14,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
@@ -63,6 +64,7 @@ final class WriteCoordinator implements CommandListener {
   private final WriteReplier replier;
   private final PauseDetector pauses;
   private final AppliedIndexHistory appliedIndexes;
+  private final ReservationCounters counters;
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ProposalProgress progress;
@@ -75,7 +77,9 @@ final class WriteCoordinator implements CommandListener {
       Scheduler scheduler,
       Executor searchPool,
       PathPlanner planner,
-      InstallTracker installs) {
+      InstallTracker installs,
+      ReservationCounters counters) {
+    this.counters = counters;
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -189,6 +193,7 @@ final class WriteCoordinator implements CommandListener {
       return;
     }
     if (record != null && !record.canAddPath()) {
+      counters.increment(Counter.PATH_LIMIT);
       scheduler.schedule(5 * RETRY_NANOS, () -> startAttempt(write));
       return;
     }
@@ -240,6 +245,7 @@ final class WriteCoordinator implements CommandListener {
       }
       case PathResult.StaleView _ -> {
         if (getAgeNanos(write) < STALE_VIEW_TIMEOUT_NANOS) {
+          counters.increment(Counter.STALE_VIEW);
           // A search that meets stale links is long, and overload is a common cause of them.
           scheduler.schedule(
               STALE_VIEW_RETRY_NANOS + getAgeNanos(write) / 2, () -> startAttempt(write));
@@ -293,6 +299,7 @@ final class WriteCoordinator implements CommandListener {
     if (outcome.isFinal()) {
       write.decided = true;
       write.proposal = null;
+      counters.recordDecidedWrite(write.attempt);
       replier.sendReply(write, index, outcome, before);
       return;
     }
@@ -305,6 +312,7 @@ final class WriteCoordinator implements CommandListener {
       write.reply.completeExceptionally(write.createRefusal(outcome, state));
       return;
     }
+    counters.increment(getRetryCause(attempt, outcome));
     write.passedBarrier |= attempt.getCandidatesCount() == 0;
     if (outcome == Outcome.SUPERSEDED) {
       if (write.mayBeDelayed || getAgeNanos(write) > RECHECK_NANOS) {
@@ -319,6 +327,19 @@ final class WriteCoordinator implements CommandListener {
       write.checkedIndex = index;
     }
     scheduler.execute(() -> startAttempt(write));
+  }
+
+  private static Counter getRetryCause(Request attempt, Outcome outcome) {
+    if (outcome == Outcome.SUPERSEDED) {
+      return Counter.SUPERSEDED;
+    }
+    if (attempt.getCandidatesCount() > 0) {
+      return Counter.PATH_CONFLICT;
+    }
+    if (attempt.hasRefusal()) {
+      return Counter.REFUSAL_CONFLICT;
+    }
+    return attempt.hasDemand() ? Counter.BARRIER : Counter.RESIZE_CONFLICT;
   }
 
   private void removeWrite(PendingWrite write) {
@@ -361,6 +382,7 @@ final class WriteCoordinator implements CommandListener {
       } else if (write.proposal != null) {
         lateWriteCount += getAgeNanos(write) > LATE_NANOS ? 1 : 0;
         if (leaderChanged || progress.isLost(write.proposalNanos, scheduler.getNanos())) {
+          counters.increment(Counter.RESEND);
           propose(write, write.proposal);
         }
       }

@@ -251,6 +251,7 @@ public final class Controller {
         credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
     PrometheusMeterRegistry registry = StatusMetrics.createRegistry(logThread, status);
     StatusMetrics.registerQuorums(registry, policy, view);
+    StatusMetrics.registerCounters(registry, reservations.getCounters());
     new ApiServer(
             config.bindAddress(),
             local.apiPort(),

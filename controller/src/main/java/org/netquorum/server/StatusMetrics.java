@@ -1,10 +1,12 @@
 package org.netquorum.server;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
@@ -13,6 +15,7 @@ import org.netquorum.api.ControllerStatus;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
+import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.server.service.StatusReporter;
 import org.netquorum.view.NetworkView;
 
@@ -60,6 +63,17 @@ final class StatusMetrics {
     }
     Gauge.builder("netquorum_topology_unacknowledged", view::getUnacknowledgedCount)
         .register(registry);
+  }
+
+  static void registerCounters(PrometheusMeterRegistry registry, ReservationCounters counters) {
+    for (ReservationCounters.Counter counter : ReservationCounters.Counter.values()) {
+      FunctionCounter.builder(
+              "netquorum_" + counter.metric.name().toLowerCase(Locale.ROOT),
+              counters,
+              source -> (double) source.getCount(counter))
+          .tag(counter.metric.labelName, counter.labelValue)
+          .register(registry);
+    }
   }
 
   static PrometheusMeterRegistry createRegistry(Scheduler logThread, StatusReporter reporter) {
