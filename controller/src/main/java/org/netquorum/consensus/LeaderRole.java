@@ -221,7 +221,8 @@ final class LeaderRole implements Role {
     if (canAppendProposals()) {
       List<EntryPayload> payloads = new ArrayList<>();
       for (Command command : proposals.removeBatch(replica.options().limits().batchBytes())) {
-        payloads.add(EntryPayload.newBuilder().setCommand(command).build());
+        long index = replica.log().getLastIndex() + 1 + payloads.size();
+        payloads.add(EntryPayload.newBuilder().setCommand(reviseCommand(index, command)).build());
       }
       replica.log().appendAsLeader(payloads);
     }
@@ -246,6 +247,12 @@ final class LeaderRole implements Role {
     if (canAppendProposals() || replicator.hasUnsentEntries()) {
       batchPacer.requestRun();
     }
+  }
+
+  private Command reviseCommand(long index, Command command) {
+    StateMachine machine = replica.frontiers().getMachines().get(command.getStateClass());
+    ByteString body = machine.reviseProposal(index, command.getBody());
+    return body.equals(command.getBody()) ? command : command.toBuilder().setBody(body).build();
   }
 
   /** The window also waits for the local disk, since only durable entries can be evicted. */

@@ -10,6 +10,14 @@ public interface StateMachine {
   /** Applies a committed command, which may be a duplicate. An exception stops the process. */
   void apply(long index, ByteString command);
 
+  /**
+   * Returns the command that the leader appends at {@code index} for {@code proposal}. Called only
+   * on the leader, in log order; the entry may never commit, so the state must not change.
+   */
+  default ByteString reviseProposal(long index, ByteString proposal) {
+    return proposal;
+  }
+
   /** Captures the current state without serializing it. */
   Snapshot captureSnapshot();
 

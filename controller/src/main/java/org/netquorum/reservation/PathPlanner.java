@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,18 +12,22 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinder;
 import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
 
-/** Finds the candidate paths of a proposal. Searches run on the path search pool. */
+/** Finds the candidate paths of a proposal. Callable from any thread. */
 final class PathPlanner {
   /**
    * @param result the outcome of the search for the best path
    * @param candidates the best path and possibly an alternative; empty unless a path was found
    */
   record Plan(long inventoryRevision, PathResult result, List<Route> candidates) {}
+
+  /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
+  static final int MAX_REFUSAL_LINKS = 1024;
 
   private final Function<Inventory, PathFinder> pathFinders;
   private final LinkStateTable linkStates;
@@ -44,9 +49,7 @@ final class PathPlanner {
       long bandwidthMbps,
       List<PathVersion> heldPaths,
       IntToLongFunction contendedMbps) {
-    PathFinder finder = pathFinders.apply(bookings.getInventory());
-    PathResult result =
-        findPath(finder, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
+    PathResult result = findBestPath(bookings, demand, bandwidthMbps, heldPaths);
     List<Route> candidates = new ArrayList<>(2);
     if (result instanceof PathResult.Found(int[] links)) {
       candidates.add(createRoute(links));
@@ -55,7 +58,7 @@ final class PathPlanner {
               bookings.hasCapacity(
                   link, bandwidthMbps + contendedMbps.applyAsLong(link), heldPaths);
       if (!Arrays.stream(links).allMatch(isUncontended)
-          && findPath(finder, demand, isUncontended)
+          && findPath(bookings, demand, isUncontended)
               instanceof PathResult.Found(int[] alternative)) {
         candidates.add(createRoute(alternative));
       }
@@ -63,13 +66,25 @@ final class PathPlanner {
     return new Plan(bookings.getInventory().getRevision(), result, candidates);
   }
 
-  private PathResult findPath(PathFinder finder, Demand demand, IntPredicate hasCapacity) {
-    return finder.findPath(
-        new PathQuery(demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity),
-        linkStates);
+  PathResult findBestPath(
+      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+    return findPath(bookings, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
   }
 
-  private static Route createRoute(int[] links) {
+  private PathResult findPath(LinkBookings bookings, Demand demand, IntPredicate hasCapacity) {
+    return pathFinders
+        .apply(bookings.getInventory())
+        .findPath(
+            new PathQuery(
+                demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity),
+            linkStates);
+  }
+
+  static Refusal createRefusal(int[] fullLinks) {
+    return Refusal.newBuilder().addAllFullLinks(IntList.of(fullLinks)).build();
+  }
+
+  static Route createRoute(int[] links) {
     Route.Builder route = Route.newBuilder();
     for (int link : links) {
       route.addLinks(link);

@@ -58,6 +58,15 @@ final class PendingWrite {
   }
 
   /**
+   * Returns whether {@code applied} is the awaited proposal, which the leader may have repaired.
+   */
+  boolean isAwaited(Request applied) {
+    return proposal != null
+        && applied.getAttempt() == proposal.getAttempt()
+        && applied.getCheckedIndex() == proposal.getCheckedIndex();
+  }
+
+  /**
    * Fails with {@code error} if the write certainly has no effect, otherwise with {@code
    * OUTCOME_UNKNOWN}.
    */

@@ -21,7 +21,11 @@ public final class ReservationCounters {
     RESTORE_MOVED(Metric.RESTORE_ATTEMPTS, "moved"),
     RESTORE_CONFLICT(Metric.RESTORE_ATTEMPTS, "conflict"),
     RESTORE_OUTDATED(Metric.RESTORE_ATTEMPTS, "outdated"),
-    RESTORE_NO_PATH(Metric.RESTORE_ATTEMPTS, "no_path");
+    RESTORE_NO_PATH(Metric.RESTORE_ATTEMPTS, "no_path"),
+    REPAIR_PATH(Metric.LEADER_REPAIRS, "path"),
+    REPAIR_REFUSAL(Metric.LEADER_REPAIRS, "refusal"),
+    REPAIR_FAILED(Metric.LEADER_REPAIRS, "failed"),
+    REPAIR_SKIPPED(Metric.LEADER_REPAIRS, "skipped");
 
     public final Metric metric;
     public final String labelValue;
@@ -36,7 +40,8 @@ public final class ReservationCounters {
   public enum Metric {
     WRITES("attempts"),
     WRITE_RETRIES("cause"),
-    RESTORE_ATTEMPTS("result");
+    RESTORE_ATTEMPTS("result"),
+    LEADER_REPAIRS("result");
 
     public final String labelName;
 

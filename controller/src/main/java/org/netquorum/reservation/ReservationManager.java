@@ -50,6 +50,9 @@ public final class ReservationManager {
     reader = new ReservationReader(log, state);
     inventoryLoader = new InventoryLoader(log, state, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
+    ConflictRepairer repairer = new ConflictRepairer(state, scheduler, planner, counters);
+    state.setProposalReviser(repairer::reviseProposal);
+    state.addListener(repairer);
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);

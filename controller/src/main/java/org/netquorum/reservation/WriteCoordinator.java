@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +35,7 @@ import org.netquorum.routing.PathResult;
 final class WriteCoordinator implements CommandListener {
   private static final int MAX_PENDING_WRITES = 4096;
   private static final int MAX_PENDING_SEARCHES = 1024;
-  private static final int MAX_REFUSAL_LINKS = 1024;
+
   private static final long TIMEOUT_NANOS = 4_800_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
   private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
@@ -239,8 +238,8 @@ final class WriteCoordinator implements CommandListener {
         // needed.
         if (write.passedBarrier) {
           attempt.setRefusal(Refusal.getDefaultInstance());
-        } else if (fullLinks.length <= MAX_REFUSAL_LINKS) {
-          attempt.setRefusal(Refusal.newBuilder().addAllFullLinks(IntList.of(fullLinks)));
+        } else if (fullLinks.length <= PathPlanner.MAX_REFUSAL_LINKS) {
+          attempt.setRefusal(PathPlanner.createRefusal(fullLinks));
         }
       }
       case PathResult.StaleView _ -> {
@@ -303,7 +302,7 @@ final class WriteCoordinator implements CommandListener {
       replier.sendReply(write, index, outcome, before);
       return;
     }
-    if (!attempt.equals(write.proposal)) {
+    if (!write.isAwaited(attempt)) {
       return;
     }
     write.unresolvedCount--;

@@ -56,7 +56,8 @@ class ReservationSimulationTest {
           omit label cursors from snapshots ~ state/LabelAllocator \
           ~ cursors = stored; ~ return; ~ EqualReplicas|ExactBookings
           apply a command only at its origin ~ state/ReservationStateMachine \
-          ~ !hasCurrentInventory || ~ originId != localId || ~ EqualReplicas
+          ~ restore.getInventoryRevision() == ~ originId == localId && restore.getInventoryRevision() == \
+          ~ EqualReplicas
           refuse a write that may still apply ~ PendingWrite \
           ~ unresolvedCount == 0 && !decided ~ true ~ its refusal
           apply every attempt of a request ~ state/RequestRules \

@@ -105,6 +105,11 @@ final class ReservationWorkload implements Workload {
       }
 
       @Override
+      public ByteString reviseProposal(long index, ByteString proposal) {
+        return state.reviseProposal(index, proposal);
+      }
+
+      @Override
       public Snapshot captureSnapshot() {
         return state.captureSnapshot();
       }

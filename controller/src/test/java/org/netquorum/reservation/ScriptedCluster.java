@@ -36,11 +36,16 @@ final class ScriptedCluster {
   final List<Replica> replicas = new ArrayList<>();
   final List<ByteString> withheldProposals = new ArrayList<>();
   boolean confirmsIngress = true;
+
+  /** Whether the first replica revises proposals, as the leader does within its time budget. */
+  boolean leaderRepairs;
+
   long visibleLimit = Long.MAX_VALUE;
   private final ManualScheduler scheduler = new ManualScheduler();
   private final ScriptedLinks linkStates = new ScriptedLinks();
   private long sequence;
   private long lastIndex;
+  private int uncommittedCount;
 
   final class Replica implements ReplicatedLog {
     final int id;
@@ -110,7 +115,14 @@ final class ScriptedCluster {
       if (withholdsProposals) {
         withheldProposals.add(command);
       } else {
-        scheduler.schedule(5_000_000, () -> commit(command));
+        long index = lastIndex + ++uncommittedCount;
+        ByteString ordered = leaderRepairs ? getState().reviseProposal(index, command) : command;
+        scheduler.schedule(
+            5_000_000,
+            () -> {
+              uncommittedCount--;
+              commit(ordered);
+            });
       }
       return Admission.ACCEPTED;
     }
@@ -188,6 +200,12 @@ final class ScriptedCluster {
             .onIngressConfirmed(record.slot(), record.revision());
       }
     }
+  }
+
+  long sumCounter(ReservationCounters.Counter counter) {
+    return replicas.stream()
+        .mapToLong(replica -> replica.manager.getCounters().getCount(counter))
+        .sum();
   }
 
   ReservationStateMachine getState() {

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
  * in use. Only a scope whose cursor has wrapped can meet a label in use, so only such a scope keeps
  * a set.
  */
-final class LabelAllocator {
+final class LabelAllocator implements LabelPool {
   private final int firstLabel;
   private final int labelCount;
   private final IntFunction<IntSet> findLabelsInUse;
@@ -37,12 +37,13 @@ final class LabelAllocator {
     cursors = stored;
   }
 
-  boolean isExhausted(int scope) {
+  @Override
+  public boolean isExhausted(int scope) {
     return cursors[scope] >= labelCount && getLabelsInUse(scope).size() == labelCount;
   }
 
-  /** Requires that the scope is not exhausted. */
-  int allocateLabel(int scope) {
+  @Override
+  public int allocateLabel(int scope) {
     if (cursors[scope] < labelCount) {
       return firstLabel + cursors[scope]++;
     }
@@ -60,7 +61,8 @@ final class LabelAllocator {
     return firstLabel + (cursors[scope] + skipCount) % labelCount;
   }
 
-  void releaseLabel(int scope, int label) {
+  @Override
+  public void releaseLabel(int scope, int label) {
     IntSet labelsInUse = labelsOfWrappedScopes.get(scope);
     if (labelsInUse != null) {
       labelsInUse.remove(label);

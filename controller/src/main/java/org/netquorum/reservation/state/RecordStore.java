@@ -18,7 +18,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 
 /** The reservation records, with the indexes, bookings and labels that are derived from them. */
-final class RecordStore {
+final class RecordStore implements RecordTable {
   private static final int FIRST_LINK_LABEL = 16;
   private static final int FIRST_BINDING_LABEL = 1 << 19;
 
@@ -46,7 +46,8 @@ final class RecordStore {
   private int downCount;
   private int unsettledCount;
 
-  LinkBookings getBookings() {
+  @Override
+  public LinkBookings getBookings() {
     return bookings;
   }
 
@@ -56,7 +57,8 @@ final class RecordStore {
     bookings = replacement;
   }
 
-  @Nullable ReservationRecord getRecord(int slot) {
+  @Override
+  public @Nullable ReservationRecord getRecord(int slot) {
     if (lastRecord == null || lastRecord.slot() != slot) {
       lastRecord = records.getRecord(slot);
     }
@@ -67,14 +69,14 @@ final class RecordStore {
     return records.usesAny(slot, sources, links);
   }
 
-  /** Returns the record with this id that is not released. */
-  @Nullable ReservationRecord findRecord(String id) {
+  @Override
+  public @Nullable ReservationRecord findRecord(String id) {
     ReservationRecord record = getRecord(ids.findCandidateSlot(id));
     return record != null && record.id().equals(id) ? record : null;
   }
 
-  /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
-  @Nullable String findIdWithSameMatch(Demand demand) {
+  @Override
+  public @Nullable String findIdWithSameMatch(Demand demand) {
     return demand.match() == null ? null : idBySelector.get(createSelector(demand));
   }
 
@@ -91,7 +93,8 @@ final class RecordStore {
     return usedSlots.length();
   }
 
-  int findFreeSlot() {
+  @Override
+  public int findFreeSlot() {
     firstFreeSlotBound = usedSlots.nextClearBit(firstFreeSlotBound);
     return firstFreeSlotBound;
   }
@@ -100,8 +103,8 @@ final class RecordStore {
     return new ReservationCounts(ids.getSize(), downCount, unsettledCount);
   }
 
-  /** Replaces the record in {@code slot}, and returns the previous one. */
-  @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
+  @Override
+  public @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
     ReservationRecord before = getRecord(slot);
     records.setRecord(slot, after);
     lastRecord = after;

@@ -16,11 +16,19 @@ import org.netquorum.reservation.wire.Route;
  */
 final class RecordTransitions {
 
-  private final RecordStore store;
+  private final RecordTable store;
+  private final LabelPool linkLabels;
+  private final LabelPool bindingLabels;
   private final ReservationTable.Listener listener;
 
-  RecordTransitions(RecordStore store, ReservationTable.Listener listener) {
+  RecordTransitions(
+      RecordTable store,
+      LabelPool linkLabels,
+      LabelPool bindingLabels,
+      ReservationTable.Listener listener) {
     this.store = store;
+    this.linkLabels = linkLabels;
+    this.bindingLabels = bindingLabels;
     this.listener = listener;
   }
 
@@ -29,7 +37,7 @@ final class RecordTransitions {
     if (links == null) {
       return Outcome.CONFLICT;
     }
-    if (store.bindingLabels.isExhausted(demand.source()) || lacksLabels(links)) {
+    if (bindingLabels.isExhausted(demand.source()) || lacksLabels(links)) {
       return Outcome.LABELS_EXHAUSTED;
     }
     int slot = store.findFreeSlot();
@@ -40,7 +48,7 @@ final class RecordTransitions {
             slot,
             index,
             demand,
-            store.bindingLabels.allocateLabel(demand.source()),
+            bindingLabels.allocateLabel(demand.source()),
             Phase.ACTIVE,
             bandwidthMbps,
             index,
@@ -106,11 +114,11 @@ final class RecordTransitions {
     for (int pathIndex = 0; pathIndex < firstKept; pathIndex++) {
       PathVersion path = paths.get(pathIndex);
       for (int hop = 0; hop < path.links().length; hop++) {
-        store.linkLabels.releaseLabel(path.links()[hop], path.labels()[hop]);
+        linkLabels.releaseLabel(path.links()[hop], path.labels()[hop]);
       }
     }
     if (settles && record.phase() == Phase.RELEASED) {
-      store.bindingLabels.releaseLabel(record.demand().source(), record.bindingLabel());
+      bindingLabels.releaseLabel(record.demand().source(), record.bindingLabel());
       publish(record.slot(), null);
       return;
     }
@@ -174,7 +182,7 @@ final class RecordTransitions {
 
   private boolean lacksLabels(int[] links) {
     for (int link : links) {
-      if (store.linkLabels.isExhausted(link)) {
+      if (linkLabels.isExhausted(link)) {
         return true;
       }
     }
@@ -184,7 +192,7 @@ final class RecordTransitions {
   private PathVersion createPath(long index, int[] links, long bandwidthMbps) {
     int[] labels = new int[links.length];
     for (int hop = 0; hop < links.length; hop++) {
-      labels[hop] = store.linkLabels.allocateLabel(links[hop]);
+      labels[hop] = linkLabels.allocateLabel(links[hop]);
     }
     return new PathVersion(index, links, labels, bandwidthMbps);
   }

@@ -21,12 +21,14 @@ final class ReplicaState {
   final RecordStore store = new RecordStore();
   final RequestHistory history = new RequestHistory();
   final InventoryUploads uploads = new InventoryUploads();
-  final RecordTransitions transitions;
+  final RecordRules recordRules;
   final RequestRules rules;
 
   ReplicaState(ReservationTable.Listener listener) {
-    transitions = new RecordTransitions(store, listener);
-    rules = new RequestRules(store, history, transitions);
+    recordRules =
+        new RecordRules(
+            store, new RecordTransitions(store, store.linkLabels, store.bindingLabels, listener));
+    rules = new RequestRules(history, recordRules);
   }
 
   StateMachine.Snapshot captureSnapshot() {

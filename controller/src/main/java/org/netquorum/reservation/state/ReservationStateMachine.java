@@ -13,7 +13,6 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.Command;
@@ -21,14 +20,19 @@ import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Restore;
-import org.netquorum.reservation.wire.Revisions;
 
 /** Applies the commands of the reservation class, and offers the resulting state to readers. */
 public final class ReservationStateMachine implements StateMachine, ReservationTable {
+  /** See {@link StateMachine#reviseProposal}. */
+  public interface ProposalReviser {
+    ByteString reviseProposal(long index, ByteString proposal);
+  }
+
   private final int localId;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<CommandListener> commandListeners = new ArrayList<>();
   private volatile ReplicaState state;
+  private ProposalReviser reviser = (_, proposal) -> proposal;
   private long lastIndex;
 
   public ReservationStateMachine(int localId) {
@@ -45,7 +49,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
       switch (command.getKindCase()) {
         case REQUEST -> applyRequest(index, originId, command.getRequest());
         case RESTORE -> applyRestore(index, originId, command.getRestore());
-        case RETIRE -> applyRetire(index, command.getRetire());
+        case RETIRE -> state.recordRules.applyRetirements(index, command.getRetire());
         case INVENTORY_CHUNK -> applyChunk(index, originId, command.getInventoryChunk());
         case KIND_NOT_SET ->
             throw new InvalidProtocolBufferException("the command kind is unknown");
@@ -67,32 +71,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   private void applyRestore(long index, int originId, Restore restore) {
-    boolean hasCurrentInventory = restore.getInventoryRevision() == getInventory().getRevision();
-    for (Restore.Change change : restore.getChangesList()) {
-      ReservationRecord record = getRecord(change.getSlot());
-      if (!hasCurrentInventory
-          || record == null
-          || record.revision() != change.getExpectedRevision()
-          || record.phase() == Phase.RELEASED) {
-        continue;
-      }
-      if (change.getCandidatesCount() > 0) {
-        state.transitions.move(index, record, record.bandwidthMbps(), change.getCandidatesList());
-      } else if (record.phase() == Phase.ACTIVE) {
-        state.transitions.deactivate(index, record, Phase.DOWN);
-      }
+    if (restore.getInventoryRevision() == getInventory().getRevision()) {
+      restore.getChangesList().forEach(change -> state.recordRules.applyRestoration(index, change));
     }
     if (originId == localId) {
       commandListeners.forEach(listener -> listener.onRestoreApplied(restore));
-    }
-  }
-
-  private void applyRetire(long index, Revisions retire) {
-    for (int position = 0; position < retire.getSlotsCount(); position++) {
-      ReservationRecord record = getRecord(retire.getSlots(position));
-      if (record != null) {
-        state.transitions.retire(index, record, retire.getRevisions(position));
-      }
     }
   }
 
@@ -155,6 +138,20 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     state.store.setBookings(bookings);
     listeners.forEach(listener -> listener.onInventoryChanged(inventory));
     return -1;
+  }
+
+  @Override
+  public ByteString reviseProposal(long index, ByteString proposal) {
+    return reviser.reviseProposal(index, proposal);
+  }
+
+  public void setProposalReviser(ProposalReviser reviser) {
+    this.reviser = reviser;
+  }
+
+  /** Returns a projection that is valid until the inventory changes or a snapshot is loaded. */
+  public Projection createProjection() {
+    return new Projection(state.store);
   }
 
   @Override

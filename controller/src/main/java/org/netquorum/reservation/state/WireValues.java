@@ -38,7 +38,7 @@ public final class WireValues {
     return stored.build();
   }
 
-  static Demand decodeDemand(StoredDemand stored) {
+  public static Demand decodeDemand(StoredDemand stored) {
     StoredMatch match = stored.getMatch();
     return new Demand(
         stored.getSource(),

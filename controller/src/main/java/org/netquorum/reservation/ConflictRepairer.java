@@ -1,0 +1,217 @@
+package org.netquorum.reservation;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.Projection;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.WireValues;
+import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Restore;
+import org.netquorum.routing.PathResult;
+
+/**
+ * On the leader, predicts the outcome of each proposal before it is appended, and searches again
+ * for one that would lose a race. That saves the commit that its origin would need to learn of the
+ * conflict, and the next race (journal/conflict-repair.md).
+ *
+ * <p>The state machine checks a repaired proposal like any other, and the search obeys the same
+ * freshness rules on the leader's view. A proposal that is not repaired is appended unchanged.
+ */
+final class ConflictRepairer implements ReservationTable.Listener {
+  /** Searches run on the log thread, and get a quarter of its time. */
+  private static final int SEARCH_SHARE_DIVISOR = 4;
+
+  private static final long SEARCH_BURST_NANOS = 30_000_000L;
+
+  // The credit that a search needs. Restorations cannot use up that of new writes, nor new writes
+  // that of writes which have already lost a race.
+  private static final long RESTORATION_CREDIT_NANOS = SEARCH_BURST_NANOS / 2;
+  private static final long FIRST_ATTEMPT_CREDIT_NANOS = 0;
+  private static final long LATER_ATTEMPT_CREDIT_NANOS = -SEARCH_BURST_NANOS / 2;
+
+  private final ReservationStateMachine state;
+  private final Scheduler scheduler;
+  private final PathPlanner planner;
+  private final ReservationCounters counters;
+  private final TimeBudget searchBudget;
+
+  /** Null on a follower, and on a leader until its next proposal. */
+  private @Nullable Projection currentProjection;
+
+  ConflictRepairer(
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      PathPlanner planner,
+      ReservationCounters counters) {
+    this.state = state;
+    this.scheduler = scheduler;
+    this.planner = planner;
+    this.counters = counters;
+    searchBudget = new TimeBudget(scheduler, SEARCH_SHARE_DIVISOR, SEARCH_BURST_NANOS);
+  }
+
+  /** Returns the command to append at {@code index} instead of {@code proposal}. */
+  ByteString reviseProposal(long index, ByteString proposal) {
+    // A repeated index means that the predicted entries were truncated in another term.
+    if (currentProjection == null || index <= currentProjection.getCurrentIndex()) {
+      currentProjection = state.createProjection();
+    }
+    Projection projection = currentProjection;
+    projection.startEntry(index, state.getLastIndex());
+    Command command;
+    try {
+      command = Command.parseFrom(proposal);
+    } catch (InvalidProtocolBufferException _) {
+      // The state machine reports it.
+      return proposal;
+    }
+    if (command.hasRequest()) {
+      Request repaired = repairRequest(projection, command.getRequest());
+      if (repaired != null) {
+        return command.toBuilder().setRequest(repaired).build().toByteString();
+      }
+    } else if (command.hasRestore()) {
+      Restore repaired = repairRestore(projection, command.getRestore());
+      if (repaired != null) {
+        return command.toBuilder().setRestore(repaired).build().toByteString();
+      }
+    } else if (command.hasRetire()) {
+      projection.applyRetirements(command.getRetire());
+    }
+    return proposal;
+  }
+
+  /** Returns null if the request needs no repair or gets none. */
+  private @Nullable Request repairRequest(Projection projection, Request request) {
+    if (projection.applyRequest(request) != Outcome.CONFLICT) {
+      return null;
+    }
+    ReservationRecord record = projection.findRecord(request.getId());
+    // The origin has checked the endpoints against its inventory, and must do so for another.
+    if ((request.hasDemand() && request.getInventoryRevision() != getInventoryRevision())
+        || (record != null && !record.canAddPath())) {
+      return null;
+    }
+    Demand demand = record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
+    PathResult result =
+        searchWithinBudget(
+            projection,
+            demand,
+            request.getBandwidthMbps(),
+            record == null ? List.of() : record.paths(),
+            request.getAttempt() > 1 ? LATER_ATTEMPT_CREDIT_NANOS : FIRST_ATTEMPT_CREDIT_NANOS);
+    Request.Builder builder = request.toBuilder().clearCandidates().clearRefusal();
+    if (result instanceof PathResult.Found(int[] links)) {
+      counters.increment(Counter.REPAIR_PATH);
+      builder.addCandidates(PathPlanner.createRoute(links));
+    } else if (result instanceof PathResult.NoCapacity(int[] fullLinks)
+        && fullLinks.length <= PathPlanner.MAX_REFUSAL_LINKS) {
+      counters.increment(Counter.REPAIR_REFUSAL);
+      builder.setRefusal(PathPlanner.createRefusal(fullLinks));
+    } else {
+      counters.increment(result == null ? Counter.REPAIR_SKIPPED : Counter.REPAIR_FAILED);
+      return null;
+    }
+    Request repaired =
+        builder
+            .setDemand(WireValues.encodeDemand(demand))
+            .setInventoryRevision(getInventoryRevision())
+            .build();
+    projection.applyRequest(repaired);
+    return repaired;
+  }
+
+  /** Returns null if no change of the batch was repaired. */
+  private @Nullable Restore repairRestore(Projection projection, Restore restore) {
+    if (restore.getInventoryRevision() != getInventoryRevision()) {
+      return null;
+    }
+    Restore.Builder repaired = null;
+    for (int position = 0; position < restore.getChangesCount(); position++) {
+      Restore.Change change = restore.getChanges(position);
+      if (projection.applyRestoration(change) != Outcome.CONFLICT) {
+        continue;
+      }
+      ReservationRecord record = projection.getRecord(change.getSlot());
+      if (record == null || !record.canAddPath()) {
+        continue;
+      }
+      PathResult result =
+          searchWithinBudget(
+              projection,
+              record.demand(),
+              record.bandwidthMbps(),
+              record.paths(),
+              RESTORATION_CREDIT_NANOS);
+      if (result instanceof PathResult.Found(int[] links)) {
+        counters.increment(Counter.REPAIR_PATH);
+        change =
+            change.toBuilder()
+                .clearCandidates()
+                .addCandidates(PathPlanner.createRoute(links))
+                .build();
+        projection.applyRestoration(change);
+        repaired = (repaired == null ? restore.toBuilder() : repaired).setChanges(position, change);
+      } else {
+        counters.increment(result == null ? Counter.REPAIR_SKIPPED : Counter.REPAIR_FAILED);
+      }
+    }
+    return repaired == null ? null : repaired.build();
+  }
+
+  /** Returns null unless the budget has more credit than {@code requiredCreditNanos}. */
+  private @Nullable PathResult searchWithinBudget(
+      Projection projection,
+      Demand demand,
+      long bandwidthMbps,
+      List<PathVersion> heldPaths,
+      long requiredCreditNanos) {
+    if (searchBudget.getCreditNanos() <= requiredCreditNanos) {
+      return null;
+    }
+    long startNanos = scheduler.getNanos();
+    PathResult result =
+        planner.findBestPath(projection.getBookings(), demand, bandwidthMbps, heldPaths);
+    searchBudget.charge(scheduler.getNanos() - startNanos);
+    return result;
+  }
+
+  private long getInventoryRevision() {
+    return state.getInventory().getRevision();
+  }
+
+  @Override
+  public void onRecordChanged(
+      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (currentProjection == null) {
+      return;
+    }
+    if (state.getLastIndex() > currentProjection.getCurrentIndex()) {
+      // Another leader ordered this entry.
+      currentProjection = null;
+    } else {
+      currentProjection.onRecordApplied(before, after);
+    }
+  }
+
+  @Override
+  public void onInventoryChanged(Inventory inventory) {
+    currentProjection = null;
+  }
+
+  @Override
+  public void onSnapshotLoaded() {
+    currentProjection = null;
+  }
+}

@@ -1,0 +1,148 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Reason;
+import org.netquorum.model.LinkState;
+import org.netquorum.reservation.ReservationCounters.Counter;
+
+/** The leader repairs proposals that would lose a race, so that each write needs one commit. */
+class ConflictRepairTest {
+  private static ScriptedCluster createCluster(String... links) {
+    ScriptedCluster cluster = new ScriptedCluster(links);
+    cluster.leaderRepairs = true;
+    return cluster;
+  }
+
+  private static long countRetriedWrites(ScriptedCluster cluster) {
+    return cluster.sumCounter(Counter.TWO_ATTEMPTS)
+        + cluster.sumCounter(Counter.THREE_ATTEMPTS)
+        + cluster.sumCounter(Counter.MORE_ATTEMPTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void losersOfARaceGetTheNextPathOrARefusal(boolean leaderRepairs) {
+    ScriptedCluster cluster = createCluster("a b 100 1", "a b 100 2");
+    cluster.leaderRepairs = leaderRepairs;
+    var first = cluster.reserve(1, "first", "a", "b", 60);
+    var second = cluster.reserve(2, "second", "a", "b", 60);
+    cluster.assertRefused(Reason.NO_CAPACITY, cluster.reserve(3, "third", "a", "b", 60));
+    assertArrayEquals(
+        new int[] {0}, cluster.await(first).orElseThrow().record().getCurrentPath().links());
+    assertArrayEquals(
+        new int[] {2}, cluster.await(second).orElseThrow().record().getCurrentPath().links());
+    assertEquals(leaderRepairs ? 0 : 2, countRetriedWrites(cluster));
+    assertEquals(leaderRepairs ? 0 : 3, cluster.sumCounter(Counter.PATH_CONFLICT));
+  }
+
+  @Test
+  void resizeThatNoLongerFitsItsPathIsMoved() {
+    ScriptedCluster cluster = createCluster("a b 100 1", "a b 100 2");
+    cluster.await(cluster.reserve(1, "first", "a", "b", 30));
+    cluster.await(cluster.reserve(1, "second", "a", "b", 30));
+    cluster.resize("first", 60);
+    cluster.await(cluster.resize("second", 70));
+    assertEquals(60, cluster.getBookedMbps(0));
+    assertEquals(70, cluster.getBookedMbps(1));
+    assertEquals(0, countRetriedWrites(cluster));
+  }
+
+  @Test
+  void refusalBehindARetirementGetsTheFreedCapacity() {
+    ScriptedCluster cluster = createCluster("a b 100 1");
+    var record = cluster.await(cluster.reserve(1, "old", "a", "b", 100)).orElseThrow().record();
+    cluster.confirmsIngress = false;
+    cluster.release("old");
+    cluster.advanceMillis(20);
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getInstallListener()
+        .onIngressConfirmed(record.slot(), cluster.getState().getRecord(record.slot()).revision());
+    cluster.advanceMillis(1);
+    cluster.confirmsIngress = true;
+    cluster.await(cluster.reserve(2, "new", "a", "b", 100));
+    assertEquals(1, cluster.sumCounter(Counter.REPAIR_PATH));
+    assertEquals(0, countRetriedWrites(cluster));
+  }
+
+  @Test
+  void leaderNeitherUsesNorRefusesOnAStaleLink() {
+    ScriptedCluster cluster = createCluster("a b 100 1", "a b 100 2");
+    cluster.setLinkState(1, LinkState.STALE);
+    cluster.reserve(1, "first", "a", "b", 60);
+    cluster.assertRefused(Reason.STALE_VIEW, cluster.reserve(2, "second", "a", "b", 60));
+    assertEquals(1, cluster.sumCounter(Counter.REPAIR_FAILED));
+  }
+
+  @Test
+  void restorationsThatRaceAreMovedInOneCommit() {
+    ScriptedCluster cluster =
+        createCluster("a b 300 1", "a b 100 2", "a b 100 3", "a b 100 4", "a b 100 5", "a b 100 6");
+    IntStream.range(0, 5)
+        .forEach(index -> cluster.await(cluster.reserve(1, "r" + index, "a", "b", 60)));
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(200);
+    IntStream.rangeClosed(1, 5).forEach(link -> assertEquals(60, cluster.getBookedMbps(link)));
+    assertEquals(0, cluster.sumCounter(Counter.RESTORE_CONFLICT));
+    assertTrue(cluster.sumCounter(Counter.REPAIR_PATH) > 0);
+  }
+
+  @Test
+  void predictionOfATruncatedEntryIsDiscarded() {
+    ScriptedCluster cluster = createCluster("a b 100 1");
+    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
+    cluster.reserve(1, "truncated", "a", "b", 100);
+    cluster.reserve(2, "kept", "a", "b", 100);
+    cluster.advanceMillis(1);
+    long index = cluster.getState().getLastIndex() + 1;
+    for (ByteString proposal : cluster.withheldProposals) {
+      assertSame(proposal, cluster.getState().reviseProposal(index, proposal));
+    }
+    assertEquals(2, cluster.withheldProposals.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void noWriteConflictsOnAFullNetwork(long seed) {
+    Random random = new Random(seed);
+    ScriptedCluster cluster =
+        createCluster(
+            IntStream.range(0, 16)
+                .mapToObj(index ->
+                    "s%d s%d 500 %d"
+                        .formatted(index % 8, (index + 1 + index / 8) % 8, 1 + random.nextInt(20)))
+                .toArray(String[]::new));
+    for (int step = 100; step < 5000; step++) {
+      int source = random.nextInt(8);
+      cluster.reserve(
+          1 + random.nextInt(3),
+          "r" + step,
+          "s" + source,
+          "s" + (source + 1 + random.nextInt(7)) % 8,
+          1 + random.nextInt(300));
+      // Writes of one id do not overlap: the projection ignores the tombstone of a refused resize.
+      cluster.resize("r" + (step - 30), 1 + random.nextInt(400));
+      cluster.resize("r" + (step - 55), 1 + random.nextInt(400));
+      cluster.release("r" + (step - 80));
+      cluster.advanceMillis(1);
+    }
+    new ExactBookings().check(cluster.getState());
+    assertTrue(cluster.sumCounter(Counter.REPAIR_PATH) > 100);
+    assertTrue(cluster.sumCounter(Counter.REPAIR_REFUSAL) > 100);
+    assertEquals(0, cluster.sumCounter(Counter.PATH_CONFLICT));
+    assertEquals(0, cluster.sumCounter(Counter.REFUSAL_CONFLICT));
+    assertEquals(0, cluster.sumCounter(Counter.RESIZE_CONFLICT));
+  }
+}
