@@ -83,16 +83,19 @@ final class MasterSession {
     monitor.requestPortStatistics();
   }
 
-  void tick(long nowNanos) {
+  /** Returns the time until which ticks may be skipped. */
+  long tick(long nowNanos, int elapsedTicks) {
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
     if (writer != null) {
       writer.tick(nowNanos);
       commandCount = writer.getInFlightCount();
     }
     if (audit != null) {
-      audit.tick();
+      audit.tick(elapsedTicks);
     }
-    monitor.tick(nowNanos, commandCount, state != State.REQUESTING_ROLE);
+    long nextProbeNanos =
+        monitor.tick(nowNanos, elapsedTicks, commandCount, state != State.REQUESTING_ROLE);
+    return isReconciled() ? nextProbeNanos : nowNanos;
   }
 
   void onMessage(int xid, SwitchMessage message) {
@@ -247,6 +250,7 @@ final class MasterSession {
   }
 
   private void enterState(State next) {
+    owned.cancelSkippedTicks();
     state = next;
     transitionCount++;
     contents = new TableContents();

@@ -25,10 +25,9 @@ final class MeterAudit {
     remainingTicks = PERIOD_TICKS / 2 + switchIndex % PERIOD_TICKS;
   }
 
-  void tick() {
-    if (remainingTicks > 0) {
-      remainingTicks--;
-    } else if (known.getMeterCount() > 0 && writer.getInFlightCount() == 0) {
+  void tick(int elapsedTicks) {
+    remainingTicks = Math.max(0, remainingTicks - elapsedTicks);
+    if (remainingTicks == 0 && known.getMeterCount() > 0 && writer.getInFlightCount() == 0) {
       remainingTicks = PERIOD_TICKS;
       matchingCount = 0;
       batchCountAtRequest = writer.getBatchCount();

@@ -13,6 +13,9 @@ final class OwnedSwitch {
   private @Nullable MasterSession master;
   private @Nullable Takeover takeover;
   private boolean recordsLoaded;
+  private boolean reconciled;
+  private int elapsedTicks;
+  private long nextTickNanos;
 
   OwnedSwitch(SwitchContext context, int switchIndex, long epoch) {
     this.context = context;
@@ -90,14 +93,25 @@ final class OwnedSwitch {
     return recordsLoaded;
   }
 
+  /** Returns the state at the last {@link #tick}. */
   boolean isReconciled() {
-    return master != null && master.isReconciled();
+    return reconciled;
   }
 
+  /**
+   * Between probes, this touches no other object; with thousands of switches each is a cache miss.
+   */
   void tick(long nowNanos) {
-    if (master != null) {
-      master.tick(nowNanos);
+    elapsedTicks++;
+    if (nowNanos >= nextTickNanos) {
+      nextTickNanos = master == null ? 0 : master.tick(nowNanos, elapsedTicks);
+      reconciled = master != null && master.isReconciled();
+      elapsedTicks = 0;
     }
+  }
+
+  void cancelSkippedTicks() {
+    nextTickNanos = 0;
   }
 
   void requestPortStatistics() {

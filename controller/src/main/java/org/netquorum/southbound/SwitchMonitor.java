@@ -95,6 +95,8 @@ final class SwitchMonitor {
     fenced = true;
     portsByNumber.clear();
     portsNanos = context.scheduler().getNanos();
+    // An owner keeps reporting after a demotion, which makes it a slave.
+    session.send(Request.UNMUTE_SLAVE);
     portsXid = session.sendNow(Request.PORTS);
   }
 
@@ -141,13 +143,15 @@ final class SwitchMonitor {
     }
   }
 
-  void tick(long nowNanos, int unansweredCommandCount, boolean mayProbe) {
+  /** Returns the time of the next probe, which is in the past while an echo is overdue. */
+  long tick(long nowNanos, int elapsedTicks, int unansweredCommandCount, boolean mayProbe) {
     if (mayProbe && echoXid == SwitchSession.NO_XID && isProbeDue(nowNanos)) {
       onProbeSent(nowNanos);
       echoNanos = nowNanos;
       echoXid = session.sendNow(Request.ECHO);
     }
-    silentTicks++;
+
+    silentTicks += elapsedTicks;
     int overdueTicks =
         silentTicks - Math.min(unansweredCommandCount / COMMANDS_PER_TICK, MAX_EXTENSION_TICKS);
     if (overdueTicks >= DISCONNECT_TICKS) {
@@ -158,10 +162,12 @@ final class SwitchMonitor {
       portsXid = SwitchSession.NO_XID;
       observer.onUnreachable(switchIndex, owned.getEpoch());
     }
-    if (reporting && --ticksUntilPortCheck <= 0) {
+    ticksUntilPortCheck -= elapsedTicks;
+    if (reporting && ticksUntilPortCheck <= 0) {
       ticksUntilPortCheck = PORT_CHECK_PERIOD_TICKS;
       checkPorts();
     }
+    return nextProbeNanos;
   }
 
   void onMessage(int xid, SwitchMessage message) {

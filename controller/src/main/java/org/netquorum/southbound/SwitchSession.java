@@ -75,6 +75,8 @@ final class SwitchSession implements SwitchConnection.Handler {
    * one would be stored without demoting the master.
    */
   void becomeStandby() {
+    // In a storm, port status for standbys would triple the messages.
+    send(Request.MUTE_SLAVE);
     generationQueryXid = sendNow(new RoleRequest(Role.NO_CHANGE, 0));
   }
 

@@ -91,7 +91,9 @@ final class FakeSwitch {
   }
 
   void sendPortStatus(Port port) {
-    connections.forEach(c -> c.reply(0, new SwitchMessage.PortStatus(port, false)));
+    connections.stream()
+        .filter(c -> c.role != Role.SLAVE || !c.mutedAsSlave)
+        .forEach(c -> c.reply(0, new SwitchMessage.PortStatus(port, false)));
   }
 
   void setSilent(boolean silent) {
@@ -140,6 +142,7 @@ final class FakeSwitch {
   final class Connection implements SwitchConnection {
     final FakeController controller;
     Role role = Role.EQUAL;
+    boolean mutedAsSlave;
     int echoCount;
     private final long epochAtConnect = fixture.getVisibleEpoch(index);
     private List<Sent> buffered = new ArrayList<>();
@@ -246,6 +249,7 @@ final class FakeSwitch {
       switch (request) {
         case HELLO -> reply(xid, new SwitchMessage.Hello(true));
         case HELLO_FAILED -> close();
+        case MUTE_SLAVE, UNMUTE_SLAVE -> mutedAsSlave = request == Request.MUTE_SLAVE;
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {

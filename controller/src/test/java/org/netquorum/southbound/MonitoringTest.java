@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 
 /** All durations are in virtual time. Controller 3 owns only switch 2. */
@@ -41,6 +42,16 @@ class MonitoringTest {
     owner.southbound.requestPortStatistics(0);
     assertEquals(List.of("port 2:4 down", "statistics 2 [1, 2] [100, 200]"), takeObservations(10));
     assertFalse(fixture.getController(1).observations.contains("port 2:4 down"));
+  }
+
+  @Test
+  void standbysAreMutedButADemotedOwnerStillGetsPortStatus() {
+    assertEquals(
+        List.of(true, true, false),
+        monitored.connections.stream().map(c -> c.mutedAsSlave).toList());
+    monitored.findConnection(owner).role = Role.SLAVE;
+    monitored.setPortUp(4, false);
+    assertEquals(List.of("port 2:4 down"), takeObservations(10));
   }
 
   @Test

@@ -18,6 +18,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private static final int MAX_DEFERRED_BYTES = 8 << 20;
   private static final int ONF_EXPERIMENTER = 0x4f4e4600;
   private static final int ONF_ROLE_STATUS = 1911;
+  private static final int PORT_REASON_MODIFY = 2;
 
   final EmulatedSwitch device;
   final int controllerIndex;
@@ -28,6 +29,8 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   private final Channel channel;
   private boolean established;
+  private int masterPortReasons = -1;
+  private int slavePortReasons = -1;
   private boolean closed;
   private long lastReadNanos = System.nanoTime();
   private @Nullable ByteBuf output;
@@ -136,10 +139,19 @@ final class ControllerConnection extends ByteToMessageDecoder {
     flush();
   }
 
-  /** Queues a PORT_STATUS with the reason MODIFY until the next {@link #flush}. */
+  /**
+   * Queues a PORT_STATUS with the reason MODIFY until the next {@link #flush}, unless it is masked.
+   */
   void writePortStatus(int link) {
+    if (((role == OpenFlow.ROLE_SLAVE ? slavePortReasons : masterPortReasons)
+            & (1 << PORT_REASON_MODIFY))
+        == 0) {
+      return;
+    }
     MultipartReply.writePort(
-        startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong(2L << 56), device.network, link);
+        startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong((long) PORT_REASON_MODIFY << 56),
+        device.network,
+        link);
   }
 
   /** Queues a FLOW_REMOVED with the reason DELETE until the next {@link #flush}. */
@@ -282,6 +294,12 @@ final class ControllerConnection extends ByteToMessageDecoder {
               .writeInt(1 << 24)
               .writeInt(5)
               .writeInt(0);
+      // Only the port status masks have an effect.
+      case OpenFlow.SET_ASYNC -> {
+        ErrorCode.BAD_LENGTH.require(length == 32);
+        masterPortReasons = input.getInt(offset + 16);
+        slavePortReasons = input.getInt(offset + 20);
+      }
       case OpenFlow.GET_CONFIG_REQUEST ->
           startMessage(OpenFlow.GET_CONFIG_REPLY, 12, xid).writeInt(0);
       case OpenFlow.HELLO, OpenFlow.ERROR, OpenFlow.ECHO_REPLY, OpenFlow.SET_CONFIG -> {}

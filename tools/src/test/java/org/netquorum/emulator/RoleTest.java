@@ -105,6 +105,22 @@ class RoleTest {
   }
 
   @Test
+  void asynchronousConfigurationMasksPortStatusByRole() {
+    other.sendRequest(createRoleRequest(ROLE_SLAVE, 5));
+    for (EmbeddedController controller : List.of(master, other)) {
+      controller.assertAccepted(
+          Messages.FACTORY
+              .buildAsyncSet()
+              .setPortStatusMaskEqualMaster(7)
+              .setPortStatusMaskSlave(0)
+              .build());
+    }
+    network.applyFailures(List.of(Failure.newBuilder().setSwitch("s1").setPort(1).build()));
+    assertEquals(1, master.readMessages().size());
+    assertEquals(List.of(), other.readMessages());
+  }
+
+  @Test
   void fullEventLogReportsTheOverwrittenEvents() {
     EventRing ring = new EventRing(4096);
     for (int time = 0; time < 5000; time++) {

@@ -12,7 +12,11 @@ public sealed interface ControllerMessage {
     PORTS,
     PORT_STATISTICS,
     RULES,
-    METERS
+    METERS,
+    /** Asks for no port status while the connection is a slave. */
+    MUTE_SLAVE,
+    /** Asks for port status in every role, which is the default. */
+    UNMUTE_SLAVE
   }
 
   /** The answer to the switch's own liveness probe. */

@@ -21,6 +21,7 @@ import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_STATS;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_REQUEST;
 import static org.netquorum.southbound.openflow.WireFormat.ROLE_REQUEST;
+import static org.netquorum.southbound.openflow.WireFormat.SET_ASYNC;
 import static org.netquorum.southbound.openflow.WireFormat.VERSION;
 
 import io.netty.buffer.ByteBuf;
@@ -43,6 +44,8 @@ final class MessageEncoder {
   private static final int METER_MODIFY = 1;
   private static final int METER_DELETE = 2;
   private static final int ALL_TABLES = 0xff;
+  private static final int ALL_PORT_REASONS = 0b111;
+  private static final int ALL_REMOVAL_REASONS = 0b1111;
 
   private MessageEncoder() {}
 
@@ -94,6 +97,15 @@ final class MessageEncoder {
       case HELLO_FAILED -> {
         output.writeInt(0); // OFPET_HELLO_FAILED, OFPHFC_INCOMPATIBLE
         yield ERROR;
+      }
+      case MUTE_SLAVE, UNMUTE_SLAVE -> {
+        // Pairs of masks for a master and a slave: packet-in, port status, flow removed.
+        output
+            .writeLong(0)
+            .writeInt(ALL_PORT_REASONS)
+            .writeInt(request == Request.MUTE_SLAVE ? 0 : ALL_PORT_REASONS);
+        output.writeInt(ALL_REMOVAL_REASONS).writeInt(0);
+        yield SET_ASYNC;
       }
       case PORTS -> {
         writeMultipartHeader(MULTIPART_PORT_DESC, output);

@@ -21,6 +21,7 @@ final class WireFormat {
   static final int BARRIER_REPLY = 21;
   static final int ROLE_REQUEST = 24;
   static final int ROLE_REPLY = 25;
+  static final int SET_ASYNC = 28;
   static final int METER_MOD = 29;
 
   static final int HELLO_VERSION_BITMAP = 1;
