@@ -1,5 +1,7 @@
 package org.netquorum.policy;
 
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ record Choice<T>(
     double penalty) {
   private static final double PENALTY_HALF_LIFE_NANOS = 30e9;
   private static final double TOLERATED_PENALTY = 3.5;
+  private static final long TRANSITION_NANOS = 500_000_000;
 
   static <T> Choice<T> create(T value, String reason, long nowNanos) {
     return new Choice<>(value, reason, null, nowNanos, nowNanos, 0);
@@ -33,14 +36,26 @@ record Choice<T>(
     return new Choice<>(value, reason, null, pendingSinceNanos, changedNanos, penalty);
   }
 
-  Choice<T> changeNow(T target, String newReason, long nowNanos) {
-    return target.equals(value)
-        ? cancelPending()
-        : new Choice<>(target, newReason, null, nowNanos, nowNanos, getPenalty(nowNanos) + 1);
+  /**
+   * Lets {@code target} inherit the confirmation time of a pending value that is {@code similar}.
+   */
+  Choice<T> replacePending(Predicate<T> similar, T target) {
+    return pending != null && similar.test(pending)
+        ? new Choice<>(value, reason, target, pendingSinceNanos, changedNanos, penalty)
+        : this;
+  }
+
+  /** The steps of one transition, such as the failures of one region, add one penalty. */
+  Choice<T> changeNow(T target, Supplier<String> newReason, long nowNanos) {
+    if (target.equals(value)) {
+      return cancelPending();
+    }
+    double newPenalty = getPenalty(nowNanos) + (nowNanos - changedNanos < TRANSITION_NANOS ? 0 : 1);
+    return new Choice<>(target, newReason.get(), null, nowNanos, nowNanos, newPenalty);
   }
 
   /** Changes to {@code target} once it has been proposed for {@code delayNanos} without a break. */
-  Choice<T> proposeChange(T target, String newReason, long nowNanos, long delayNanos) {
+  Choice<T> proposeChange(T target, Supplier<String> newReason, long nowNanos, long delayNanos) {
     if (target.equals(value)) {
       return cancelPending();
     }

@@ -27,8 +27,10 @@ public final class CountingLog implements ReplicatedLog {
 
   @Override
   public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
-    // A command holds one operation per key; one without keys is housekeeping that nobody awaits.
-    writeCounts[stateClass.ordinal()] += keys.length;
+    // A reservation command holds one operation per key; one without keys is housekeeping that
+    // nobody
+    // awaits. An ownership command is one operation, however many switches it moves.
+    writeCounts[stateClass.ordinal()] += stateClass == StateClass.OWNERSHIP ? 1 : keys.length;
     return log.propose(stateClass, keys, command);
   }
 

@@ -1,140 +1,158 @@
 package org.netquorum.policy;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.policy.Measurements.RegionReport;
 import org.netquorum.policy.wire.DemandReport;
 
-/** Sends this controller's demand to the leader, and at the leader keeps a window of reports. */
+/** Keeps a window of the controllers' reports at the leader, and sums them by region. */
 final class DemandCollector {
-  private static final long BUSY_PERIOD_NANOS = 200_000_000;
-  private static final long IDLE_PERIOD_NANOS = 1_000_000_000;
-
   private record TimedReport(long receivedNanos, DemandReport report) {}
 
   private final Scheduler scheduler;
-  private final CountingLog log;
-  private final PeerChannel channel;
-  private final PeerHealth health;
-  private final BooleanSupplier draining;
 
   /** The reports in the window, or else the last one. */
   private final Map<Integer, ArrayDeque<TimedReport>> reportsById = new HashMap<>();
 
+  /** The last report that had round-trip times. */
+  private final Map<Integer, DemandReport> roundTripsById = new HashMap<>();
+
   private final Map<StateClass, Long> lastReadNanos = new EnumMap<>(StateClass.class);
-  private long sentNanos;
 
-  DemandCollector(
-      Scheduler scheduler,
-      CountingLog log,
-      PeerChannel channel,
-      PeerHealth health,
-      BooleanSupplier draining) {
+  DemandCollector(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.log = log;
-    this.channel = channel;
-    this.health = health;
-    this.draining = draining;
-    channel.setReceiver((senderId, bytes) -> recordReport(senderId, DemandReport.parseFrom(bytes)));
     clearReports();
-  }
-
-  void start() {
-    scheduler.repeat(BUSY_PERIOD_NANOS, this::sendReport);
   }
 
   /** Starts a leader's measurements; until reports arrive, it assumes that reads continue. */
   void clearReports() {
     reportsById.clear();
+    roundTripsById.clear();
     lastReadNanos.put(StateClass.RESERVATION, scheduler.getNanos());
     lastReadNanos.put(StateClass.OWNERSHIP, scheduler.getNanos());
   }
 
-  Map<StateClass, Long> getReadAgesNanos() {
-    Map<StateClass, Long> ages = new EnumMap<>(lastReadNanos);
-    ages.replaceAll((_, readNanos) -> scheduler.getNanos() - readNanos);
-    return ages;
-  }
-
-  Measurements.Replica describeReplica(Member member, boolean live) {
-    ArrayDeque<TimedReport> reports = reportsById.get(member.id());
-    if (reports == null) {
-      return new Measurements.Replica(
-          member.id(), member.region(), live, false, Map.of(), Map.of());
-    }
-    Map<StateClass, OperationCounts> demands = new EnumMap<>(StateClass.class);
-    for (TimedReport timed : reports) {
-      if (isInWindow(timed)) {
-        getDemands(timed.report())
-            .forEach(
-                (stateClass, demand) -> demands.merge(stateClass, demand, OperationCounts::add));
-      }
-    }
-    DemandReport last = reports.getLast().report();
-    return new Measurements.Replica(
-        member.id(),
-        member.region(),
-        live,
-        !last.getDraining(),
-        last.getRoundTripMillisMap(),
-        demands);
-  }
-
-  private void sendReport() {
-    OperationCounts reservation = log.takeDemand(StateClass.RESERVATION);
-    OperationCounts ownership = log.takeDemand(StateClass.OWNERSHIP);
-    int leaderId = log.getLeaderId();
-    boolean idle = reservation.add(ownership).equals(OperationCounts.NONE);
-    if (leaderId == 0 || (idle && scheduler.getNanos() - sentNanos < IDLE_PERIOD_NANOS)) {
-      return;
-    }
-    sentNanos = scheduler.getNanos();
-    DemandReport.Builder report =
-        DemandReport.newBuilder()
-            .setReservationReads((int) reservation.reads())
-            .setReservationWrites((int) reservation.writes())
-            .setOwnershipReads((int) ownership.reads())
-            .setOwnershipWrites((int) ownership.writes())
-            .setDraining(draining.getAsBoolean());
-    for (Member member : log.getMembers()) {
-      report.putRoundTripMillis(member.id(), health.getRoundTripNanos(member.id()) / 1e6f);
-    }
-    if (leaderId == log.getLocalId()) {
-      recordReport(leaderId, report.build());
-    } else {
-      channel.send(leaderId, report.build().toByteArray());
-    }
-  }
-
-  private void recordReport(int senderId, DemandReport report) {
+  void recordReport(int senderId, DemandReport report) {
+    long nowNanos = scheduler.getNanos();
     ArrayDeque<TimedReport> reports =
         reportsById.computeIfAbsent(senderId, _ -> new ArrayDeque<>());
-    reports.removeIf(timed -> !isInWindow(timed));
-    reports.add(new TimedReport(scheduler.getNanos(), report));
-    getDemands(report)
-        .forEach((stateClass, demand) -> {
-          if (demand.reads() > 0) {
-            lastReadNanos.put(stateClass, scheduler.getNanos());
-          }
-        });
+    while (!reports.isEmpty() && !isInWindow(reports.getFirst(), nowNanos)) {
+      reports.removeFirst();
+    }
+    reports.add(new TimedReport(nowNanos, report));
+    if (report.getMinimumRoundTripMillisCount() > 0) {
+      roundTripsById.put(senderId, report);
+    }
+    if (report.getReservationReads() > 0) {
+      lastReadNanos.put(StateClass.RESERVATION, nowNanos);
+    }
+    if (report.getOwnershipReads() > 0) {
+      lastReadNanos.put(StateClass.OWNERSHIP, nowNanos);
+    }
   }
 
-  private boolean isInWindow(TimedReport timed) {
-    return scheduler.getNanos() - timed.receivedNanos() < Measurements.WINDOW_NANOS;
+  long getReadAgeNanos(StateClass stateClass) {
+    return scheduler.getNanos() - Objects.requireNonNull(lastReadNanos.get(stateClass));
   }
 
-  private static Map<StateClass, OperationCounts> getDemands(DemandReport report) {
-    return Map.of(
-        StateClass.RESERVATION,
-        new OperationCounts(report.getReservationReads(), report.getReservationWrites()),
-        StateClass.OWNERSHIP,
-        new OperationCounts(report.getOwnershipReads(), report.getOwnershipWrites()));
+  /** Returns one report per element of {@code regions}, from the members that are {@code live}. */
+  List<RegionReport> summarizeRegions(List<List<Member>> regions, IntPredicate live) {
+    double[][] roundTripMillis = findMinimumRoundTrips(regions, live);
+    List<RegionReport> summaries = new ArrayList<>();
+    for (int index = 0; index < regions.size(); index++) {
+      summaries.add(summarizeRegion(regions.get(index), live, roundTripMillis[index]));
+    }
+    return summaries;
+  }
+
+  private RegionReport summarizeRegion(
+      List<Member> members, IntPredicate live, double[] roundTripMillis) {
+    long nowNanos = scheduler.getNanos();
+    int candidateId = 0;
+    OperationCounts reservation = OperationCounts.NONE;
+    OperationCounts ownership = OperationCounts.NONE;
+    long recentWriteCount = 0;
+    int writingSeconds = 0;
+    for (Member member : members) {
+      ArrayDeque<TimedReport> reports = reportsById.get(member.id());
+      if (reports == null || !live.test(member.id())) {
+        continue;
+      }
+      for (TimedReport timed : reports) {
+        if (isInWindow(timed, nowNanos)) {
+          DemandReport report = timed.report();
+          reservation =
+              reservation.add(
+                  new OperationCounts(report.getReservationReads(), report.getReservationWrites()));
+          ownership =
+              ownership.add(
+                  new OperationCounts(report.getOwnershipReads(), report.getOwnershipWrites()));
+        }
+      }
+      DemandReport last = reports.getLast().report();
+      recentWriteCount += last.getRecentWriteCount();
+      writingSeconds = Math.max(writingSeconds, last.getWritingSeconds());
+      if (candidateId == 0 && !last.getDraining() && roundTripsById.containsKey(member.id())) {
+        candidateId = member.id();
+      }
+    }
+    List<Double> knownMillis = new ArrayList<>();
+    for (double millis : roundTripMillis) {
+      knownMillis.add(Double.isFinite(millis) ? millis : 0);
+    }
+    return new RegionReport(
+        candidateId,
+        knownMillis,
+        Map.of(StateClass.RESERVATION, reservation, StateClass.OWNERSHIP, ownership),
+        recentWriteCount,
+        writingSeconds);
+  }
+
+  /**
+   * Returns the minimum over all pairs of controllers, in either direction; infinite if unknown.
+   */
+  private double[][] findMinimumRoundTrips(List<List<Member>> regions, IntPredicate live) {
+    double[][] millis = new double[regions.size()][regions.size()];
+    for (double[] row : millis) {
+      Arrays.fill(row, Double.POSITIVE_INFINITY);
+    }
+    for (int source = 0; source < regions.size(); source++) {
+      for (Member sender : regions.get(source)) {
+        DemandReport report = roundTripsById.get(sender.id());
+        if (report == null || !live.test(sender.id())) {
+          continue;
+        }
+        for (int target = 0; target < regions.size(); target++) {
+          double minimum = findMinimumRoundTrip(report, regions.get(target));
+          millis[source][target] = Math.min(millis[source][target], minimum);
+          millis[target][source] = millis[source][target];
+        }
+      }
+    }
+    return millis;
+  }
+
+  private static float findMinimumRoundTrip(DemandReport report, List<Member> targets) {
+    float millis = Float.POSITIVE_INFINITY;
+    for (Member target : targets) {
+      if (target.id() < report.getMinimumRoundTripMillisCount()) {
+        millis = Math.min(millis, report.getMinimumRoundTripMillis(target.id()));
+      }
+    }
+    return millis;
+  }
+
+  private static boolean isInWindow(TimedReport timed, long nowNanos) {
+    return nowNanos - timed.receivedNanos() < Measurements.WINDOW_NANOS;
   }
 }

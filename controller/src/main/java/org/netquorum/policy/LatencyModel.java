@@ -4,23 +4,27 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import org.netquorum.model.QuorumSize;
-import org.netquorum.model.StateClass;
-import org.netquorum.policy.Measurements.Replica;
+import org.netquorum.policy.Measurements.Region;
 
-/** Predicts the latency of the observed operations from round-trip times, for one leader. */
+/** Predicts the latency of a demand from the round-trip times between regions, for one leader. */
 final class LatencyModel {
   /** The time that no quorum size changes; it keeps negligible differences from looking large. */
   private static final double READ_SERVICE_MILLIS = 1;
 
   private static final double WRITE_SERVICE_MILLIS = 3;
 
-  private static final double TAIL_SHARE = 0.05;
+  /** A region with demand. Element k of each array is the network time with a quorum of k + 1. */
+  private record Origin(
+      OperationCounts demand, double millisPerPeer, double[] readMillis, double[] writeMillis) {
+    double getNetworkReadMillis(QuorumSize size) {
+      return readMillis[Math.min(size.read(), readMillis.length) - 1];
+    }
 
-  /** A controller with demand. Element k of each array is the latency with a quorum of k + 1. */
-  private record Origin(OperationCounts demand, double[] readMillis, double[] writeMillis) {
     double getReadMillis(QuorumSize size) {
-      return READ_SERVICE_MILLIS + readMillis[Math.min(size.read(), readMillis.length) - 1];
+      return READ_SERVICE_MILLIS + millisPerPeer * (size.read() - 1) + getNetworkReadMillis(size);
     }
 
     double getWriteMillis(QuorumSize size) {
@@ -31,26 +35,48 @@ final class LatencyModel {
   private final List<Origin> origins = new ArrayList<>();
   private final OperationCounts total;
 
-  LatencyModel(List<Replica> liveReplicas, Replica leader, StateClass stateClass) {
-    double[] leaderMillis = leader.getRoundTripsMillis(liveReplicas);
+  /** {@code millisPerPeer} is what each peer adds to a read, apart from its distance. */
+  LatencyModel(
+      Measurements input,
+      Region leader,
+      Function<Region, OperationCounts> demands,
+      double millisPerPeer) {
+    List<Double> leaderMillis = leader.report().roundTripMillis();
+    int leaderIndex = input.regions().indexOf(leader);
     OperationCounts sum = OperationCounts.NONE;
-    for (Replica origin : liveReplicas) {
-      OperationCounts demand = origin.getDemand(stateClass);
-      if (demand.equals(OperationCounts.NONE)) {
+    for (Region origin : input.regions()) {
+      OperationCounts demand = demands.apply(origin);
+      if (origin.liveCount() == 0 || demand.equals(OperationCounts.NONE)) {
         continue;
       }
       sum = sum.add(demand);
-      double[] readMillis = origin.getRoundTripsMillis(liveReplicas);
+      List<Double> millis = origin.report().roundTripMillis();
       // A write travels to the leader and to a replica, which acknowledges directly to the origin.
-      double[] writeMillis = new double[readMillis.length];
-      double toLeaderMillis = origin.getRoundTripMillis(leader);
-      Arrays.setAll(
-          writeMillis, index -> (toLeaderMillis + leaderMillis[index] + readMillis[index]) / 2);
-      Arrays.sort(readMillis);
-      Arrays.sort(writeMillis);
-      origins.add(new Origin(demand, readMillis, writeMillis));
+      origins.add(
+          new Origin(
+              demand,
+              millisPerPeer,
+              sortLiveReplicas(input, millis::get),
+              sortLiveReplicas(
+                  input,
+                  index ->
+                      (millis.get(leaderIndex) + leaderMillis.get(index) + millis.get(index))
+                          / 2)));
     }
     total = sum;
+  }
+
+  /** Returns the latency of each live replica, in ascending order. */
+  private static double[] sortLiveReplicas(Measurements input, IntToDoubleFunction regionMillis) {
+    double[] millis = new double[input.getLiveCount()];
+    int end = 0;
+    for (int index = 0; index < input.regions().size(); index++) {
+      int start = end;
+      end += input.regions().get(index).liveCount();
+      Arrays.fill(millis, start, end, regionMillis.applyAsDouble(index));
+    }
+    Arrays.sort(millis);
+    return millis;
   }
 
   OperationCounts getTotalDemand() {
@@ -66,26 +92,28 @@ final class LatencyModel {
     return sum / Math.max(1, total.reads() + total.writes());
   }
 
-  /** Returns whether reads are slower with {@code size} than with {@code other} by the margin. */
-  boolean isAnyReadSlower(QuorumSize size, QuorumSize other, double marginMillis) {
+  /**
+   * Returns whether a read of {@code size} travels longer than one of {@code other}, by the margin.
+   */
+  boolean isAnyReadFurther(QuorumSize size, QuorumSize other, double marginMillis) {
     return origins.stream()
-        .anyMatch(
-            origin -> origin.getReadMillis(size) - origin.getReadMillis(other) > marginMillis);
+        .anyMatch(origin ->
+            origin.getNetworkReadMillis(size) - origin.getNetworkReadMillis(other) > marginMillis);
   }
 
-  /** Returns the write latency at the slowest controller that has any demand. */
+  /** Returns the write latency at the slowest region that has any demand. */
   double getWorstWriteMillis(QuorumSize size) {
     return origins.stream().mapToDouble(origin -> origin.getWriteMillis(size)).max().orElse(0);
   }
 
-  /** Returns the latency that the slowest 5% of the writes have or exceed. */
-  double getTailWriteMillis(QuorumSize size) {
+  /** Returns the latency that the slowest {@code share} of the writes have or exceed. */
+  double getTailWriteMillis(QuorumSize size, double share) {
     List<Origin> slowestFirst = new ArrayList<>(origins);
     slowestFirst.sort(Comparator.comparingDouble(origin -> -origin.getWriteMillis(size)));
     double writeCount = 0;
     for (Origin origin : slowestFirst) {
       writeCount += origin.demand().writes();
-      if (writeCount >= TAIL_SHARE * total.writes()) {
+      if (writeCount >= share * total.writes()) {
         return origin.getWriteMillis(size);
       }
     }
@@ -93,19 +121,17 @@ final class LatencyModel {
   }
 
   /**
-   * Returns the mean latency saved by replacing ({@code this}, {@code size}) with ({@code other},
-   * {@code otherSize}), less two standard deviations of the counts, so that a few operations or a
-   * random mix near the break-even point show no gain. Both models must have the same demand.
+   * Returns the mean latency saved by replacing {@code size} with {@code other}, less two standard
+   * deviations of the counts, so that a few operations or a random mix near the break-even point
+   * show no gain.
    */
-  double getCertainGainMillis(QuorumSize size, LatencyModel other, QuorumSize otherSize) {
+  double getCertainGainMillis(QuorumSize size, QuorumSize other) {
     double gain = 0;
     double variance = 0;
-    for (int index = 0; index < origins.size(); index++) {
-      Origin before = origins.get(index);
-      Origin after = other.origins.get(index);
-      double readGain = before.getReadMillis(size) - after.getReadMillis(otherSize);
-      double writeGain = before.getWriteMillis(size) - after.getWriteMillis(otherSize);
-      OperationCounts demand = before.demand();
+    for (Origin origin : origins) {
+      double readGain = origin.getReadMillis(size) - origin.getReadMillis(other);
+      double writeGain = origin.getWriteMillis(size) - origin.getWriteMillis(other);
+      OperationCounts demand = origin.demand();
       gain += demand.reads() * readGain + demand.writes() * writeGain;
       variance += demand.reads() * readGain * readGain + demand.writes() * writeGain * writeGain;
     }

@@ -3,78 +3,103 @@ package org.netquorum.policy;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Function;
 import org.netquorum.model.QuorumSize;
-import org.netquorum.model.StateClass;
-import org.netquorum.policy.Measurements.Replica;
+import org.netquorum.policy.Measurements.Region;
 
 /**
- * Chooses the leader's region by the expected latency of reservations. The mean and the tail weigh
- * equally, since regions with nearly equal means differ in the latency of the farthest writers.
+ * Chooses the leader's region by the p99 of reservation commits, with the mean as a tie-breaker. It
+ * assumes the majority, which is the size whenever writes dominate, so a resize never moves it.
  */
 final class LeaderRule {
   private static final long CONFIRMATION_NANOS = 1_500_000_000;
 
-  /** A transfer pauses writes, so a new leader stays at least this long. */
+  /** A transfer pauses writes, so the leader stays this long after an election or a failure. */
   private static final long MINIMUM_TENURE_NANOS = 10_000_000_000L;
 
-  private static final double MINIMUM_GAIN_RATIO = 0.1;
-  private static final double MINIMUM_GAIN_MILLIS = 3;
+  /** The leader does not adapt to the loss of a whole region unless it lasts this long. */
+  private static final long REGION_LOSS_NANOS = 60_000_000_000L;
+
+  /** With fewer seconds of writes in the history, more regions may be about to begin theirs. */
+  private static final int ESTABLISHED_SECONDS = 45;
+
+  /**
+   * The p99 is bracketed, in favor of the present leader, so that a region with about 1% of the
+   * writes does not move the leader back and forth.
+   */
+  private static final double CURRENT_TAIL_SHARE = 0.02;
+
+  private static final double CANDIDATE_TAIL_SHARE = 0.005;
+  private static final double MEAN_WEIGHT = 0.2;
+  private static final double MINIMUM_GAIN_RATIO = 0.04;
+  private static final double MINIMUM_GAIN_MILLIS = 2;
 
   private LeaderRule() {}
 
-  static Choice<String> chooseRegion(Measurements input, Choice<String> previous) {
-    Replica leader = input.getLeader();
-    Choice<String> choice = previous.observeValue(leader.region());
-    List<Replica> live = input.getLiveReplicas();
-    QuorumSize size = input.getSize(StateClass.RESERVATION);
-    LatencyModel current = new LatencyModel(live, leader, StateClass.RESERVATION);
-    if (current.getTotalDemand().writes() == 0
-        || input.nowNanos() - choice.changedNanos() < MINIMUM_TENURE_NANOS) {
+  static Choice<String> chooseRegion(
+      Measurements input, Choice<String> previous, Liveness liveness) {
+    long nowNanos = input.nowNanos();
+    Region leader = input.getRegion(input.localRegion());
+    Choice<String> choice = previous.observeValue(leader.name());
+    boolean regionLost = input.regions().stream().anyMatch(region -> region.liveCount() == 0);
+    List<Region> candidates =
+        input.regions().stream().filter(region -> region.report().candidateId() != 0).toList();
+    if (nowNanos - choice.changedNanos() < MINIMUM_TENURE_NANOS
+        || nowNanos - liveness.failureNanos()
+            < (regionLost ? REGION_LOSS_NANOS : MINIMUM_TENURE_NANOS)
+        || candidates.stream().allMatch(region -> region.report().recentWriteCount() == 0)) {
       return choice.cancelPending();
     }
-    double currentMillis = computeCostMillis(current, size);
-    double minimumGainMillis = Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis);
-    String bestRegion = leader.region();
-    double bestMillis = currentMillis;
-    for (Replica candidate : findCandidates(live).values()) {
-      LatencyModel model = new LatencyModel(live, candidate, StateClass.RESERVATION);
-      double tailGainMillis = current.getTailWriteMillis(size) - model.getTailWriteMillis(size);
-      if ((current.getCertainGainMillis(size, model, size) + tailGainMillis) / 2
-          < minimumGainMillis) {
-        continue;
-      }
-      // The pending region wins near-ties, so that two similar regions cannot block each other.
-      double millis =
-          computeCostMillis(model, size) * (candidate.region().equals(choice.pending()) ? 0.95 : 1);
-      if (millis < bestMillis) {
-        bestRegion = candidate.region();
-        bestMillis = millis;
-      }
+
+    // Until the load is established, the only target is the best region for writes from all
+    // regions.
+    Function<Region, OperationCounts> measured =
+        region -> new OperationCounts(0, region.report().recentWriteCount());
+    Function<Region, OperationCounts> expected =
+        isLoadEstablished(input, liveness) ? measured : _ -> new OperationCounts(0, 1);
+    QuorumSize majority = input.getMajority();
+    Function<Region, Double> expectedCost =
+        region ->
+            computeCostMillis(
+                new LatencyModel(input, region, expected, 0), majority, CANDIDATE_TAIL_SHARE);
+    Region best =
+        candidates.stream()
+            .map(region -> Map.entry(region, expectedCost.apply(region)))
+            .min(Map.Entry.comparingByValue())
+            .orElseThrow()
+            .getKey();
+
+    LatencyModel current = new LatencyModel(input, leader, measured, 0);
+    LatencyModel moved = new LatencyModel(input, best, measured, 0);
+    double currentMillis = computeCostMillis(current, majority, CURRENT_TAIL_SHARE);
+    double gainMillis = currentMillis - computeCostMillis(moved, majority, CANDIDATE_TAIL_SHARE);
+    if (gainMillis < Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis)) {
+      return choice.cancelPending();
     }
-    return choice.proposeChange(
-        bestRegion,
-        String.format(
-            Locale.ROOT,
-            "the average of mean and tail latency is %.1f ms with the leader in %s, and at least %.1f ms lower in %s",
-            currentMillis,
-            leader.region(),
-            minimumGainMillis,
-            bestRegion),
-        input.nowNanos(),
-        CONFIRMATION_NANOS);
+    return choice
+        .replacePending(_ -> true, best.name())
+        .proposeChange(
+            best.name(),
+            () ->
+                String.format(
+                    Locale.ROOT,
+                    "the expected commit p99 is %.1f ms with the leader in %s, and %.1f ms in %s",
+                    current.getTailWriteMillis(majority, CURRENT_TAIL_SHARE),
+                    leader.name(),
+                    moved.getTailWriteMillis(majority, CANDIDATE_TAIL_SHARE),
+                    best.name()),
+            nowNanos,
+            CONFIRMATION_NANOS);
   }
 
-  private static double computeCostMillis(LatencyModel model, QuorumSize size) {
-    return (model.getMeanMillis(size) + model.getTailWriteMillis(size)) / 2;
+  /** A controller that has returned has no history, and its clients may not have returned yet. */
+  private static boolean isLoadEstablished(Measurements input, Liveness liveness) {
+    return input.nowNanos() - liveness.changedNanos() >= ESTABLISHED_SECONDS * 1_000_000_000L
+        && input.regions().stream()
+            .anyMatch(region -> region.report().writingSeconds() >= ESTABLISHED_SECONDS);
   }
 
-  /** Returns the controller that would lead in each region. */
-  static Map<String, Replica> findCandidates(List<Replica> liveReplicas) {
-    Map<String, Replica> candidatesByRegion = new TreeMap<>();
-    liveReplicas.stream()
-        .filter(Replica::leaderEligible)
-        .forEach(replica -> candidatesByRegion.putIfAbsent(replica.region(), replica));
-    return candidatesByRegion;
+  private static double computeCostMillis(LatencyModel model, QuorumSize size, double tailShare) {
+    return model.getTailWriteMillis(size, tailShare) + MEAN_WEIGHT * model.getMeanMillis(size);
   }
 }

@@ -9,76 +9,88 @@ import org.netquorum.model.StateClass;
 /**
  * The input of the policy at one controller.
  *
- * @param leaderId the local controller if it leads; otherwise 0, and only weak classes are decided
- * @param sizes the size in force or requested, of each strong class
- * @param readAgesNanos the time since the last read anywhere, of each strong class
- * @param eventsPerSecond the rate of switch reports in the whole cluster
+ * @param leading false on a follower, which decides only the weak classes
+ * @param strongClasses empty unless {@code leading}
+ * @param eventsPerSecond the rate at which ports go up or down in the whole cluster
  * @param viewAgeMillis the lowest age of the local view during the last second
  */
 record Measurements(
     long nowNanos,
     String localRegion,
-    int leaderId,
+    boolean leading,
     int writeBudgetMillis,
-    List<Replica> replicas,
-    Map<StateClass, QuorumSize> sizes,
-    Map<StateClass, Long> readAgesNanos,
+    List<Region> regions,
+    Map<StateClass, StrongClass> strongClasses,
     double eventsPerSecond,
     double viewAgeMillis) {
 
-  /** The period over which {@link Replica#demands} are counted. */
+  /** The period over which {@link RegionReport#demands} are counted. */
   static final long WINDOW_NANOS = 1_200_000_000;
 
   /**
-   * One member.
+   * The controllers of one region.
    *
-   * @param live whether it can acknowledge writes
-   * @param leaderEligible whether it has reported and is not draining
-   * @param roundTripMillis by controller id; empty if it has not reported
+   * @param connectedCount those that answer
+   * @param liveCount those that also count toward the write quorum of a strong class
    */
-  record Replica(
-      int id,
-      String region,
-      boolean live,
-      boolean leaderEligible,
-      Map<Integer, Float> roundTripMillis,
-      Map<StateClass, OperationCounts> demands) {
+  record Region(
+      String name, int memberCount, int connectedCount, int liveCount, RegionReport report) {}
+
+  /**
+   * What the live controllers of one region have reported to the leader.
+   *
+   * @param candidateId the controller that would lead there, or 0
+   * @param roundTripMillis the lowest recent round-trip time, by index in {@link #regions}
+   * @param recentWriteCount reservation writes in the last {@link WriteHistory#WINDOW_SECONDS}
+   * @param writingSeconds how many of those seconds had a write, at the busiest controller
+   */
+  record RegionReport(
+      int candidateId,
+      List<Double> roundTripMillis,
+      Map<StateClass, OperationCounts> demands,
+      long recentWriteCount,
+      int writingSeconds) {
+    static final RegionReport NONE = new RegionReport(0, List.of(), Map.of(), 0, 0);
 
     OperationCounts getDemand(StateClass stateClass) {
       return demands.getOrDefault(stateClass, OperationCounts.NONE);
     }
-
-    double[] getRoundTripsMillis(List<Replica> others) {
-      return others.stream().mapToDouble(this::getRoundTripMillis).toArray();
-    }
-
-    double getRoundTripMillis(Replica other) {
-      return roundTripMillis.getOrDefault(other.id, 0f);
-    }
   }
 
-  List<Replica> getLiveReplicas() {
-    return replicas.stream().filter(Replica::live).toList();
+  /**
+   * The state of one strong class.
+   *
+   * @param requested equals {@code applied} unless a resize is in progress
+   * @param readAgeNanos the time since the last read anywhere
+   */
+  record StrongClass(QuorumSize applied, QuorumSize requested, long readAgeNanos) {}
+
+  Region getRegion(String name) {
+    return regions.stream().filter(region -> region.name().equals(name)).findFirst().orElseThrow();
   }
 
-  Replica getLeader() {
-    return replicas.stream().filter(replica -> replica.id() == leaderId).findFirst().orElseThrow();
+  int getMemberCount() {
+    return regions.stream().mapToInt(Region::memberCount).sum();
   }
 
-  QuorumSize getSize(StateClass stateClass) {
-    return Objects.requireNonNull(sizes.get(stateClass));
+  int getConnectedCount() {
+    return regions.stream().mapToInt(Region::connectedCount).sum();
   }
 
-  long getReadAgeNanos(StateClass stateClass) {
-    return Objects.requireNonNull(readAgesNanos.get(stateClass));
+  int getLiveCount() {
+    return regions.stream().mapToInt(Region::liveCount).sum();
+  }
+
+  StrongClass getStrongClass(StateClass stateClass) {
+    return Objects.requireNonNull(strongClasses.get(stateClass));
   }
 
   /** Returns {@code write} with the smallest read quorum that intersects it. */
   QuorumSize createIntersectingSize(int write) {
-    return new QuorumSize(write, replicas.size() - write + 1);
+    return new QuorumSize(write, getMemberCount() - write + 1);
   }
 
   QuorumSize getMajority() {
-    return createIntersectingSize(replicas.size() / 2 + 1);
+    return createIntersectingSize(getMemberCount() / 2 + 1);
   }
 }

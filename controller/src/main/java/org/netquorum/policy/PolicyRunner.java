@@ -1,14 +1,17 @@
 package org.netquorum.policy;
 
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.netquorum.api.Quorum;
 import org.netquorum.api.Quorums;
 import org.netquorum.config.ControllerConfig;
@@ -21,6 +24,7 @@ import org.netquorum.model.PeerHealth;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.policy.wire.DemandReport;
 import org.netquorum.view.WeakQuorums;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +37,12 @@ public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
   private static final long PERIOD_NANOS = 100_000_000;
 
+  /**
+   * A new leader first collects every acknowledgement and report. It cannot lower W sooner, since
+   * it waits for the leases of its predecessor.
+   */
+  private static final long NEW_LEADER_DELAY_NANOS = 400_000_000;
+
   private final ControllerConfig config;
   private final Scheduler scheduler;
   private final CountingLog log;
@@ -40,11 +50,15 @@ public final class PolicyRunner {
   private final PeerHealth health;
   private final WeakQuorums view;
   private final DemandCollector collector;
+  private final DemandReporter reporter;
   private final QuorumHistory history;
   private final ViewSampler viewSampler = new ViewSampler();
   private final String localRegion;
   private final Map<StateClass, QuorumSize> requestedSizes = new EnumMap<>(StateClass.class);
   private PolicyState state;
+  private long leaderChangedNanos;
+  private List<Member> groupedMembers = List.of();
+  private List<List<Member>> membersByRegion = List.of();
 
   /** {@code draining} tells, on the log thread, that this controller must not become the leader. */
   public PolicyRunner(
@@ -63,7 +77,21 @@ public final class PolicyRunner {
     this.administration = administration;
     this.health = health;
     this.view = view;
-    collector = new DemandCollector(scheduler, log, channel, health, draining);
+    collector = new DemandCollector(scheduler);
+    channel.setReceiver(
+        (senderId, bytes) -> collector.recordReport(senderId, DemandReport.parseFrom(bytes)));
+    reporter =
+        new DemandReporter(
+            log,
+            health,
+            draining,
+            (leaderId, report) -> {
+              if (leaderId == config.id()) {
+                collector.recordReport(leaderId, report);
+              } else {
+                channel.send(leaderId, report.toByteArray());
+              }
+            });
     history = new QuorumHistory(wallClock);
     localRegion = config.getLocalMember().region();
     state = PolicyState.createInitial(localRegion, scheduler.getNanos());
@@ -75,10 +103,11 @@ public final class PolicyRunner {
         new ReplicatedLog.Listener() {
           @Override
           public void onLeaderChanged() {
+            leaderChangedNanos = scheduler.getNanos();
             collector.clearReports();
           }
         });
-    collector.start();
+    reporter.start(scheduler);
     publishSettings();
     scheduler.repeat(PERIOD_NANOS, this::runPolicy);
   }
@@ -113,12 +142,14 @@ public final class PolicyRunner {
 
   private void runPolicy() {
     Measurements input = collectMeasurements();
-    if (input.getLiveReplicas().isEmpty()) {
+    if (input.getLiveCount() == 0) {
       return;
     }
     state = PolicyFunction.decideQuorums(input, state);
-    if (input.leaderId() != 0) {
-      input.sizes().forEach(this::requestSize);
+    if (input.leading()) {
+      input
+          .strongClasses()
+          .forEach((stateClass, strong) -> requestSize(stateClass, strong.requested()));
       requestLeaderRegion(input);
     }
     publishSettings();
@@ -129,31 +160,69 @@ public final class PolicyRunner {
     boolean leading =
         log.getLeaderId() == config.id()
             && log.isReady()
+            && scheduler.getNanos() - leaderChangedNanos >= NEW_LEADER_DELAY_NANOS
             && members.stream().anyMatch(member -> member.id() == config.id());
-    // An unconfirmed controller does not count toward the write quorum of a strong class.
-    IntPredicate confirmed =
-        leading ? Set.copyOf(administration.getStatus().confirmedIds())::contains : _ -> true;
-    Map<StateClass, QuorumSize> sizes = new EnumMap<>(StateClass.class);
-    for (StateClass stateClass : List.of(StateClass.RESERVATION, StateClass.OWNERSHIP)) {
-      sizes.put(
-          stateClass,
-          requestedSizes.getOrDefault(stateClass, administration.getQuorum(stateClass).size()));
+    Map<StateClass, Measurements.StrongClass> strongClasses = new EnumMap<>(StateClass.class);
+    if (leading) {
+      for (StateClass stateClass : List.of(StateClass.RESERVATION, StateClass.OWNERSHIP)) {
+        QuorumSize applied = administration.getQuorum(stateClass).size();
+        strongClasses.put(
+            stateClass,
+            new Measurements.StrongClass(
+                applied,
+                requestedSizes.getOrDefault(stateClass, applied),
+                collector.getReadAgeNanos(stateClass)));
+      }
     }
-    viewSampler.addSample(scheduler.getNanos(), view.getReportCount(), view.getAgeMillis());
+    viewSampler.addSample(scheduler.getNanos(), view.getPortEventCount(), view.getAgeMillis());
     return new Measurements(
         scheduler.getNanos(),
         localRegion,
-        leading ? config.id() : 0,
+        leading,
         config.writeBudgetMillis(),
-        members.stream()
-            .map(member ->
-                collector.describeReplica(
-                    member, health.isAlive(member.id()) && confirmed.test(member.id())))
-            .toList(),
-        sizes,
-        collector.getReadAgesNanos(),
+        describeRegions(members, leading),
+        strongClasses,
         viewSampler.getEventsPerSecond(),
         viewSampler.getLowestAgeMillis());
+  }
+
+  private List<Measurements.Region> describeRegions(List<Member> members, boolean leading) {
+    if (!members.equals(groupedMembers)) {
+      groupedMembers = members;
+      membersByRegion =
+          List.copyOf(
+              members.stream()
+                  .collect(Collectors.groupingBy(Member::region, TreeMap::new, Collectors.toList()))
+                  .values());
+    }
+    // An unconfirmed controller does not count toward the write quorum of a strong class.
+    IntPredicate confirmed =
+        leading ? Set.copyOf(administration.getStatus().confirmedIds())::contains : _ -> true;
+    IntPredicate live = confirmed.and(health::isAlive);
+    List<Measurements.RegionReport> reports =
+        leading
+            ? collector.summarizeRegions(membersByRegion, live)
+            : Collections.nCopies(membersByRegion.size(), Measurements.RegionReport.NONE);
+    List<Measurements.Region> regions = new ArrayList<>();
+    for (int index = 0; index < membersByRegion.size(); index++) {
+      List<Member> group = membersByRegion.get(index);
+      regions.add(
+          new Measurements.Region(
+              group.getFirst().region(),
+              group.size(),
+              countMembers(group, health::isAlive),
+              countMembers(group, live),
+              reports.get(index)));
+    }
+    return regions;
+  }
+
+  private static int countMembers(List<Member> members, IntPredicate filter) {
+    int count = 0;
+    for (Member member : members) {
+      count += filter.test(member.id()) ? 1 : 0;
+    }
+    return count;
   }
 
   private void requestSize(StateClass stateClass, QuorumSize currentSize) {
@@ -178,10 +247,7 @@ public final class PolicyRunner {
     if (choice.value().equals(localRegion)) {
       return;
     }
-    int targetId =
-        Objects.requireNonNull(
-                LeaderRule.findCandidates(input.getLiveReplicas()).get(choice.value()))
-            .id();
+    int targetId = input.getRegion(choice.value()).report().candidateId();
     LOG.info("Transferring leadership to {}: {}", Member.formatId(targetId), choice.reason());
     administration
         .transferLeadership(targetId)

@@ -6,16 +6,12 @@ import java.util.Objects;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 
-/**
- * The output of the policy, which is also its only memory. Immutable.
- *
- * @param failureNanos when the number of live replicas last fell
- */
+/** The output of the policy, which is also its only memory. Immutable. */
 record PolicyState(
     Map<StateClass, Choice<QuorumSize>> sizes,
     Choice<String> leaderRegion,
-    int liveCount,
-    long failureNanos) {
+    Liveness liveness,
+    boolean viewLate) {
 
   static PolicyState createInitial(String localRegion, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> sizes = new EnumMap<>(StateClass.class);
@@ -25,15 +21,15 @@ record PolicyState(
     return new PolicyState(
         sizes,
         Choice.create(localRegion, "elected", nowNanos),
-        0,
-        nowNanos - PolicyFunction.FAILURE_MEMORY_NANOS);
+        Liveness.createInitial(nowNanos),
+        false);
   }
 
   /** Forgets the hysteresis of a class whose size the policy does not control at present. */
   PolicyState resetChoice(StateClass stateClass, QuorumSize size, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
     changed.put(stateClass, Choice.create(size, "pinned", nowNanos));
-    return new PolicyState(changed, leaderRegion, liveCount, failureNanos);
+    return new PolicyState(changed, leaderRegion, liveness, viewLate);
   }
 
   Choice<QuorumSize> getChoice(StateClass stateClass) {

@@ -3,96 +3,144 @@ package org.netquorum.policy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 
 /** Chooses the size of a strong class: the lowest expected latency that leaves slack. */
 final class StrongRule {
-  private static final long CONFIRMATION_NANOS = 700_000_000;
+  /** After a change of the mix, the window holds only the new mix by the end of this time. */
+  private static final long CONFIRMATION_NANOS = 900_000_000;
 
   /** A raise needs reads this recent throughout its confirmation, so one burst raises nothing. */
   private static final long SUSTAINED_READ_NANOS = 600_000_000;
 
   private static final long IDLE_NANOS = 5_000_000_000L;
+  private static final long FAILURE_MEMORY_NANOS = 10_000_000_000L;
+
+  /** The live controllers beyond W: normally, and while further failures are likely. */
+  private static final int SLACK = 1;
+
+  private static final int FAILURE_SLACK = 2;
+
+  /**
+   * A read waits for its slowest peer, and wide rounds are further apart. Ownership ignores this
+   * and so keeps the most slack for the same distance, since its writes are needed exactly when
+   * controllers fail.
+   */
+  private static final double READ_MILLIS_PER_PEER = 0.25;
+
+  /** Sizes within this ratio of the lowest latency are equivalent. */
+  private static final double TOLERANCE_RATIO = 0.03;
+
   private static final double MINIMUM_GAIN_RATIO = 0.05;
-  private static final double MINIMUM_GAIN_MILLIS = 1;
+
+  /** More than one peer's share of a read, so that R does not change by single steps. */
+  private static final double MINIMUM_GAIN_MILLIS = 0.4;
+
+  /** A majority that is at most this much further than the nearest peer is kept. */
+  private static final double NEAR_MAJORITY_MILLIS = 1;
 
   /** A raise must fit this share of the write budget, so that jitter does not undo it. */
   private static final double RAISE_BUDGET_RATIO = 0.95;
 
   private StrongRule() {}
 
-  /** {@code slack} is the number of live replicas that a raise must leave beyond W. */
   static Choice<QuorumSize> chooseSize(
-      Measurements input, StateClass stateClass, Choice<QuorumSize> previous, int slack) {
+      Measurements input, StateClass stateClass, Choice<QuorumSize> previous, Liveness liveness) {
     long nowNanos = input.nowNanos();
-    QuorumSize current = input.getSize(stateClass);
+    Measurements.StrongClass state = input.getStrongClass(stateClass);
+    QuorumSize current = state.requested();
     QuorumSize majority = input.getMajority();
     Choice<QuorumSize> choice = previous.observeValue(current);
-    List<Measurements.Replica> live = input.getLiveReplicas();
-    if (current.write() > majority.write() && live.size() <= current.write()) {
+    int liveCount = input.getLiveCount();
+    if (state.readAgeNanos() >= IDLE_NANOS) {
+      return choice.changeNow(majority, () -> "no linearizable reads for 5 s", nowNanos);
+    }
+    LatencyModel model =
+        new LatencyModel(
+            input,
+            input.getRegion(input.localRegion()),
+            region -> region.report().getDemand(stateClass),
+            stateClass == StateClass.RESERVATION ? READ_MILLIS_PER_PEER : 0);
+
+    // Until the lowering is applied, further failures and late reports replace its target.
+    int largestWrite = Math.max(state.applied().write(), current.write());
+    if (largestWrite > majority.write() && liveCount < largestWrite + SLACK) {
+      List<QuorumSize> sizes = findBestSizes(input, model, liveCount - FAILURE_SLACK);
       return choice.changeNow(
-          majority,
-          "only %d of %d controllers are live, and W was %d"
-              .formatted(live.size(), input.replicas().size(), current.write()),
+          sizes.contains(current) ? current : sizes.getFirst(),
+          () ->
+              "only %d of %d controllers are live, and W was %d"
+                  .formatted(liveCount, input.getMemberCount(), largestWrite),
           nowNanos);
     }
-    long readAgeNanos = input.getReadAgeNanos(stateClass);
-    if (readAgeNanos >= IDLE_NANOS) {
-      return choice.changeNow(majority, "no linearizable reads for 5 s", nowNanos);
-    }
 
-    LatencyModel model = new LatencyModel(live, input.getLeader(), stateClass);
-    QuorumSize target = findBestSize(input, model, live.size() - slack, choice.pending());
+    boolean failing =
+        liveCount < input.getMemberCount()
+            && nowNanos - liveness.failureNanos() < FAILURE_MEMORY_NANOS;
+    QuorumSize target =
+        findBestSizes(input, model, liveCount - (failing ? FAILURE_SLACK : SLACK)).getFirst();
     boolean raise = target.write() > current.write();
     double currentMillis = model.getMeanMillis(current);
     boolean overBudget = !raise && model.getWorstWriteMillis(current) > input.writeBudgetMillis();
     boolean gainful =
-        model.getCertainGainMillis(current, model, target)
+        model.getCertainGainMillis(current, target)
             >= Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis);
     // As after an operator unpins a class in a cluster whose controllers are all near each other.
-    boolean needless =
-        target.equals(majority)
-            && model.getTotalDemand().reads() > 0
-            && !model.isAnyReadSlower(majority, current, MINIMUM_GAIN_MILLIS);
-    if (!(gainful || overBudget || needless) || (raise && readAgeNanos > SUSTAINED_READ_NANOS)) {
+    boolean needless = model.getTotalDemand().reads() > 0 && isMajorityNear(input, model);
+    boolean premature =
+        state.readAgeNanos() > SUSTAINED_READ_NANOS
+            || liveness.isRecovering()
+            || liveness.changedNanos() == nowNanos;
+    if (!(gainful || overBudget || needless) || (raise && premature)) {
       return choice.cancelPending();
     }
-    String reason =
-        String.format(
-            Locale.ROOT,
-            "%.0f reads/s, %.0f writes/s, %d live: expected mean latency %.1f ms instead of %.1f ms,"
-                + " slowest write %.0f ms of a %d ms budget",
-            model.getTotalDemand().reads() * 1e9 / Measurements.WINDOW_NANOS,
-            model.getTotalDemand().writes() * 1e9 / Measurements.WINDOW_NANOS,
-            live.size(),
-            model.getMeanMillis(target),
-            currentMillis,
-            model.getWorstWriteMillis(target),
-            input.writeBudgetMillis());
-    return choice.proposeChange(
-        target,
-        reason,
-        nowNanos,
-        raise ? choice.getDampedDelayNanos(CONFIRMATION_NANOS) : CONFIRMATION_NANOS);
+    Supplier<String> reason =
+        () ->
+            String.format(
+                Locale.ROOT,
+                "%.0f reads/s, %.0f writes/s, %d live: expected mean latency %.1f ms instead of %.1f ms,"
+                    + " slowest write %.0f ms of a %d ms budget",
+                model.getTotalDemand().reads() * 1e9 / Measurements.WINDOW_NANOS,
+                model.getTotalDemand().writes() * 1e9 / Measurements.WINDOW_NANOS,
+                liveCount,
+                model.getMeanMillis(target),
+                currentMillis,
+                model.getWorstWriteMillis(target),
+                input.writeBudgetMillis());
+    // The direction is confirmed, since the best size drifts while the window fills.
+    return choice
+        .replacePending(pending -> (pending.write() > current.write()) == raise, target)
+        .proposeChange(
+            target,
+            reason,
+            nowNanos,
+            raise ? choice.getDampedDelayNanos(CONFIRMATION_NANOS) : CONFIRMATION_NANOS);
   }
 
-  /** Returns {@code pending}, or else the smallest W, among the sizes that are nearly the best. */
-  private static QuorumSize findBestSize(
-      Measurements input, LatencyModel model, int maxWrite, @Nullable QuorumSize pending) {
-    List<QuorumSize> candidates = new ArrayList<>(List.of(input.getMajority()));
-    // With R = 1, one frozen clock could cause a stale read.
-    int lastWrite = Math.min(maxWrite, input.replicas().size() - 1);
-    for (int write = input.getMajority().write() + 1; write <= lastWrite; write++) {
+  /** Returns the sizes that are equivalent to the best, in ascending order of W. */
+  private static List<QuorumSize> findBestSizes(
+      Measurements input, LatencyModel model, int maxWrite) {
+    QuorumSize majority = input.getMajority();
+    if (isMajorityNear(input, model)) {
+      return List.of(majority);
+    }
+    List<QuorumSize> candidates = new ArrayList<>(List.of(majority));
+    // SLACK also keeps R >= 2. With R = 1, one frozen clock could cause a stale read.
+    for (int write = majority.write() + 1; write <= maxWrite; write++) {
       QuorumSize size = input.createIntersectingSize(write);
       if (model.getWorstWriteMillis(size) <= RAISE_BUDGET_RATIO * input.writeBudgetMillis()) {
         candidates.add(size);
       }
     }
     double bestMillis = candidates.stream().mapToDouble(model::getMeanMillis).min().orElseThrow();
-    double toleranceMillis = Math.max(MINIMUM_GAIN_MILLIS, 0.03 * bestMillis);
-    candidates.removeIf(size -> model.getMeanMillis(size) > bestMillis + toleranceMillis);
-    return pending != null && candidates.contains(pending) ? pending : candidates.getFirst();
+    candidates.removeIf(size -> model.getMeanMillis(size) > (1 + TOLERANCE_RATIO) * bestMillis);
+    return candidates;
+  }
+
+  private static boolean isMajorityNear(Measurements input, LatencyModel model) {
+    QuorumSize nearestPeer = input.createIntersectingSize(input.getMemberCount() - 1);
+    return !model.isAnyReadFurther(input.getMajority(), nearestPeer, NEAR_MAJORITY_MILLIS);
   }
 }

@@ -6,12 +6,12 @@ import java.util.ArrayDeque;
 final class ViewSampler {
   private static final long WINDOW_NANOS = 1_000_000_000;
 
-  private record Sample(long nanos, long reportCount, double ageMillis) {}
+  private record Sample(long nanos, long eventCount, double ageMillis) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-  void addSample(long nowNanos, long reportCount, double ageMillis) {
-    samples.add(new Sample(nowNanos, reportCount, ageMillis));
+  void addSample(long nowNanos, long eventCount, double ageMillis) {
+    samples.add(new Sample(nowNanos, eventCount, ageMillis));
     while (samples.size() > 2 && nowNanos - samples.getFirst().nanos() > WINDOW_NANOS) {
       samples.removeFirst();
     }
@@ -20,7 +20,7 @@ final class ViewSampler {
   double getEventsPerSecond() {
     Sample first = samples.getFirst();
     Sample last = samples.getLast();
-    return (last.reportCount() - first.reportCount())
+    return (last.eventCount() - first.eventCount())
         * 1e9
         / Math.max(WINDOW_NANOS, last.nanos() - first.nanos());
   }

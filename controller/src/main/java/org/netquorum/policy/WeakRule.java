@@ -1,6 +1,7 @@
 package org.netquorum.policy;
 
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.netquorum.model.QuorumSize;
 
 /** Chooses the sizes of the weak classes: the strictest pair that the message budget allows. */
@@ -9,60 +10,76 @@ final class WeakRule {
   private static final double MESSAGES_PER_SECOND = 2000;
 
   private static final double LATE_AGE_MILLIS = 400;
+  private static final double TIMELY_AGE_MILLIS = 330;
   private static final int REGIONAL_WRITE_QUORUM = 3;
   private static final int LOAD_WRITE_QUORUM = 2;
   private static final long RAISE_DELAY_NANOS = 1_000_000_000;
 
   private WeakRule() {}
 
-  static Choice<QuorumSize> chooseTopologySize(Measurements input, Choice<QuorumSize> previous) {
-    int memberCount = input.replicas().size();
-    int liveCount = input.getLiveReplicas().size();
-    int regionCount = countLiveInRegion(input);
-    String state =
-        String.format(
-            Locale.ROOT,
-            "%.0f topology events/s, %d of %d controllers live",
-            input.eventsPerSecond(),
-            liveCount,
-            memberCount);
-    if (input.viewAgeMillis() > LATE_AGE_MILLIS) {
-      return applyTarget(
-          input,
-          previous,
-          new QuorumSize(1, Math.min(2, liveCount)),
-          state + ": the local feed is late, so reads consult a second replica");
-    }
-    QuorumSize strict = input.createIntersectingSize(liveCount);
-    if (strict.read() <= regionCount && isAffordable(input, previous, liveCount)) {
-      return applyTarget(input, previous, strict, state + ": every read intersects every write");
-    }
-    int regionalWrite = Math.min(REGIONAL_WRITE_QUORUM, regionCount);
-    if (isAffordable(input, previous, regionalWrite)) {
-      return applyTarget(
-          input,
-          previous,
-          new QuorumSize(regionalWrite, 1),
-          state + ": writes are acknowledged within the region");
-    }
-    return applyTarget(
-        input, previous, new QuorumSize(1, 1), state + ": only the relays carry the storm");
+  /** Has two thresholds, so that an age near one of them does not oscillate. */
+  static boolean isViewLate(Measurements input, boolean wasLate) {
+    return input.viewAgeMillis() > (wasLate ? TIMELY_AGE_MILLIS : LATE_AGE_MILLIS);
   }
 
-  static Choice<QuorumSize> chooseLoadSize(Measurements input, Choice<QuorumSize> previous) {
-    if (input.viewAgeMillis() > LATE_AGE_MILLIS) {
+  static Choice<QuorumSize> chooseTopologySize(
+      Measurements input, Choice<QuorumSize> previous, Liveness liveness, boolean viewLate) {
+    int connectedCount = input.getConnectedCount();
+    int regionCount = countConnectedInRegion(input);
+    // Controllers that return one by one raise W once, when the last has returned.
+    QuorumSize current = previous.value();
+    QuorumSize strict =
+        input.createIntersectingSize(
+            liveness.isRecovering() ? Math.min(connectedCount, current.write()) : connectedCount);
+    boolean strictAllowed =
+        !liveness.isRecovering() || current.write() + current.read() > input.getMemberCount();
+    int regionalWrite = Math.min(REGIONAL_WRITE_QUORUM, regionCount);
+    QuorumSize target;
+    String effect;
+    if (viewLate) {
+      target = new QuorumSize(1, Math.min(2, connectedCount));
+      effect = "the local feed is late, so reads consult a second replica";
+    } else if (strictAllowed
+        && strict.read() <= regionCount
+        && isAffordable(input, previous, strict.write())) {
+      target = strict;
+      effect = "every read intersects every write";
+    } else if (isAffordable(input, previous, regionalWrite)) {
+      target = new QuorumSize(regionalWrite, 1);
+      effect = "writes are acknowledged within the region";
+    } else {
+      target = new QuorumSize(1, 1);
+      effect = "only the relays carry the storm";
+    }
+    return applyTarget(
+        input,
+        previous,
+        target,
+        () ->
+            String.format(
+                Locale.ROOT,
+                "%.0f topology events/s, %d of %d controllers live: %s",
+                input.eventsPerSecond(),
+                connectedCount,
+                input.getMemberCount(),
+                effect));
+  }
+
+  static Choice<QuorumSize> chooseLoadSize(
+      Measurements input, Choice<QuorumSize> previous, boolean viewLate) {
+    if (viewLate) {
       return applyTarget(
           input,
           previous,
           new QuorumSize(1, 1),
-          "the view is late, so samples stay at their owner");
+          () -> "the view is late, so samples stay at their owner");
     }
-    int write = Math.min(LOAD_WRITE_QUORUM, countLiveInRegion(input));
+    int write = Math.min(LOAD_WRITE_QUORUM, countConnectedInRegion(input));
     return applyTarget(
         input,
         previous,
         new QuorumSize(write, 1),
-        "samples are held by " + write + " controller(s) of their owner's region");
+        () -> "samples are held by " + write + " controller(s) of their owner's region");
   }
 
   /** A raise must fit half of the budget, so that a rate near the limit does not oscillate. */
@@ -72,16 +89,17 @@ final class WeakRule {
     return input.eventsPerSecond() * 2 * (write - 1) <= budget;
   }
 
-  private static int countLiveInRegion(Measurements input) {
-    long count =
-        input.getLiveReplicas().stream()
-            .filter(replica -> replica.region().equals(input.localRegion()))
-            .count();
-    return (int) Math.max(1, count);
+  private static int countConnectedInRegion(Measurements input) {
+    return Math.max(
+        1,
+        input.regions().stream()
+            .filter(region -> region.name().equals(input.localRegion()))
+            .mapToInt(Measurements.Region::connectedCount)
+            .sum());
   }
 
   private static Choice<QuorumSize> applyTarget(
-      Measurements input, Choice<QuorumSize> previous, QuorumSize target, String reason) {
+      Measurements input, Choice<QuorumSize> previous, QuorumSize target, Supplier<String> reason) {
     return target.write() < previous.value().write()
         ? previous.changeNow(target, reason, input.nowNanos())
         : previous.proposeChange(

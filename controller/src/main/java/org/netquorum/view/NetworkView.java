@@ -53,7 +53,7 @@ public final class NetworkView implements WeakQuorums {
   private int topologyReadQuorum = 1;
   private boolean flushPending;
   private long flushedNanos = ViewClock.NEVER;
-  private volatile long reportCount;
+  private volatile long portEventCount;
   private volatile long unacknowledgedCount;
 
   /** {@code statisticsRequester} asks an owned switch, by index, for its port statistics. */
@@ -108,8 +108,8 @@ public final class NetworkView implements WeakQuorums {
   }
 
   @Override
-  public long getReportCount() {
-    return reportCount;
+  public long getPortEventCount() {
+    return portEventCount;
   }
 
   /** Returns the number of this controller's topology changes that fewer than W replicas hold. */
@@ -209,7 +209,7 @@ public final class NetworkView implements WeakQuorums {
     gate.releaseWaiters();
     loadReplica.onTick();
     loadReader.onTick();
-    reportCount = store.getReportCount();
+    portEventCount = table.getPortEventCount();
     unacknowledgedCount = quorumWriter.getUnacknowledgedCount();
   }
 

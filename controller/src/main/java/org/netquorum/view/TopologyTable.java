@@ -69,6 +69,7 @@ final class TopologyTable implements LinkStateTable {
   private final boolean[] staleBySlot = new boolean[MAX_FEED_COUNT + 1];
   private final BitSet usedSlots = new BitSet();
   private volatile long oldestVouchedNanos;
+  private long portEventCount;
 
   TopologyTable(ViewClock clock) {
     this.clock = clock;
@@ -99,6 +100,10 @@ final class TopologyTable implements LinkStateTable {
   @Override
   public boolean isCurrent() {
     return getAgeNanos() <= ViewClock.MAX_AGE_NANOS;
+  }
+
+  long getPortEventCount() {
+    return portEventCount;
   }
 
   /** Returns the age of the oldest value that is not marked stale. Any thread. */
@@ -268,6 +273,9 @@ final class TopologyTable implements LinkStateTable {
     for (int position = 0; position < links.length; position++) {
       if (position < comparableCount && ports.byteAt(position) == appliedPorts.byteAt(position)) {
         continue;
+      }
+      if (position < comparableCount) {
+        portEventCount += (ports.byteAt(position) ^ appliedPorts.byteAt(position)) & PortFlags.DOWN;
       }
       int link = links[position];
       char previous = current[link];

@@ -5,8 +5,8 @@ import org.netquorum.model.StateClass;
 
 /** The weak classes as the quorum policy uses them. Callable from any thread. */
 public interface WeakQuorums {
-  /** Returns the number of switch reports applied since boot, from all owners. */
-  long getReportCount();
+  /** Returns how often a port has gone up or down since boot. A change of owner adds nothing. */
+  long getPortEventCount();
 
   /** Returns the age of the oldest link state that is not stale. */
   double getAgeMillis();

@@ -66,6 +66,22 @@ class EventStormTest {
     assertTrue(reply.getSessionToken().length() < 1200, figures);
   }
 
+  @Test
+  void onlyPortChangesCountAsEvents() {
+    SimulatedViews cluster = new SimulatedViews(1, 2, 3, 10);
+    cluster.network.runMillis(1000);
+    for (int switchIndex = 0; switchIndex < 10; switchIndex++) {
+      cluster.assignOwner(switchIndex, 2);
+    }
+    cluster.silenceSwitch(20);
+    cluster.disconnectSwitch(30);
+    cluster.network.runMillis(1000);
+    assertEquals(0, cluster.getView(6).getPortEventCount());
+    cluster.toggleLink(5);
+    cluster.network.runMillis(1000);
+    assertEquals(2, cluster.getView(6).getPortEventCount());
+  }
+
   private static boolean isVisibleEverywhere(SimulatedViews cluster, int link) {
     return cluster.network.members.stream()
         .allMatch(member ->
