@@ -146,6 +146,7 @@ public final class BenchRun {
     SwitchRecorder recorder = new SwitchRecorder(network, emulators, history, reservations);
     Prober prober =
         new Prober(clients, network, sender, reservations, measurements, runPrefix + "probe-");
+    QuorumRecorder quorums = new QuorumRecorder(clients, measurements);
     Dispatcher dispatcher =
         new Dispatcher(workload, sender, networkEvents::applyOperation, measurements, options);
     FinalAudit audit =
@@ -177,6 +178,7 @@ public final class BenchRun {
       monitor.scheduleEvery(POLL_INTERVAL_MILLIS, restorations::poll);
       probeThread.scheduleEvery(
           2 * PROBE_INTERVAL_MILLIS, () -> prober.sampleCluster(recorder.getChangedSwitches()));
+      probeThread.scheduleEvery(2 * PROBE_INTERVAL_MILLIS, quorums::sampleNextController);
       if (recording) {
         probeThread.scheduleEvery(PROBE_INTERVAL_MILLIS, prober::probeStrongClasses);
         probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, prober::probeRefusal);
@@ -212,6 +214,7 @@ public final class BenchRun {
       networkEvents.awaitChanges();
       probeThread.finish();
       prober.finish();
+      extras.putAll(quorums.finishReport(originMicros / 1000));
       progress.accept("reading the final state");
       try {
         if (!options.skipAudit) {

@@ -20,7 +20,8 @@ import org.netquorum.bench.Statistics.Metric;
 final class Measurements {
   private static final long NOT_WAITING = -1;
 
-  private record PhaseStatistics(Phase phase, Statistics statistics) {}
+  private record PhaseStatistics(
+      Phase phase, Statistics statistics, Map<Operation.Kind, Statistics> statisticsByKind) {}
 
   private record Interval(Statistics statistics, Map<String, Object> quorums) {}
 
@@ -41,7 +42,9 @@ final class Measurements {
   Measurements(List<Phase> phases, long intervalMicros) {
     this.intervalMicros = intervalMicros;
     for (Phase phase : phases) {
-      phasesByStart.put(durationMicros, new PhaseStatistics(phase, new Statistics(3)));
+      phasesByStart.put(
+          durationMicros,
+          new PhaseStatistics(phase, new Statistics(3), new EnumMap<>(Operation.Kind.class)));
       durationMicros += phase.getDurationMicros();
     }
   }
@@ -110,7 +113,11 @@ final class Measurements {
       durationMicros = Math.max(durationMicros, endMicros);
     }
     List<Statistics> subsets = selectSubsets(operation.atMicros(), endMicros);
-    subsets.add(statisticsByKind.computeIfAbsent(operation.kind(), _ -> new Statistics(3)));
+    subsets.add(getKindStatistics(statisticsByKind, operation));
+    Map.Entry<Long, PhaseStatistics> phase = phasesByStart.floorEntry(operation.atMicros());
+    if (phase != null) {
+      subsets.add(getKindStatistics(phase.getValue().statisticsByKind(), operation));
+    }
     for (Statistics statistics : subsets) {
       statistics.recordOutcome(outcome, operation.kind().isWrite());
       statistics.recordValue(metric, endMicros - operation.atMicros());
@@ -121,6 +128,19 @@ final class Measurements {
         statistics.recordValue(Metric.VIEW_AGE, Math.round(ageMillis * 1000));
       }
     }
+  }
+
+  private static Statistics getKindStatistics(
+      Map<Operation.Kind, Statistics> statisticsByKind, Operation operation) {
+    return statisticsByKind.computeIfAbsent(operation.kind(), _ -> new Statistics(3));
+  }
+
+  private static Map<String, Object> reportKinds(
+      Map<Operation.Kind, Statistics> statisticsByKind, double seconds) {
+    Map<String, Object> kinds = new LinkedHashMap<>();
+    statisticsByKind.forEach(
+        (kind, statistics) -> kinds.put(kind.getLabel(), statistics.toReport(seconds, false)));
+    return kinds;
   }
 
   /** A gap is a time during which writes wait or fail, and none is acknowledged. */
@@ -160,7 +180,7 @@ final class Measurements {
   }
 
   private List<Statistics> selectSubsets(long startMicros, long endMicros) {
-    List<Statistics> subsets = new ArrayList<>(4);
+    List<Statistics> subsets = new ArrayList<>(5);
     subsets.add(total);
     subsets.add(getInterval(endMicros).statistics());
     Map.Entry<Long, PhaseStatistics> phase = phasesByStart.floorEntry(startMicros);
@@ -186,16 +206,14 @@ final class Measurements {
     report.put("longest_write_gap_ms", longestGapMicros / 1e3);
     report.put("not_installed_count", notInstalledCount);
     report.put("unmeasured_outcome_counts", unmeasuredOutcomeCounts);
-    Map<String, Object> kinds = new LinkedHashMap<>();
-    statisticsByKind.forEach(
-        (kind, statistics) -> kinds.put(kind.getLabel(), statistics.toReport(seconds, false)));
-    report.put("operations", kinds);
+    report.put("operations", reportKinds(statisticsByKind, seconds));
     List<Object> phases = new ArrayList<>();
     phasesByStart.forEach((startMicros, entry) -> {
       Map<String, Object> row = entry.statistics().toReport(entry.phase().seconds(), false);
       row.put("name", entry.phase().name());
       row.put("at_ms", startMicros / 1e3);
       row.put("duration_seconds", entry.phase().seconds());
+      row.put("operations", reportKinds(entry.statisticsByKind(), entry.phase().seconds()));
       phases.add(row);
     });
     report.put("phases", phases);

@@ -27,7 +27,6 @@ final class Prober {
   /** The largest bandwidth_mbps that the API accepts. */
   private static final long MAX_BANDWIDTH_MBPS = 4_000_000;
 
-  private final ClusterClients clients;
   private final NetworkIndex network;
   private final RequestSender sender;
   private final LiveReservations reservations;
@@ -51,7 +50,7 @@ final class Prober {
       LiveReservations reservations,
       Measurements measurements,
       String idPrefix) {
-    this.clients = clients;
+
     this.network = network;
     this.sender = sender;
     this.reservations = reservations;
@@ -65,12 +64,9 @@ final class Prober {
     minority = controllers;
   }
 
-  /** Samples the quorum sizes and the age of the view, which every report contains. */
+  /** Samples the age of the view, which every report contains. */
   void sampleCluster(List<String> changedSwitches) {
-    clients
-        .getControllerClient(drawElement(controllerIds))
-        .getQuorumsAsync()
-        .thenAccept(quorums -> measurements.recordQuorums(quorums.getQuorumsList()));
+
     String switchId =
         changedSwitches.isEmpty()
             ? network.getSwitchId(random.nextInt(network.getSwitchCount()))

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -134,6 +135,11 @@ class BenchClusterTest {
     assertTrue(
         report.at("/install_ms/count").asLong() > 1000, report.get("outcome_counts")::toString);
     assertTrue(evidenceCounts.get("P1 durability") > 1000, evidenceCounts::toString);
+    assertTrue(Set.copyOf(report.get("cluster_history").findValuesAsText("leader")).size() >= 2);
+    assertTrue(Set.copyOf(report.get("quorum_history").findValuesAsText("controller")).size() >= 5);
+    assertEquals(
+        report.at("/operations/get/read_ms/count").asLong(),
+        report.at("/phases/0/operations/get/read_ms/count").asLong(-1));
     assertTrue(evidenceCounts.get("P5 minority refuses writes") > 0, evidenceCounts::toString);
   }
 
