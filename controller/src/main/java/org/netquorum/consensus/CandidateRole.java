@@ -1,5 +1,7 @@
 package org.netquorum.consensus;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +20,9 @@ import org.netquorum.quorum.VoterSet;
  * of those starts a term and asks for votes.
  */
 final class CandidateRole implements Role {
-  /** Long enough for another candidate's two rounds over the WAN. */
+  private static final Logger LOGGER = LoggerFactory.getLogger(CandidateRole.class);
+
+/** Long enough for another candidate's two rounds over the WAN. */
   static final long RETRY_NANOS = 300 * Timing.MILLISECOND;
 
   private static final long STAGGER_NANOS = 5 * Timing.MILLISECOND;
@@ -103,7 +107,8 @@ final class CandidateRole implements Role {
             log.getCurrentTerm() + termStep,
             replica.getLocalId(),
             replica.confirmation().getIncarnation()));
-    requestVotes();
+    LOGGER.info("Starting the election of term {}", log.getCurrentTerm());
+requestVotes();
     long electionNonce = nonce;
     log.runWhenDurable(() -> {
       if (phase == Phase.VOTE && nonce == electionNonce) {

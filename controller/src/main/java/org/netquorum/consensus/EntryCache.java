@@ -1,15 +1,20 @@
 package org.netquorum.consensus;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The newest entries, in a ring buffer that also gives the size of any range. */
+/**
+ * The newest entries, in a ring buffer that also gives the size of any range. It holds no object
+ * per entry, since each would survive a young collection and lengthen its pause.
+ */
 final class EntryCache {
-  /** The heap that an entry needs besides its payload. */
+  /** The heap that a {@link LogEntry} needs besides its payload; it counts in every bound. */
   static final int ENTRY_OVERHEAD_BYTES = 80;
 
-  private LogEntry[] entries = new LogEntry[64];
+  private final ByteQueue payloads = new ByteQueue();
+ private long[] terms = new long[64];
   private long[] startOffsets = new long[64];
   private long firstIndex = 1;
   private long nextIndex = 1;
@@ -33,7 +38,9 @@ final class EntryCache {
           "index %d is outside the cached range %d to %d"
               .formatted(index, firstIndex, nextIndex - 1));
     }
-    return entries[getSlot(index)];
+    long offset = getStartOffset(index);
+    ByteString payload = payloads.read(offset, (int) (getStartOffset(index + 1) - offset));
+    return new LogEntry(index, terms[getSlot(index)], payload);
   }
 
   /** Returns entries from {@code fromIndex}, stopping after the one that reaches maxBytes. */
@@ -53,55 +60,55 @@ final class EntryCache {
     if (index + 1 < firstIndex) {
       return Long.MAX_VALUE;
     }
-    return index + 1 >= nextIndex ? 0 : endOffset - startOffsets[getSlot(index + 1)];
+    long entryCount = Math.max(0, nextIndex - index - 1);
+ return endOffset - getStartOffset(index + 1) + entryCount * ENTRY_OVERHEAD_BYTES;
   }
 
   void append(LogEntry entry) {
     if (entry.index() != nextIndex) {
       throw new IllegalArgumentException("entry index " + entry.index() + " must be " + nextIndex);
     }
-    if (nextIndex - firstIndex == entries.length) {
-      doubleCapacity();
+    if (nextIndex - firstIndex == terms.length) {
+      terms = repeatRing(terms);
+      startOffsets = repeatRing(startOffsets);
     }
-    entries[getSlot(nextIndex)] = entry;
+    terms[getSlot(nextIndex)] = entry.term();
     startOffsets[getSlot(nextIndex++)] = endOffset;
-    endOffset += getSizeBytes(entry);
+    payloads.write(endOffset, entry.payload());
+    endOffset += entry.payload().size();
   }
 
   void truncateFrom(long index) {
-    while (nextIndex > index) {
-      endOffset = startOffsets[getSlot(--nextIndex)];
-      Arrays.fill(entries, getSlot(nextIndex), getSlot(nextIndex) + 1, null);
-    }
+    endOffset = getStartOffset(index);
+    nextIndex = Math.min(nextIndex, index);
   }
 
   /** Evicts the oldest entries, none after {@code throughIndex}, until maxBytes remain. */
   void evict(long throughIndex, long maxBytes) {
     while (firstIndex <= throughIndex && getBytesAfter(firstIndex - 1) > maxBytes) {
-      Arrays.fill(entries, getSlot(firstIndex), getSlot(firstIndex) + 1, null);
       firstIndex++;
     }
+    payloads.discardBefore(getStartOffset(firstIndex));
   }
 
   void resetTo(long index) {
-    Arrays.fill(entries, null);
     firstIndex = index;
     nextIndex = index;
+    payloads.discardBefore(endOffset);
+  }
+
+  private long getStartOffset(long index) {
+    return index >= nextIndex ? endOffset : startOffsets[getSlot(index)];
   }
 
   private int getSlot(long index) {
-    return (int) index & (entries.length - 1);
+    return (int) index & (terms.length - 1);
   }
 
-  private void doubleCapacity() {
-    // Repeating the ring puts every index in its slot for the doubled mask.
-    int length = entries.length;
-    LogEntry[] oldEntries = entries;
-    entries = new LogEntry[2 * length];
-    startOffsets = Arrays.copyOf(startOffsets, 2 * length);
-    System.arraycopy(startOffsets, 0, startOffsets, length, length);
-    for (long index = firstIndex; index < nextIndex; index++) {
-      entries[getSlot(index)] = oldEntries[(int) index & (length - 1)];
-    }
+  /** Repeating a ring puts every index in its slot for the doubled mask. */
+  private static long[] repeatRing(long[] ring) {
+    long[] doubled = Arrays.copyOf(ring, 2 * ring.length);
+    System.arraycopy(ring, 0, doubled, ring.length, ring.length);
+    return doubled;
   }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.consensus;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +22,9 @@ import org.netquorum.quorum.QuorumRules;
 
 /** The leader of a term: it orders proposals in paced batches and counts acknowledgements. */
 final class LeaderRole implements Role {
-  /** Bounds the replies that wait for a write quorum which is not available. */
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRole.class);
+
+/** Bounds the replies that wait for a write quorum which is not available. */
   private static final long MAX_INVISIBLE_ENTRIES = 200_000;
 
   private final Replica replica;
@@ -141,7 +145,8 @@ final class LeaderRole implements Role {
     if (timeoutsEnabled
         && nowNanos - electedNanos >= Timing.QUORUM_TIMEOUT_NANOS
         && !newest.voters().isQuorum(this::getRecentParticipation, toleratedRollbacks)) {
-      transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
+LOGGER.warn("Stepping down in term {}: no quorum has answered", replica.log().getCurrentTerm());
+ transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
       return;
     }
     advanceChanges();
