@@ -17,7 +17,9 @@ final class ByteQueue {
   private final ArrayDeque<byte[]> sparePages = new ArrayDeque<>();
   private long firstPageNumber;
 
-  /** Stores {@code bytes} at {@code offset}, which must not be before the discarded prefix's end. */
+  /**
+   * Stores {@code bytes} at {@code offset}, which must not be before the discarded prefix's end.
+   */
   void write(long offset, ByteString bytes) {
     int copiedCount = 0;
     while (copiedCount < bytes.size()) {

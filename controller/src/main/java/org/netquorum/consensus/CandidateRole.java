@@ -1,11 +1,10 @@
 package org.netquorum.consensus;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.ReplicaStatus;
@@ -14,6 +13,8 @@ import org.netquorum.consensus.wire.VoteRequest;
 import org.netquorum.quorum.Participation;
 import org.netquorum.quorum.QuorumRules;
 import org.netquorum.quorum.VoterSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A controller without a leader. It waits for its turn, asks for pre-votes, and only with a quorum
@@ -22,53 +23,52 @@ import org.netquorum.quorum.VoterSet;
 final class CandidateRole implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateRole.class);
 
-/** Long enough for another candidate's two rounds over the WAN. */
+  /** Long enough for another candidate's two rounds over the WAN. */
   static final long RETRY_NANOS = 300 * Timing.MILLISECOND;
 
   private static final long STAGGER_NANOS = 5 * Timing.MILLISECOND;
-  private static final int MAX_BACKOFF_FACTOR = 16;
+  private static final int MAX_BACKOFF_FACTOR = 8;
 
   /** Puts a term that rests on accepted disks above any that an absent controller remembers. */
   private static final int ACCEPTED_DISKS_TERM_STEP = 1000;
 
-  private enum Phase {
-    WAITING,
-    PRE_VOTE,
-    VOTE
-  }
+  /** One request to all voters, and the grants so far. */
+  private record Ballot(long nonce, int toleratedRollbacks, Map<Integer, ReplicaStatus> grants) {}
 
   private final Replica replica;
   private final Transitions transitions;
   private final BooleanSupplier installingSnapshot;
-  private final Map<Integer, ReplicaStatus> grants = new HashMap<>();
-  private Map<Integer, ReplicaStatus> preVotes = Map.of();
-  private Phase phase = Phase.WAITING;
-  private int toleratedRollbacks;
+  private @Nullable Ballot preVote;
 
-  private long nonce;
+  /** It stays open for its whole term, since slow disks can delay votes beyond any timeout. */
+  private @Nullable Ballot election;
+
+  /** The pre-votes that started {@link #election}. */
+  private Map<Integer, ReplicaStatus> preVotes = Map.of();
+
+  private int electionCount;
+  private long leaderExpectedUntilNanos;
   private long preVoteStartNanos;
   private long timerNumber;
+  private boolean closed;
 
   CandidateRole(Replica replica, Transitions transitions, BooleanSupplier installingSnapshot) {
     this.replica = replica;
     this.transitions = transitions;
     this.installingSnapshot = installingSnapshot;
-    toleratedRollbacks = replica.options().toleratedRollbacks();
+    leaderExpectedUntilNanos = replica.getNanos();
   }
 
-  /**
-   * Returns how long the candidate and the voters of {@code term} wait for its leader. The timeout
-   * grows with the terms since the last entry, which elected none, until it covers the syncs of the
-   * votes on slow disks.
-   */
-  static long getVoteTimeoutNanos(long term, LocalLog log) {
-    return RETRY_NANOS * (1 + Math.clamp(term - log.getLastTerm(), 1, MAX_BACKOFF_FACTOR));
-  }
-
-  /** Abandons any round, and starts the next after {@code delayNanos} plus a delay by rank. */
+  /** Abandons any pre-vote, and starts the next after {@code delayNanos} plus a delay by rank. */
   void postpone(long delayNanos) {
-    phase = Phase.WAITING;
+    preVote = null;
     startTimer(delayNanos);
+  }
+
+  /** Gives the candidate of this controller's vote, which has just become durable, time to win. */
+  void awaitWinner() {
+    leaderExpectedUntilNanos = replica.getNanos() + RETRY_NANOS;
+    postpone(RETRY_NANOS * Math.max(2, 1 + electionCount));
   }
 
   /**
@@ -77,12 +77,9 @@ final class CandidateRole implements Role {
    * the one with the newest log and lowest id give way.
    */
   boolean yieldTo(int candidateId, boolean hasNewerLog) {
-    if (phase == Phase.VOTE) {
-      return true;
-    }
+
     // A round that has not succeeded by now must not block a candidate that can win.
-    boolean competing =
-        phase == Phase.PRE_VOTE && replica.getNanos() - preVoteStartNanos < RETRY_NANOS / 2;
+    boolean competing = preVote != null && replica.getNanos() - preVoteStartNanos < RETRY_NANOS / 2;
     if (competing && !hasNewerLog && candidateId > replica.getLocalId()) {
       return false;
     }
@@ -95,12 +92,14 @@ final class CandidateRole implements Role {
     if (!canCampaign()) {
       return;
     }
-    preVotes = phase == Phase.PRE_VOTE ? Map.copyOf(grants) : Map.of();
-    phase = Phase.VOTE;
-    grants.clear();
-    nonce = replica.random().nextLong();
+    int toleratedRollbacks =
+        preVote == null ? replica.options().toleratedRollbacks() : preVote.toleratedRollbacks();
+    preVotes = preVote == null ? Map.of() : preVote.grants();
+    Ballot ballot = createBallot(toleratedRollbacks);
+    election = ballot;
+    electionCount = Math.min(electionCount + 1, MAX_BACKOFF_FACTOR);
+    postpone(RETRY_NANOS);
     LocalLog log = replica.log();
-    startTimer(getVoteTimeoutNanos(log.getCurrentTerm() + 1, log));
     int termStep = toleratedRollbacks == QuorumRules.TRUST_ALL_DISKS ? ACCEPTED_DISKS_TERM_STEP : 1;
     log.saveVote(
         new Vote(
@@ -108,11 +107,11 @@ final class CandidateRole implements Role {
             replica.getLocalId(),
             replica.confirmation().getIncarnation()));
     LOGGER.info("Starting the election of term {}", log.getCurrentTerm());
-requestVotes();
-    long electionNonce = nonce;
+    requestVotes(ballot, false);
     log.runWhenDurable(() -> {
-      if (phase == Phase.VOTE && nonce == electionNonce) {
-        countGrant(replica.getLocalId(), replica.confirmation().getStatus());
+      if (ballot.equals(election)) {
+        awaitWinner();
+        countVote(ballot, replica.getLocalId(), replica.confirmation().getStatus());
       }
     });
   }
@@ -122,8 +121,13 @@ requestVotes();
 
   /** Counts a reply; a pre-vote may come from a controller in an earlier term. */
   void countReply(int senderId, VoteReply reply) {
-    if (phase != Phase.WAITING && reply.getNonce() == nonce && reply.getGranted()) {
-      countGrant(senderId, reply.getStatus());
+    if (!reply.getGranted()) {
+      return;
+    }
+    if (preVote != null && reply.getNonce() == preVote.nonce()) {
+      countPreVote(preVote, senderId, reply.getStatus());
+    } else if (election != null && reply.getNonce() == election.nonce()) {
+      countVote(election, senderId, reply.getStatus());
     }
   }
 
@@ -132,9 +136,10 @@ requestVotes();
     return 0;
   }
 
+  /** An election is not disturbed while this controller's vote is on its way. */
   @Override
   public boolean hasWorkingLeader() {
-    return false;
+    return !replica.log().isVoteDurable() || replica.getNanos() < leaderExpectedUntilNanos;
   }
 
   @Override
@@ -160,8 +165,9 @@ requestVotes();
 
   @Override
   public void close() {
-    phase = Phase.WAITING;
-    timerNumber++;
+    closed = true;
+    preVote = null;
+    election = null;
   }
 
   private void startTimer(long delayNanos) {
@@ -178,7 +184,7 @@ requestVotes();
         .schedule(
             delayNanos + rank * STAGGER_NANOS + jitterNanos,
             () -> {
-              if (timerNumber == startedTimerNumber) {
+              if (!closed && timerNumber == startedTimerNumber) {
                 startPreVote();
               }
             });
@@ -186,18 +192,18 @@ requestVotes();
 
   private void startPreVote() {
     postpone(RETRY_NANOS);
-    if (canCampaign()
+    if (!hasWorkingLeader()
+        && canCampaign()
         && getVoters().hasCount(replica.health()::isAlive, QuorumRules::getMajority)) {
-      phase = Phase.PRE_VOTE;
       preVoteStartNanos = replica.getNanos();
-      grants.clear();
-      nonce = replica.random().nextLong();
-      toleratedRollbacks =
-          replica.confirmation().areDisksAccepted()
-              ? QuorumRules.TRUST_ALL_DISKS
-              : replica.options().toleratedRollbacks();
-      requestVotes();
-      countGrant(replica.getLocalId(), replica.confirmation().getStatus());
+      Ballot ballot =
+          createBallot(
+              replica.confirmation().areDisksAccepted()
+                  ? QuorumRules.TRUST_ALL_DISKS
+                  : replica.options().toleratedRollbacks());
+      preVote = ballot;
+      requestVotes(ballot, true);
+      countPreVote(ballot, replica.getLocalId(), replica.confirmation().getStatus());
     }
   }
 
@@ -212,32 +218,45 @@ requestVotes();
         && (getVoters().contains(replica.getLocalId()) || removalPending);
   }
 
-  private void requestVotes() {
+  private Ballot createBallot(int toleratedRollbacks) {
+    return new Ballot(replica.random().nextLong(), toleratedRollbacks, new HashMap<>());
+  }
+
+  private void requestVotes(Ballot ballot, boolean isPreVote) {
     replica.sendToAll(
         replica.configurations().getNewest().voterIds(),
         replica
             .createMessage()
             .setVoteRequest(
                 VoteRequest.newBuilder()
-                    .setPreVote(phase == Phase.PRE_VOTE)
-                    .setNonce(nonce)
+                    .setPreVote(isPreVote)
+                    .setNonce(ballot.nonce())
                     .setIncarnation(replica.confirmation().getIncarnation())
                     .setLastIndex(replica.log().getLastIndex())
                     .setLastTerm(replica.log().getLastTerm())));
   }
 
-  private void countGrant(int voterId, ReplicaStatus status) {
-    grants.put(voterId, status);
-    // A leader's own vote must be durable, even if the others suffice.
-    if (!grants.containsKey(replica.getLocalId())
-        || !getVoters().isQuorum(this::getParticipation, toleratedRollbacks)) {
-      return;
-    }
-    if (phase == Phase.PRE_VOTE) {
+  private void countPreVote(Ballot ballot, int voterId, ReplicaStatus status) {
+    ballot.grants().put(voterId, status);
+    if (hasQuorum(ballot, ballot.grants())) {
       startElection();
-    } else {
-      transitions.becomeLeader(toleratedRollbacks);
     }
+  }
+
+  private void countVote(Ballot ballot, int voterId, ReplicaStatus status) {
+    ballot.grants().put(voterId, status);
+    if (hasQuorum(ballot, preVotes)) {
+      transitions.becomeLeader(ballot.toleratedRollbacks());
+    }
+  }
+
+  /** A leader's own vote must be durable, even if the others suffice. */
+  private boolean hasQuorum(Ballot ballot, Map<Integer, ReplicaStatus> earlierGrants) {
+    return ballot.grants().containsKey(replica.getLocalId())
+        && getVoters()
+            .isQuorum(
+                id -> getParticipation(ballot.grants().get(id), earlierGrants.get(id)),
+                ballot.toleratedRollbacks());
   }
 
   /**
@@ -245,14 +264,14 @@ requestVotes();
    * its pre-vote proves. Otherwise it could complete a quorum with a vote that predates an
    * acknowledgement it has forgotten.
    */
-  private Participation getParticipation(int voterId) {
-    ReplicaStatus status = grants.get(voterId);
+  private static Participation getParticipation(
+      @Nullable ReplicaStatus status, @Nullable ReplicaStatus earlierStatus) {
     if (status == null) {
       return Participation.ABSENT;
     }
-    ReplicaStatus preVote = preVotes.getOrDefault(voterId, ReplicaStatus.getDefaultInstance());
-    boolean bootedBefore = preVote.getIncarnation() == status.getIncarnation();
-    return phase == Phase.PRE_VOTE || status.getConfirmed() || bootedBefore
+    boolean bootedBefore =
+        earlierStatus != null && earlierStatus.getIncarnation() == status.getIncarnation();
+    return status.getConfirmed() || bootedBefore
         ? Confirmation.getParticipation(status)
         : Participation.ABSENT;
   }

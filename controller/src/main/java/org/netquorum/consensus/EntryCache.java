@@ -14,7 +14,7 @@ final class EntryCache {
   static final int ENTRY_OVERHEAD_BYTES = 80;
 
   private final ByteQueue payloads = new ByteQueue();
- private long[] terms = new long[64];
+  private long[] terms = new long[64];
   private long[] startOffsets = new long[64];
   private long firstIndex = 1;
   private long nextIndex = 1;
@@ -61,7 +61,7 @@ final class EntryCache {
       return Long.MAX_VALUE;
     }
     long entryCount = Math.max(0, nextIndex - index - 1);
- return endOffset - getStartOffset(index + 1) + entryCount * ENTRY_OVERHEAD_BYTES;
+    return endOffset - getStartOffset(index + 1) + entryCount * ENTRY_OVERHEAD_BYTES;
   }
 
   void append(LogEntry entry) {

@@ -34,6 +34,10 @@ final class FollowerRole implements Role {
   private final Pacer proposalPacer;
   private ByteString confirmedIds = ByteString.EMPTY;
   private boolean leaderOverloaded;
+
+  /** Whether the failure detector reported the leader as alive when the last append arrived. */
+  private boolean leaderWasAlive;
+
   private boolean divergenceReported;
 
   /** The controller that takes this one's acknowledgements; the local id for a relay. */
@@ -63,6 +67,7 @@ final class FollowerRole implements Role {
   /** Handles an append; a relay forwards {@code encoded}, the whole message, unchanged. */
   void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     lastContactNanos = replica.getNanos();
+    leaderWasAlive = replica.health().isAlive(leaderId);
     leaderOverloaded = append.getOverloaded();
     confirmedIds = append.getConfirmedIds();
     followPlan(append, encoded);
@@ -165,10 +170,11 @@ final class FollowerRole implements Role {
     proposalPacer.close();
   }
 
+  /** An append refutes an earlier report of death: the detector may not have reconnected yet. */
   private long getTimeoutNanos() {
-    return replica.health().isAlive(leaderId)
-        ? Timing.ELECTION_TIMEOUT_NANOS
-        : Timing.DEAD_LEADER_TIMEOUT_NANOS;
+    return leaderWasAlive && !replica.health().isAlive(leaderId)
+        ? Timing.DEAD_LEADER_TIMEOUT_NANOS
+        : Timing.ELECTION_TIMEOUT_NANOS;
   }
 
   private void followPlan(Append append, byte[] encoded) {

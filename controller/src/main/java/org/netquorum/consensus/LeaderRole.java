@@ -1,7 +1,5 @@
 package org.netquorum.consensus;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,12 +17,14 @@ import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.quorum.Participation;
 import org.netquorum.quorum.QuorumRules;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader of a term: it orders proposals in paced batches and counts acknowledgements. */
 final class LeaderRole implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRole.class);
 
-/** Bounds the replies that wait for a write quorum which is not available. */
+  /** Bounds the replies that wait for a write quorum which is not available. */
   private static final long MAX_INVISIBLE_ENTRIES = 200_000;
 
   private final Replica replica;
@@ -145,8 +145,9 @@ final class LeaderRole implements Role {
     if (timeoutsEnabled
         && nowNanos - electedNanos >= Timing.QUORUM_TIMEOUT_NANOS
         && !newest.voters().isQuorum(this::getRecentParticipation, toleratedRollbacks)) {
-LOGGER.warn("Stepping down in term {}: no quorum has answered", replica.log().getCurrentTerm());
- transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
+      LOGGER.warn(
+          "Stepping down in term {}: no quorum has answered", replica.log().getCurrentTerm());
+      transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
       return;
     }
     advanceChanges();

@@ -27,6 +27,12 @@ final class QuorumReader {
   /** A round costs two messages per replica, so wide rounds are spaced further apart. */
   private static final long INTERVAL_PER_REPLICA_NANOS = 200_000;
 
+  /** Replicas asked beyond R, so that the slowest replies are not awaited. */
+  private static final int SPARE_REPLICA_COUNT = 2;
+
+  /** A spare that is this much further away than the last of the R nearest would never be first. */
+  private static final long SPARE_MARGIN_NANOS = 3 * Timing.MILLISECOND;
+
   private static final int MAX_PENDING_READS = 100_000;
 
   private record WaitingRead(ReadRound.Read read, int stateClass, Map<Long, Long> indexByTerm) {}
@@ -150,9 +156,16 @@ final class QuorumReader {
       scheduleRetry(round, RETRY_NANOS);
     } else {
       candidateIds.sort(Comparator.comparingLong(id -> roundTripNanos[id]));
-      List<Integer> nearestIds = candidateIds.subList(0, round.getReadQuorum());
-      askReplicas(round, nearestIds);
-      scheduleRetry(round, roundTripNanos[nearestIds.getLast()] * 3 / 2 + WIDEN_MARGIN_NANOS);
+      int readQuorum = round.getReadQuorum();
+      long expectedNanos = roundTripNanos[candidateIds.get(readQuorum - 1)];
+      int spareCount = readQuorum == 1 || replica.isShortOfCpu() ? 0 : SPARE_REPLICA_COUNT;
+      askReplicas(
+          round,
+          candidateIds.stream()
+              .filter(id -> roundTripNanos[id] <= expectedNanos + SPARE_MARGIN_NANOS)
+              .limit(readQuorum + spareCount)
+              .toList());
+      scheduleRetry(round, expectedNanos * 3 / 2 + WIDEN_MARGIN_NANOS);
     }
   }
 

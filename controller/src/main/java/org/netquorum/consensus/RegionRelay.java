@@ -53,7 +53,10 @@ final class RegionRelay {
     }
   }
 
-  /** Queues {@code ack}; a batch waits for the slowest member for at most one batch interval. */
+  /**
+   * Queues {@code ack}; a batch waits for the slowest member for a third of the batch interval, or
+   * all of it on a host that is short of CPU.
+   */
   void addAck(Ack ack) {
     pendingAcks.put(ack.getControllerId(), ack);
     if (pendingAcks.size() >= route.ackCount()) {
@@ -63,7 +66,7 @@ final class RegionRelay {
       replica
           .scheduler()
           .schedule(
-              replica.getBatchIntervalNanos(),
+              replica.getBatchIntervalNanos() / (replica.isShortOfCpu() ? 1 : 3),
               () -> {
                 if (batchNumber == timedBatchNumber) {
                   sendAcks();

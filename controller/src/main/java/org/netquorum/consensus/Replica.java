@@ -61,6 +61,11 @@ record Replica(
         configurations.getNewest().getMemberCount(), scheduler.getLagNanos());
   }
 
+  /** Returns whether messages that only save latency should be omitted. */
+  boolean isShortOfCpu() {
+    return scheduler.getLagNanos() > 0;
+  }
+
   Configuration getAppliedConfiguration() {
     return configurations.getAt(frontiers.getAppliedIndex());
   }

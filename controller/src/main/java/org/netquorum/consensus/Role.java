@@ -20,7 +20,7 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   /** Returns the leader's id, or 0. */
   int getLeaderId();
 
-  /** Returns whether a pre-vote must be refused because the leader works. */
+  /** Returns whether a pre-vote must be refused because a leader works or is being elected. */
   boolean hasWorkingLeader();
 
   ReplicatedLog.Admission propose(Command command);

@@ -48,7 +48,7 @@ final class RoleManager implements Role.Transitions {
     }
     LocalLog log = replica.log();
     if (message.getTerm() > log.getCurrentTerm()) {
-      becomeCandidate(CandidateRole.getVoteTimeoutNanos(message.getTerm(), log));
+      becomeCandidate(2 * CandidateRole.RETRY_NANOS);
       log.saveVote(new Vote(message.getTerm(), 0, 0));
     }
     if (message.hasVoteReply() && role instanceof CandidateRole candidate) {
@@ -125,9 +125,12 @@ final class RoleManager implements Role.Transitions {
     boolean available = log.getVote().candidateId() == 0 || log.getVote().equals(vote);
     if (available && compareWithLocalLog(request) >= 0 && role instanceof CandidateRole candidate) {
       log.saveVote(vote);
-      candidate.postpone(CandidateRole.getVoteTimeoutNanos(vote.term(), log));
+      candidate.postpone(CandidateRole.RETRY_NANOS);
       PeerMessage.Builder reply = createVoteReply(request, true);
-      log.runWhenDurable(() -> replica.send(candidateId, reply));
+      log.runWhenDurable(() -> {
+        candidate.awaitWinner();
+        replica.send(candidateId, reply);
+      });
     }
   }
 

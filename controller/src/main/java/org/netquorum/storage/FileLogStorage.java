@@ -38,6 +38,9 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileLogStorage.class);
   private static final int SEGMENT_BYTES = 8 << 20;
 
+  /** A new segment stalls the log for several fsyncs, so the replicas' sizes differ. */
+  private static final int SEGMENT_STAGGER_BYTES = 32 << 10;
+
   private final DataDirectory directory;
   private final String clusterId;
   private final int controllerId;
@@ -82,7 +85,12 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   public static FileLogStorage open(
       Path dataDirectory, String clusterId, int controllerId, Executor logThread)
       throws IOException {
-    return open(dataDirectory, clusterId, controllerId, logThread, SEGMENT_BYTES);
+    return open(
+        dataDirectory,
+        clusterId,
+        controllerId,
+        logThread,
+        SEGMENT_BYTES + controllerId * SEGMENT_STAGGER_BYTES);
   }
 
   static FileLogStorage open(

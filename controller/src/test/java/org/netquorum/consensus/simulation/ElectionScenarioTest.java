@@ -115,6 +115,48 @@ class ElectionScenarioTest {
   }
 
   @Test
+  void oneElectionSucceedsWhenAMajorityOfDisksIsSlowerThanTheElectionTimeout() {
+    Scenario scenario = new Scenario(5);
+    long term = scenario.getStatus(1).term();
+    List.of(3, 4, 5).forEach(id -> scenario.getController(id).degradeDisk(3000, 0));
+    scenario.getController(1).crash();
+    int leaderId = scenario.awaitLeader(List.of(2, 3, 4, 5));
+    scenario.runFor(10_000);
+    scenario.write(leaderId);
+    assertEquals(term + 1, scenario.getStatus(leaderId).term());
+  }
+
+  @Test
+  void leaderOutlastsAPauseWhileTheFailureDetectorsHaveNotReconnected() {
+    Scenario scenario = new Scenario(ClusterSettings.create(5));
+    long term = scenario.getStatus(1).term();
+    // The detectors last saw controller 1 paused, while its appends arrive again.
+    scenario.getController(1).pause();
+    scenario.runFor(1);
+    scenario.getController(1).getThread().resume();
+    scenario.runTraffic(1, 2, 200);
+    scenario.getController(1).getThread().pause();
+    scenario.runFor(300);
+    scenario.getController(1).start();
+    scenario.write(2);
+    assertEquals(term, scenario.getStatus(2).term());
+  }
+
+  @Test
+  void oneElectionFollowsAnEvenSplitWhoseConnectionsReturnOneByOne() {
+    Scenario scenario = new Scenario(ClusterSettings.createReference());
+    for (int split = 0; split < 5; split++) {
+      scenario.network.partition(SimulatedCluster.listIds(1, 24));
+      scenario.runFor(1500);
+      long term = scenario.getStatus(1).term();
+      scenario.network.healGradually(2250);
+      scenario.runFor(3000);
+      scenario.write(48);
+      assertEquals(term + 1, scenario.getStatus(48).term());
+    }
+  }
+
+  @Test
   void remaining25KeepCommittingAfter23Die() {
     Scenario scenario = new Scenario(ClusterSettings.createReference());
     SimulatedCluster.listIds(1, 23).forEach(id -> scenario.getController(id).crash());

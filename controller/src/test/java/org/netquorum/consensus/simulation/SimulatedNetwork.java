@@ -70,6 +70,21 @@ public final class SimulatedNetwork {
     partition(List.of());
   }
 
+  /**
+   * Heals as TCP does: each cut pair reconnects after its own random delay, and its failure
+   * detectors, which use another connection, after another.
+   */
+  public void healGradually(long maxDelayMillis) {
+    for (int firstId = 1; firstId < blocked.length; firstId++) {
+      for (int secondId = 1; secondId < firstId; secondId++) {
+        if (blocked[firstId][secondId]) {
+          setPairLater(blocked, firstId, secondId, false, maxDelayMillis);
+          setPairLater(alive, firstId, secondId, true, maxDelayMillis);
+        }
+      }
+    }
+  }
+
   /** Hands {@code message} to the receiver now, whatever the conditions. */
   public void deliver(int senderId, int receiverId, PeerMessage message) {
     cluster.getController(receiverId).receive(senderId, message.toByteArray());
@@ -128,6 +143,18 @@ public final class SimulatedNetwork {
     long[] arrivals = lastArrivalNanos[senderId];
     arrivals[receiverId] = Math.max(arrivals[receiverId], nowNanos + delayNanos);
     cluster.getEvents().schedule(arrivals[receiverId] - nowNanos, delivery);
+  }
+
+  private void setPairLater(
+      boolean[][] flags, int firstId, int secondId, boolean value, long maxDelayMillis) {
+    cluster
+        .getEvents()
+        .schedule(
+            cluster.getRandom().nextLong(maxDelayMillis * EventQueue.MILLISECOND),
+            () -> {
+              flags[firstId][secondId] = value;
+              flags[secondId][firstId] = value;
+            });
   }
 
   /** The regions lie on a line. */
