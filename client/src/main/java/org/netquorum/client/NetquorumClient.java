@@ -39,6 +39,8 @@ import org.netquorum.api.Quorums;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
@@ -188,6 +190,16 @@ public final class NetquorumClient implements AutoCloseable {
 
   public LoadTopologyResponse loadTopology(Topology request) {
     return await(loadTopologyAsync(request));
+  }
+
+  /** Removes a link; its reservations are rerouted or become {@code DOWN}. */
+  public LoadTopologyResponse removeLink(RemoveLinkRequest request) {
+    return await(callForValue(InventoryServiceGrpc.getRemoveLinkMethod(), request));
+  }
+
+  /** Removes a switch and its links. */
+  public LoadTopologyResponse removeSwitch(RemoveSwitchRequest request) {
+    return await(callForValue(InventoryServiceGrpc.getRemoveSwitchMethod(), request));
   }
 
   /** Reads all switches and links. */

@@ -1,8 +1,10 @@
 package org.netquorum.consensus;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.model.StateClass;
 
 /**
  * An upper bound on the index of the newest entry that touches each key. Hash collisions and
@@ -38,6 +40,10 @@ final class KeyIndex implements EntryObserver {
       long key = command.getKeys(position);
       if (key == ReplicatedLog.ALL_KEYS) {
         allKeysIndex[stateClass] = index;
+        if (stateClass == StrongClasses.getOrdinal(StateClass.RESERVATION)) {
+          // An inventory change may remove the switch whose owner is read.
+          Arrays.fill(allKeysIndex, index);
+        }
       } else {
         indexByBucket[stateClass][getBucket(key)] = index;
       }

@@ -1,15 +1,19 @@
 package org.netquorum.model;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * An immutable version of the switches and links.
  *
- * <p>Indexes are dense and never change, since the inventory only grows. Link {@code i} has the
- * directed links {@code 2i} (source to target) and {@code 2i + 1}; {@code d ^ 1} reverses {@code
- * d}. A directed link also identifies the port on which it leaves its source switch.
+ * <p>Indexes are dense and never change: a removed switch or link keeps its index, and gets it back
+ * when it is added again. Link {@code i} has the directed links {@code 2i} (source to target) and
+ * {@code 2i + 1}; {@code d ^ 1} reverses {@code d}. A directed link also identifies the port on
+ * which it leaves its source switch.
  */
 public final class Inventory {
   public static final Inventory EMPTY =
@@ -26,6 +30,9 @@ public final class Inventory {
   private final int[] delaysMicros;
   private final Object2IntOpenHashMap<String> indexById;
   private final Long2IntOpenHashMap indexByDpid;
+  private final BitSet removedSwitches;
+  private final BitSet removedLinks;
+  private final int[][] allOutgoingLinks;
   private final int[][] outgoingLinks;
   private final EncodedIds encodedIds;
 
@@ -40,7 +47,30 @@ public final class Inventory {
       int[] ports,
       long[] capacitiesMbps,
       int[] delaysMicros) {
+    this(
+        revision,
+        switches,
+        sources,
+        ports,
+        capacitiesMbps,
+        delaysMicros,
+        new BitSet(),
+        new BitSet());
+  }
+
+  /** {@code removedLinks} is indexed by link, and includes all links of {@code removedSwitches}. */
+  public Inventory(
+      long revision,
+      List<Switch> switches,
+      int[] sources,
+      int[] ports,
+      long[] capacitiesMbps,
+      int[] delaysMicros,
+      BitSet removedSwitches,
+      BitSet removedLinks) {
     this.revision = revision;
+    this.removedSwitches = removedSwitches;
+    this.removedLinks = removedLinks;
     this.switches = List.copyOf(switches);
     this.sources = sources;
     this.ports = ports;
@@ -53,14 +83,27 @@ public final class Inventory {
     for (int source : sources) {
       degrees[source]++;
     }
-    outgoingLinks = new int[switches.size()][];
+    allOutgoingLinks = new int[switches.size()][];
     for (int index = 0; index < switches.size(); index++) {
-      indexById.put(switches.get(index).id(), index);
+      if (!removedSwitches.get(index)) {
+        indexById.put(switches.get(index).id(), index);
+      }
       indexByDpid.put(switches.get(index).dpid(), index);
-      outgoingLinks[index] = new int[degrees[index]];
+      allOutgoingLinks[index] = new int[degrees[index]];
     }
     for (int link = sources.length - 1; link >= 0; link--) {
-      outgoingLinks[sources[link]][--degrees[sources[link]]] = link;
+      allOutgoingLinks[sources[link]][--degrees[sources[link]]] = link;
+    }
+    outgoingLinks = allOutgoingLinks.clone();
+    for (int link = 0; link < sources.length; link++) {
+      int source = sources[link];
+      if (removedLinks.get(link >> 1)
+          && outgoingLinks[source].length == allOutgoingLinks[source].length) {
+        outgoingLinks[source] =
+            Arrays.stream(allOutgoingLinks[source])
+                .filter(other -> !removedLinks.get(other >> 1))
+                .toArray();
+      }
     }
   }
 
@@ -69,12 +112,30 @@ public final class Inventory {
     return revision;
   }
 
+  /** Returns the bound of the switch indexes, which includes removed switches. */
   public int getSwitchCount() {
     return switches.size();
   }
 
+  /** Returns the bound of the directed links, which includes removed links. */
   public int getDirectedLinkCount() {
     return sources.length;
+  }
+
+  public int getPresentSwitchCount() {
+    return switches.size() - removedSwitches.cardinality();
+  }
+
+  public int getPresentLinkCount() {
+    return sources.length / 2 - removedLinks.cardinality();
+  }
+
+  public boolean isSwitchRemoved(int switchIndex) {
+    return removedSwitches.get(switchIndex);
+  }
+
+  public boolean isLinkRemoved(int directedLink) {
+    return removedLinks.get(directedLink >> 1);
   }
 
   public Switch getSwitch(int switchIndex) {
@@ -85,12 +146,12 @@ public final class Inventory {
     return encodedIds;
   }
 
-  /** Returns the switch index, or -1. */
+  /** Returns the index of the switch that is not removed, or -1. */
   public int findSwitch(String id) {
     return indexById.getOrDefault(id, -1);
   }
 
-  /** Returns the switch index, or -1. */
+  /** Returns the switch index, or -1. It finds a removed switch, whose rules must be deleted. */
   public int findSwitchByDpid(long dpid) {
     return indexByDpid.getOrDefault(dpid, -1);
   }
@@ -110,6 +171,20 @@ public final class Inventory {
    */
   public int[] getOutgoingLinks(int switchIndex) {
     return outgoingLinks[switchIndex];
+  }
+
+  /** As {@link #getOutgoingLinks}, with the removed links, so that a link keeps its position. */
+  public int[] getAllOutgoingLinks(int switchIndex) {
+    return allOutgoingLinks[switchIndex];
+  }
+
+  /** Returns the removed directed links that left the switch on {@code port}. */
+  public int[] findRemovedLinks(int switchIndex, int port) {
+    return outgoingLinks[switchIndex].length == allOutgoingLinks[switchIndex].length
+        ? IntArrays.EMPTY_ARRAY
+        : Arrays.stream(allOutgoingLinks[switchIndex])
+            .filter(link -> ports[link] == port && isLinkRemoved(link))
+            .toArray();
   }
 
   public int getSource(int directedLink) {

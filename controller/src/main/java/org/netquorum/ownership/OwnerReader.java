@@ -47,24 +47,37 @@ public final class OwnerReader {
   private void readKnownSwitch(String switchId, CompletableFuture<Owner> reply) {
     int switchIndex = reservations.getInventory().findSwitch(switchId);
     if (switchIndex < 0) {
-      reply.completeExceptionally(
-          new NetquorumException(Reason.NOT_FOUND, "no switch has id \"" + switchId + "\""));
+      runWhenVisible(
+          reservations.getInventory().getRevision(),
+          reply,
+          () ->
+              reply.completeExceptionally(
+                  new NetquorumException(
+                      Reason.NOT_FOUND, "no switch has id \"" + switchId + "\"")));
       return;
     }
     readKey(
         StateClass.OWNERSHIP,
         OwnershipStateMachine.getKey(switchIndex),
         reply,
-        () -> replyWhenVisible(owners.getOwner(switchIndex), reply));
+        () -> {
+          if (reservations.getInventory().findSwitch(switchId) == switchIndex) {
+            Owner owner = owners.getOwner(switchIndex);
+            runWhenVisible(owner.index(), reply, () -> reply.complete(owner));
+          } else {
+            readOwner(switchId, reply); // The switch was removed.
+          }
+        });
   }
 
-  private void replyWhenVisible(Owner owner, CompletableFuture<Owner> reply) {
-    // The reply also reveals that the switch exists, which is reservation state.
+  private void runWhenVisible(
+      long ownershipIndex, CompletableFuture<Owner> reply, Runnable action) {
+    // The reply also reveals whether the switch exists, which is reservation state.
     long inventoryIndex = reservations.getInventory().getRevision();
     log.runWhenVisible(
         StateClass.RESERVATION,
         inventoryIndex,
-        () -> log.runWhenVisible(StateClass.OWNERSHIP, owner.index(), () -> reply.complete(owner)));
+        () -> log.runWhenVisible(StateClass.OWNERSHIP, ownershipIndex, action));
     if (!reply.isDone()) {
       scheduler.schedule(VISIBILITY_TIMEOUT_NANOS, () -> refuse(reply, "write"));
     }

@@ -3,6 +3,7 @@ package org.netquorum.reservation;
 import java.nio.charset.StandardCharsets;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Inventory;
 
 /** Checks of request fields. Each throws {@code INVALID_ARGUMENT} with the field and its value. */
 public final class Arguments {
@@ -42,5 +43,29 @@ public final class Arguments {
       }
     }
     return value;
+  }
+
+  /** Returns the index of the switch, or throws {@code NOT_FOUND}. */
+  public static int resolveSwitch(Inventory inventory, String id) {
+    int switchIndex = inventory.findSwitch(id);
+    if (switchIndex < 0) {
+      throw new NetquorumException(
+          Reason.NOT_FOUND, "switch \"" + id + "\" is not in the inventory");
+    }
+    return switchIndex;
+  }
+
+  /**
+   * Returns the directed link that leaves the switch on {@code port}, or throws {@code NOT_FOUND}.
+   */
+  public static int resolveLink(Inventory inventory, String switchId, int port) {
+    int link = inventory.findLink(resolveSwitch(inventory, switchId), port);
+    if (link < 0) {
+      throw new NetquorumException(
+          Reason.NOT_FOUND,
+          "port %s of switch \"%s\" has no link in the inventory"
+              .formatted(Integer.toUnsignedString(port), switchId));
+    }
+    return link;
   }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,8 @@ final class FailureScanner implements ReservationTable.Listener {
     Inventory inventory = state.getInventory();
     return hasLinkInState(path, LinkState.DOWN)
         || (inventory.getRevision() > path.revision()
-            && inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros());
+            && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
+                || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved)));
   }
 
   /**
@@ -111,7 +113,8 @@ final class FailureScanner implements ReservationTable.Listener {
 
   @Override
   public void onInventoryChanged(Inventory inventory) {
-    // A longer delay may break paths in any share, so the next scans must not be skipped.
+    // A longer delay or a removal may break paths in any share, so the next scans must not be
+    // skipped.
     needsScan = true;
     foundAffected = true;
   }
@@ -172,7 +175,9 @@ final class FailureScanner implements ReservationTable.Listener {
 
   private boolean isFailedAndReserved(LinkBookings bookings, int link) {
     LinkState linkState = linkStates.getState(link);
-    return (linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE)
+    return (linkState == LinkState.DOWN
+            || linkState == LinkState.UNREACHABLE
+            || bookings.getInventory().isLinkRemoved(link))
         && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 

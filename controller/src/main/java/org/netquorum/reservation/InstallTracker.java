@@ -114,7 +114,7 @@ final class InstallTracker implements ReservationTable.Listener {
   /** Returns whether the record is released and its ingress switch has failed or is unreachable. */
   private boolean isReleaseBlocked(ReservationRecord record) {
     return record.phase() == Phase.RELEASED
-        && Arrays.stream(state.getInventory().getOutgoingLinks(record.demand().source()))
+        && Arrays.stream(state.getInventory().getAllOutgoingLinks(record.demand().source()))
             .mapToObj(linkStates::getState)
             .allMatch(link -> link == LinkState.DOWN || link == LinkState.UNREACHABLE);
   }

@@ -1,48 +1,50 @@
 package org.netquorum.reservation;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.CommandListener;
-import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 
 /**
- * Applies one topology at a time to the inventory. The change is computed off the log thread and
- * proposed in chunks, so that a large topology delays neither heartbeats nor other writes.
+ * Applies one topology or removal at a time to the inventory. The change is computed off the log
+ * thread and proposed in chunks, so that a large topology delays neither heartbeats nor other
+ * writes.
  */
 public final class InventoryLoader implements CommandListener {
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final int MAX_NAMED_RESERVATIONS = 20;
+
   private static final int MAX_ATTEMPTS = 4;
   private static final long CHUNK_TIMEOUT_NANOS = 4_000_000_000L;
 
   private static final class Load {
-    final Topology topology;
+    final Function<Inventory, InventoryChange> computeChange;
     final CompletableFuture<Inventory> reply;
     ByteString data = ByteString.EMPTY;
+    boolean isRemoval;
     @Nullable InventoryChunk awaitedChunk;
     int attemptCount;
 
     /** Last chunks that the log accepted and the state machine has not applied. */
     int unresolvedCount;
 
-    Load(Topology topology, CompletableFuture<Inventory> reply) {
-      this.topology = topology;
+    Load(Function<Inventory, InventoryChange> computeChange, CompletableFuture<Inventory> reply) {
+      this.computeChange = computeChange;
       this.reply = reply;
     }
 
@@ -52,7 +54,7 @@ public final class InventoryLoader implements CommandListener {
               ? error
               : new NetquorumException(
                   Reason.OUTCOME_UNKNOWN,
-                  "the topology may have been applied; repeat the request ("
+                  "the inventory change may have been applied; repeat the request ("
                       + error.getMessage()
                       + ")"));
     }
@@ -79,13 +81,47 @@ public final class InventoryLoader implements CommandListener {
   }
 
   public void loadTopology(Topology topology, CompletableFuture<Inventory> reply) {
+    startLoad(base -> TopologyMerger.computeChange(base, topology), reply);
+  }
+
+  public void removeLink(String switchId, int port, CompletableFuture<Inventory> reply) {
+    startLoad(
+        base ->
+            InventoryChange.newBuilder()
+                .setBaseRevision(base.getRevision())
+                .addRemovedLinks(Arguments.resolveLink(base, switchId, port) / 2)
+                .build(),
+        reply);
+  }
+
+  /** Removes the switch and its links. */
+  public void removeSwitch(
+      String id, boolean releasesReservations, CompletableFuture<Inventory> reply) {
+    startLoad(
+        base -> {
+          int switchIndex = Arguments.resolveSwitch(base, id);
+          InventoryChange.Builder change =
+              InventoryChange.newBuilder()
+                  .setBaseRevision(base.getRevision())
+                  .addRemovedSwitches(switchIndex)
+                  .setReleasesReservations(releasesReservations);
+          Arrays.stream(base.getOutgoingLinks(switchIndex))
+              .forEach(link -> change.addRemovedLinks(link / 2));
+          return change.build();
+        },
+        reply);
+  }
+
+  private void startLoad(
+      Function<Inventory, InventoryChange> computeChange, CompletableFuture<Inventory> reply) {
     if (current != null && !current.reply.isDone()) {
       reply.completeExceptionally(
           new NetquorumException(
-              Reason.OVERLOADED, "this controller is loading another topology; retry later"));
+              Reason.OVERLOADED,
+              "this controller is applying another inventory change; retry later"));
       return;
     }
-    Load load = new Load(topology, reply);
+    Load load = new Load(computeChange, reply);
     current = load;
     reply.whenCompleteAsync((_, _) -> current = load.equals(current) ? null : current, scheduler);
     startAttempt(load);
@@ -106,13 +142,20 @@ public final class InventoryLoader implements CommandListener {
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
     log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
-    base.thenApplyAsync(
-            inventory -> TopologyMerger.computeChange(inventory, load.topology), backgroundPool)
+    base.thenApplyAsync(load.computeChange, backgroundPool)
         .whenCompleteAsync(
             (change, failure) -> {
               if (failure != null) {
-                load.fail(Objects.requireNonNullElse(failure.getCause(), failure));
-              } else if (change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
+                Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                // A refusal reveals the inventory that it was computed on.
+                log.runWhenVisible(
+                    base.isCompletedExceptionally() ? 0 : base.resultNow().getRevision(),
+                    () -> load.fail(cause));
+                return;
+              }
+              load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
+              if (!load.isRemoval
+                  && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
                 complete(load);
               } else {
                 load.data = change.toByteString();
@@ -134,9 +177,11 @@ public final class InventoryLoader implements CommandListener {
     load.awaitedChunk = chunk;
     // A change of delay alters the replies for all reservations on the link.
     long[] keys = chunk.getLast() ? new long[] {ReplicatedLog.ALL_KEYS} : new long[0];
-    if (log.propose(keys, Command.newBuilder().setInventoryChunk(chunk))
-            == ReplicatedLog.Admission.ACCEPTED
-        && chunk.getLast()) {
+    Command.Builder command =
+        load.isRemoval
+            ? Command.newBuilder().setRemovalChunk(chunk)
+            : Command.newBuilder().setInventoryChunk(chunk);
+    if (log.propose(keys, command) == ReplicatedLog.Admission.ACCEPTED && chunk.getLast()) {
       load.unresolvedCount++;
     }
     scheduler.schedule(
@@ -149,21 +194,18 @@ public final class InventoryLoader implements CommandListener {
   }
 
   @Override
-  public void onChunkApplied(long index, InventoryChunk chunk, Outcome outcome, int causeIndex) {
+  public void onChunkApplied(long index, InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
     Load load = current;
     if (load == null || !chunk.equals(load.awaitedChunk)) {
       return;
     }
     load.awaitedChunk = null;
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
-    if (outcome == Outcome.NO_CAPACITY || outcome == Outcome.MATCH_IN_USE) {
-      NetquorumException refusal =
-          outcome == Outcome.NO_CAPACITY
-              ? createOverbookingError(causeIndex)
-              : createEgressPortError(causeIndex);
-      log.runWhenVisible(index, () -> load.fail(refusal));
-    } else if (outcome != Outcome.APPLIED) {
+    if (refusal instanceof InventoryRefusal.Conflict) {
       scheduler.execute(() -> startAttempt(load));
+    } else if (refusal != null) {
+      NetquorumException error = InventoryErrors.createError(refusal, state);
+      log.runWhenVisible(index, () -> load.fail(error));
     } else if (chunk.getLast()) {
       complete(load);
     } else {
@@ -173,39 +215,11 @@ public final class InventoryLoader implements CommandListener {
 
   private void complete(Load load) {
     Inventory inventory = state.getInventory();
-    log.runWhenVisible(inventory.getRevision(), () -> load.reply.complete(inventory));
-  }
-
-  private NetquorumException createEgressPortError(int slot) {
-    ReservationRecord record = Objects.requireNonNull(state.getRecord(slot));
-    return new NetquorumException(
-        Reason.INVALID_ARGUMENT,
-        "a new link uses port %s of switch \"%s\", the match.egress_port of reservation \"%s\""
-            .formatted(
-                Integer.toUnsignedString(
-                    Objects.requireNonNull(record.demand().match()).egressPort()),
-                state.getInventory().getSwitch(record.demand().destination()).id(),
-                record.id()));
-  }
-
-  private NetquorumException createOverbookingError(int link) {
-    List<String> ids =
-        state.findRecords(_ -> false, other -> other == link).stream()
-            .map(record -> "\"" + record.id() + "\"")
-            .toList();
-    String named = ids.stream().limit(MAX_NAMED_RESERVATIONS).collect(Collectors.joining(", "));
-    String others =
-        ids.size() > MAX_NAMED_RESERVATIONS
-            ? " and " + (ids.size() - MAX_NAMED_RESERVATIONS) + " more"
-            : "";
-    return new NetquorumException(
-        Reason.NO_CAPACITY,
-        "capacity_mbps of the link "
-            + TopologyMerger.describeLink(state.getInventory(), link)
-            + " is less than the "
-            + state.getBookings().getBookedMbps(link)
-            + " Mbit/s booked by the reservations "
-            + named
-            + others);
+    Runnable reply = () -> load.reply.complete(inventory);
+    if (load.isRemoval) {
+      log.runWhenVisibleInBothClasses(inventory.getRevision(), reply);
+    } else {
+      log.runWhenVisible(inventory.getRevision(), reply);
+    }
   }
 }

@@ -128,7 +128,11 @@ final class PendingWrite {
   /** The refusal may be that of an earlier attempt, so the holder may have been released since. */
   private String describeMatchHolder(ReservationStateMachine state) {
     WriteRequest.Endpoints endpoints = Objects.requireNonNull(request.endpoints());
-    String holderId = state.findIdWithSameMatch(endpoints.resolve(state.getInventory()));
+    Inventory inventory = state.getInventory();
+    String holderId =
+        endpoints.isKnown(inventory)
+            ? state.findIdWithSameMatch(endpoints.resolve(inventory))
+            : null;
     return holderId == null ? "another reservation" : "reservation \"" + holderId + "\"";
   }
 

@@ -122,6 +122,11 @@ final class ReservationLog {
         });
   }
 
+  /** For removals, which decide which switch an ownership read finds for an id. */
+  void runWhenVisibleInBothClasses(long index, Runnable action) {
+    runWhenVisible(index, () -> log.runWhenVisible(StateClass.OWNERSHIP, index, action));
+  }
+
   void addLeaderListener(Runnable listener) {
     log.addListener(
         new ReplicatedLog.Listener() {

@@ -52,7 +52,7 @@ final class TopologyMerger {
   private void addNode(String prefix, Node node) {
     Arguments.checkName(prefix + "id", node.getId());
     Arguments.checkName(prefix + "region", node.getRegion());
-    int known = base.findSwitch(node.getId());
+    int known = findKnownSwitch(node);
     int index = known >= 0 ? known : switchCount++;
     if (listedSwitches.containsKey(node.getId())) {
       throw Arguments.createError(prefix + "id \"" + node.getId() + "\" is listed twice");
@@ -67,7 +67,13 @@ final class TopologyMerger {
               + node.getId()
               + "\", which cannot change");
     }
-    if (!listedDpids.add(node.getDpid()) || base.findSwitchByDpid(node.getDpid()) != known) {
+    int holder = base.findSwitchByDpid(node.getDpid());
+    if (known < 0 && holder >= 0 && base.isSwitchRemoved(holder)) {
+      throw Arguments.createError(
+          "%s belongs to the removed switch \"%s\"; use that id or another dpid"
+              .formatted(dpid, base.getSwitch(holder).id()));
+    }
+    if (!listedDpids.add(node.getDpid()) || holder != known) {
       throw Arguments.createError(
           dpid + " of switch \"" + node.getId() + "\" belongs to another switch");
     }
@@ -77,6 +83,15 @@ final class TopologyMerger {
         .addSwitchIds(node.getId())
         .addDpids(node.getDpid())
         .addRegions(node.getRegion());
+  }
+
+  /** A removed switch gets its index back, and with it its ownership epoch and label cursors. */
+  private int findKnownSwitch(Node node) {
+    int present = base.findSwitch(node.getId());
+    int holder = base.findSwitchByDpid(node.getDpid());
+    return present < 0 && holder >= 0 && base.getSwitch(holder).id().equals(node.getId())
+        ? holder
+        : present;
   }
 
   private void addLink(String prefix, Link link) {
@@ -89,6 +104,10 @@ final class TopologyMerger {
     Arguments.checkRange(prefix + "delay_us", link.getDelayUs(), 0, MAX_DELAY_MICROS);
     int forward = findKnownLink(source, link.getSourcePort());
     int reverse = findKnownLink(target, link.getTargetPort());
+    if (forward < 0 && reverse < 0) {
+      forward = findRemovedLink(source, target, link);
+      reverse = forward < 0 ? -1 : forward ^ 1;
+    }
     if (forward < 0 && reverse < 0) {
       change
           .addLinkIndexes(linkCount++)
@@ -110,7 +129,7 @@ final class TopologyMerger {
               + (forward >= 0 ? "source_port" : "target_port")
               + " belongs to the link "
               + describeLink(base, forward >= 0 ? forward : reverse)
-              + ", whose ends cannot change");
+              + "; remove that link first");
     }
     change.addCapacitiesMbps(link.getCapacityMbps()).addDelaysMicros((int) link.getDelayUs());
   }
@@ -128,6 +147,18 @@ final class TopologyMerger {
 
   private int findKnownLink(int switchIndex, int port) {
     return switchIndex < base.getSwitchCount() ? base.findLink(switchIndex, port) : -1;
+  }
+
+  private int findRemovedLink(int source, int target, Link link) {
+    if (source < base.getSwitchCount()) {
+      for (int removed : base.findRemovedLinks(source, link.getSourcePort())) {
+        if (base.getTarget(removed) == target
+            && base.getTargetPort(removed) == link.getTargetPort()) {
+          return removed;
+        }
+      }
+    }
+    return -1;
   }
 
   private int resolveEnd(String field, String id, int port) {

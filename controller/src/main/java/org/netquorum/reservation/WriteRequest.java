@@ -67,9 +67,7 @@ public record WriteRequest(
      * unbooked traffic, which an ingress rule of the next switch could select.
      */
     void checkEgressPort(Inventory inventory) {
-      if (match != null
-          && match.egressPort() != 0
-          && inventory.findLink(inventory.findSwitch(destination), match.egressPort()) >= 0) {
+      if (match != null && hasEgressOnLink(inventory)) {
         throw Arguments.createError(
             "match.egress_port %s must be an access port, but belongs to a link of switch \"%s\""
                 .formatted(Integer.toUnsignedString(match.egressPort()), destination));
@@ -85,8 +83,18 @@ public record WriteRequest(
           match);
     }
 
+    /**
+     * Returns false if {@code inventory} would refuse the endpoints, which a newer one may accept.
+     */
     boolean isKnown(Inventory inventory) {
-      return inventory.findSwitch(source) >= 0 && inventory.findSwitch(destination) >= 0;
+      return inventory.findSwitch(source) >= 0
+          && inventory.findSwitch(destination) >= 0
+          && !hasEgressOnLink(inventory);
+    }
+
+    private boolean hasEgressOnLink(Inventory inventory) {
+      return match != null
+          && inventory.findLink(inventory.findSwitch(destination), match.egressPort()) >= 0;
     }
 
     private static int resolveSwitch(Inventory inventory, String field, String id) {

@@ -53,7 +53,8 @@ final class GraphContraction {
     arcByNeighbor = new Int2IntOpenHashMap[parents.length];
     Arrays.setAll(arcByNeighbor, _ -> new Int2IntOpenHashMap(4));
     for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
-      if (inventory.getSource(link) != inventory.getTarget(link)) {
+      if (inventory.getSource(link) != inventory.getTarget(link)
+          && !inventory.isLinkRemoved(link)) {
         addAlternative(
             inventory.getSource(link), inventory.getTarget(link), link, SearchGraph.NO_ARC);
       }

@@ -10,7 +10,7 @@ final class SwitchSelection {
 
   void setSelected(Inventory inventory, int switchIndex, boolean selected) {
     switches.set(switchIndex, selected);
-    for (int link : inventory.getOutgoingLinks(switchIndex)) {
+    for (int link : inventory.getAllOutgoingLinks(switchIndex)) {
       incomingLinks.set(link ^ 1, selected);
     }
   }

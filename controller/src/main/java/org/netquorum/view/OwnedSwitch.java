@@ -88,7 +88,7 @@ final class OwnedSwitch {
 
   private int[] getLinks(Inventory inventory) {
     return index < inventory.getSwitchCount()
-        ? inventory.getOutgoingLinks(index)
+        ? inventory.getAllOutgoingLinks(index)
         : IntArrays.EMPTY_ARRAY;
   }
 

@@ -1,13 +1,29 @@
 package org.netquorum.view;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 import org.netquorum.model.Inventory;
 
-/** One message of a watch: the links at {@code positions} of a snapshot, stale ones included. */
-public record TopologyChange(TopologySnapshot snapshot, IntList positions, TopologyView otherFields)
-    implements ViewReply {
+/** One message of a watch: directed links with their states, stale and removed ones included. */
+public final class TopologyChange implements ViewReply {
+  private final TopologySnapshot snapshot;
+  private final int[] links;
+  private final byte[] codes;
+  private final TopologyView otherFields;
+
+  TopologyChange(TopologySnapshot snapshot, int[] links, byte[] codes, TopologyView otherFields) {
+    this.snapshot = snapshot;
+    this.links = links;
+    this.codes = codes;
+    this.otherFields = otherFields;
+  }
+
+  /** Packs what a watcher is told about a link into one byte. */
+  static byte computeCode(LinkStatus.State state, boolean damped) {
+    return (byte) (state.getNumber() << 1 | (damped ? 1 : 0));
+  }
+
   @Override
   public Inventory getInventory() {
     return snapshot.getInventory();
@@ -15,13 +31,14 @@ public record TopologyChange(TopologySnapshot snapshot, IntList positions, Topol
 
   @Override
   public int getLinkCount() {
-    return positions.size();
+    return links.length;
   }
 
   @Override
   public void writeLinks(LinkWriter writer) throws IOException {
-    for (int index = 0; index < positions.size(); index++) {
-      snapshot.writeLink(writer, positions.getInt(index));
+    for (int index = 0; index < links.length; index++) {
+      writer.writeStatus(
+          links[index], LinkStatus.State.forNumber(codes[index] >> 1), (codes[index] & 1) != 0);
     }
   }
 

@@ -31,8 +31,10 @@ public final class TopologySnapshot implements ViewReply {
   @Override
   public void writeLinks(LinkWriter writer) throws IOException {
     for (int position = 0; position < linkFlags.length; position++) {
-      if (PortFlags.getLinkState(linkFlags[position]) != LinkState.STALE) {
-        writeLink(writer, position);
+      byte flags = linkFlags[position];
+      if (PortFlags.getLinkState(flags) != LinkState.STALE) {
+        writer.writeStatus(
+            scope.links()[position], convertState(flags), (flags & PortFlags.DAMPED) != 0);
       }
     }
   }
@@ -51,15 +53,13 @@ public final class TopologySnapshot implements ViewReply {
     return label.checkAgeMillis();
   }
 
-  /** A link keeps its position when the inventory grows. */
-  byte getFlags(int position) {
-    return linkFlags[position];
+  /** Returns the directed link at each position. */
+  int[] getLinks() {
+    return scope.links();
   }
 
-  void writeLink(LinkWriter writer, int position) throws IOException {
-    byte flags = linkFlags[position];
-    writer.writeStatus(
-        scope.links()[position], convertState(flags), (flags & PortFlags.DAMPED) != 0);
+  byte getFlags(int position) {
+    return linkFlags[position];
   }
 
   static LinkStatus.State convertState(byte flags) {

@@ -56,7 +56,7 @@ final class TopologyTable implements LinkStateTable {
   private final AtomicLong changeCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private final AtomicIntegerArray recentFailedLinks = new AtomicIntegerArray(1 << 14);
-  private Inventory inventory = Inventory.EMPTY;
+  private volatile Inventory inventory = Inventory.EMPTY;
   private @Nullable Entry[] entries = new Entry[0];
 
   /**
@@ -118,7 +118,12 @@ final class TopologyTable implements LinkStateTable {
     for (int link = 0; link < current.length; link += 2) {
       int flags = getEndFlags(current[link]) | getEndFlags(current[link + 1]);
       LinkState state = PortFlags.getLinkState(flags);
-      count += state == LinkState.STALE || state == LinkState.UNREACHABLE ? 0 : 1;
+      count +=
+          state == LinkState.STALE
+                  || state == LinkState.UNREACHABLE
+                  || inventory.isLinkRemoved(link)
+              ? 0
+              : 1;
     }
     return count;
   }
@@ -266,7 +271,7 @@ final class TopologyTable implements LinkStateTable {
         entry != null && (slot != 0 || entry.isFresh())
             ? entry.report.getPorts()
             : ByteString.EMPTY;
-    int[] links = inventory.getOutgoingLinks(switchIndex);
+    int[] links = inventory.getAllOutgoingLinks(switchIndex);
     char[] current = ends;
     int comparableCount = Math.min(ports.size(), appliedPorts.size());
     boolean changed = false;

@@ -82,7 +82,10 @@ record ViewScope(
   private static ViewScope createRegionScope(Inventory inventory, String region) {
     BitSet members = new BitSet();
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
-      members.set(index, region.isEmpty() || region.equals(inventory.getSwitch(index).region()));
+      members.set(
+          index,
+          !inventory.isSwitchRemoved(index)
+              && (region.isEmpty() || region.equals(inventory.getSwitch(index).region())));
     }
     if (members.isEmpty() && !region.isEmpty()) {
       throw new NetquorumException(Reason.NOT_FOUND, "region \"" + region + "\" has no switch");
@@ -92,7 +95,7 @@ record ViewScope(
     for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
       boolean sourceInside = members.get(inventory.getSource(link));
       boolean targetInside = members.get(inventory.getTarget(link));
-      if (sourceInside || targetInside) {
+      if ((sourceInside || targetInside) && !inventory.isLinkRemoved(link)) {
         borderLinks.set(links.size(), sourceInside != targetInside);
         links.add(sourceInside ? link : link + 1);
       }

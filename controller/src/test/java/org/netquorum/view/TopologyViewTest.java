@@ -23,6 +23,8 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Three regions of three controllers; c1 owns s0 to s3, and c3, c6 and c9 are the relays. */
@@ -249,6 +251,34 @@ class TopologyViewTest {
     assertEquals(
         List.of(2), next.get().getLinksList().stream().map(SimulatedViews::getLink).toList());
     assertEquals(0, next.get().getLinksCount());
+  }
+
+  @Test
+  void watcherLearnsOfARemovedLinkAndOfItsReturn() {
+    TopologyDifference difference = new TopologyDifference();
+    Supplier<List<String>> next =
+        () ->
+            ViewReplies.toTopologyView(
+                    difference.buildMessage(
+                        cluster.awaitResult(
+                            cluster.getView(5).readLocalTopology(createRequest().build()))))
+                .getLinksList()
+                .stream()
+                .map(link -> SimulatedViews.getLink(link) + " " + link.getState())
+                .toList();
+    assertEquals(36, next.get().size());
+    Inventory removed =
+        InventoryChanges.applyChange(
+            cluster.inventories[5], InventoryChange.newBuilder().addRemovedLinks(3).build(), 100);
+    cluster.inventories[5] = removed;
+    toggleLink(4, 1);
+    assertEquals(List.of("3 REMOVED", "4 DOWN"), next.get());
+    assertEquals(35, cluster.readTopology(5, createRequest()).getLinksCount());
+    assertEquals(35, cluster.getView(5).getFreshLinkCount());
+    cluster.inventories[5] =
+        InventoryChanges.applyChange(
+            removed, InventoryChanges.computeChange(removed, cluster.inventories[1]), 101);
+    assertEquals(List.of("3 UP"), next.get());
   }
 
   @Test

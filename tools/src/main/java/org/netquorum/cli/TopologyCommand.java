@@ -8,11 +8,14 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "topology",
-    description = "Show which links are up; or convert, generate or load a topology file.",
+    description =
+        "Show which links are up; convert, generate or load a topology file; or remove a link or switch.",
     subcommands = {
       TopologyConvertCommand.class,
       TopologyGenerateCommand.class,
-      TopologyLoadCommand.class
+      TopologyLoadCommand.class,
+      TopologyRemoveCommands.RemoveLink.class,
+      TopologyRemoveCommands.RemoveSwitch.class
     })
 final class TopologyCommand extends ViewCommand<TopologyView> {
   @Override

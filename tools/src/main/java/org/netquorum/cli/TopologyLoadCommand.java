@@ -41,6 +41,10 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
 
   @Override
   void printResponse(LoadTopologyResponse response, PrintWriter output) {
+    printSize(response, output);
+  }
+
+  static void printSize(LoadTopologyResponse response, PrintWriter output) {
     output.printf(
         "the inventory has %d switches and %d links%n",
         response.getSwitchCount(), response.getLinkCount());

@@ -14,9 +14,7 @@ public interface CommandListener {
 
   default void onRestoreApplied(Restore restore) {}
 
-  /**
-   * {@code causeIndex} is the overbooked directed link for {@code NO_CAPACITY}, the slot of the
-   * record whose egress port a new link would use for {@code MATCH_IN_USE}, and otherwise -1.
-   */
-  default void onChunkApplied(long index, InventoryChunk chunk, Outcome outcome, int causeIndex) {}
+  /** {@code refusal} is null if the chunk took effect. */
+  default void onChunkApplied(
+      long index, InventoryChunk chunk, @Nullable InventoryRefusal refusal) {}
 }

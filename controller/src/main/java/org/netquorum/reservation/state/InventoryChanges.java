@@ -1,7 +1,10 @@
 package org.netquorum.reservation.state;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.netquorum.model.Inventory;
 import org.netquorum.reservation.wire.InventoryChange;
 
@@ -15,7 +18,12 @@ public final class InventoryChanges {
         InventoryChange.newBuilder().setBaseRevision(base.getRevision());
     for (int index = 0; index < target.getSwitchCount(); index++) {
       Inventory.Switch value = target.getSwitch(index);
-      if (index >= base.getSwitchCount() || !value.equals(base.getSwitch(index))) {
+      if (target.isSwitchRemoved(index) && !base.isSwitchRemoved(index)) {
+        change.addRemovedSwitches(index);
+      }
+      if (index >= base.getSwitchCount()
+          || !value.equals(base.getSwitch(index))
+          || (base.isSwitchRemoved(index) && !target.isSwitchRemoved(index))) {
         change
             .addSwitchIndexes(index)
             .addSwitchIds(value.id())
@@ -24,7 +32,11 @@ public final class InventoryChanges {
       }
     }
     for (int link = 0; link < target.getDirectedLinkCount(); link += 2) {
+      if (target.isLinkRemoved(link) && !base.isLinkRemoved(link)) {
+        change.addRemovedLinks(link / 2);
+      }
       if (link >= base.getDirectedLinkCount()
+          || (base.isLinkRemoved(link) && !target.isLinkRemoved(link))
           || base.getCapacityMbps(link) != target.getCapacityMbps(link)
           || base.getDelayMicros(link) != target.getDelayMicros(link)) {
         change
@@ -81,6 +93,31 @@ public final class InventoryChanges {
       capacitiesMbps[index] = change.getCapacitiesMbps(position);
       delaysMicros[index] = change.getDelaysMicros(position);
     }
-    return new Inventory(revision, switches, sources, ports, capacitiesMbps, delaysMicros);
+    return new Inventory(
+        revision,
+        switches,
+        sources,
+        ports,
+        capacitiesMbps,
+        delaysMicros,
+        computeRemoved(
+            base.getSwitchCount(),
+            base::isSwitchRemoved,
+            change.getSwitchIndexesList(),
+            change.getRemovedSwitchesList()),
+        computeRemoved(
+            base.getDirectedLinkCount() / 2,
+            index -> base.isLinkRemoved(2 * index),
+            change.getLinkIndexesList(),
+            change.getRemovedLinksList()));
+  }
+
+  private static BitSet computeRemoved(
+      int baseCount, IntPredicate wasRemoved, List<Integer> listed, List<Integer> removed) {
+    BitSet indexes = new BitSet();
+    IntStream.range(0, baseCount).filter(wasRemoved).forEach(indexes::set);
+    listed.forEach(indexes::clear);
+    removed.forEach(indexes::set);
+    return indexes;
   }
 }

@@ -37,6 +37,11 @@ final class LabelAllocator implements LabelPool {
     cursors = stored;
   }
 
+  /** Makes {@code scope} skip the labels that {@code previousScope} has allocated in this cycle. */
+  void continueAfter(int scope, int previousScope) {
+    cursors[scope] = Math.max(cursors[scope], cursors[previousScope]);
+  }
+
   @Override
   public boolean isExhausted(int scope) {
     return cursors[scope] >= labelCount && getLabelsInUse(scope).size() == labelCount;

@@ -14,7 +14,6 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -51,6 +50,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
         case RESTORE -> applyRestore(index, originId, command.getRestore());
         case RETIRE -> state.recordRules.applyRetirements(index, command.getRetire());
         case INVENTORY_CHUNK -> applyChunk(index, originId, command.getInventoryChunk());
+        case REMOVAL_CHUNK -> applyChunk(index, originId, command.getRemovalChunk());
         case KIND_NOT_SET ->
             throw new InvalidProtocolBufferException("the command kind is unknown");
       }
@@ -82,62 +82,21 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   private void applyChunk(long index, int originId, InventoryChunk chunk)
       throws InvalidProtocolBufferException {
     ByteString data = state.uploads.addChunk(chunk);
-    Outcome outcome = data == null ? Outcome.CONFLICT : Outcome.APPLIED;
-    int causeIndex = -1;
-    if (data != null && chunk.getLast()) {
-      InventoryChange change = InventoryChange.parseFrom(data);
-      if (change.getBaseRevision() == getInventory().getRevision()) {
-        Inventory inventory = InventoryChanges.applyChange(getInventory(), change, index);
-        causeIndex = findSlotWithEgressOnNewLink(inventory);
-        if (causeIndex >= 0) {
-          outcome = Outcome.MATCH_IN_USE;
-        } else {
-          causeIndex = changeInventory(inventory);
-          outcome = causeIndex < 0 ? Outcome.APPLIED : Outcome.NO_CAPACITY;
-        }
-      } else {
-        outcome = Outcome.CONFLICT;
-      }
-    }
+    InventoryRefusal refusal =
+        data == null
+            ? new InventoryRefusal.Conflict()
+            : chunk.getLast() ? applyChange(index, InventoryChange.parseFrom(data)) : null;
     if (originId == localId) {
-      for (CommandListener listener : commandListeners) {
-        listener.onChunkApplied(index, chunk, outcome, causeIndex);
-      }
+      commandListeners.forEach(listener -> listener.onChunkApplied(index, chunk, refusal));
     }
   }
 
-  /** Returns the slot of a record whose egress port belongs to a link that is added, or -1. */
-  private int findSlotWithEgressOnNewLink(Inventory inventory) {
-    int firstNewLink = getInventory().getDirectedLinkCount();
-    if (inventory.getDirectedLinkCount() == firstNewLink) {
-      return -1;
-    }
-    for (int slot = 0; slot < getSlotLimit(); slot++) {
-      ReservationRecord record = getRecord(slot);
-      if (record == null) {
-        continue;
-      }
-      TrafficMatch match = record.demand().match();
-      if (match != null
-          && inventory.findLink(record.demand().destination(), match.egressPort())
-              >= firstNewLink) {
-        return slot;
-      }
-    }
-    return -1;
-  }
-
-  /** Returns -1 after the change, or a directed link that it would overbook. */
-  private int changeInventory(Inventory inventory) {
-    LinkBookings bookings = new LinkBookings(inventory, getBookings());
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      if (bookings.getFreeMbps(link) < 0) {
-        return link;
-      }
-    }
-    state.store.setBookings(bookings);
-    listeners.forEach(listener -> listener.onInventoryChanged(inventory));
-    return -1;
+  private @Nullable InventoryRefusal applyChange(long index, InventoryChange change) {
+    return change.getBaseRevision() == getInventory().getRevision()
+        ? new InventoryRules(state, change, index)
+            .applyChange(
+                inventory -> listeners.forEach(listener -> listener.onInventoryChanged(inventory)))
+        : new InventoryRefusal.Conflict();
   }
 
   @Override

@@ -40,6 +40,9 @@ record HttpRoute(
               "/v1/reservations",
               ReservationServiceGrpc.getListReservationsMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
+          create(HttpMethod.DELETE, "/v1/links", InventoryServiceGrpc.getRemoveLinkMethod()),
+          create(
+              HttpMethod.DELETE, "/v1/switches/{id}", InventoryServiceGrpc.getRemoveSwitchMethod()),
           create(HttpMethod.GET, INVENTORY_PATH, InventoryServiceGrpc.getGetInventoryMethod()),
           create(HttpMethod.PUT, INVENTORY_PATH, InventoryServiceGrpc.getLoadTopologyMethod()),
           create(

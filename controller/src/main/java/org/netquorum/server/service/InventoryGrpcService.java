@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.netquorum.api.GetInventoryRequest;
@@ -15,9 +16,9 @@ import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.Node;
-import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.Arguments;
@@ -40,15 +41,42 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void loadTopology(Topology topology, StreamObserver<LoadTopologyResponse> observer) {
+    changeInventory(observer, reply -> manager.getInventoryLoader().loadTopology(topology, reply));
+  }
+
+  @Override
+  public void removeLink(RemoveLinkRequest request, StreamObserver<LoadTopologyResponse> observer) {
+    Arguments.checkName("switch", request.getSwitch());
+    Arguments.checkRange("port", Integer.toUnsignedLong(request.getPort()), 1, Arguments.MAX_PORT);
+    changeInventory(
+        observer,
+        reply ->
+            manager.getInventoryLoader().removeLink(request.getSwitch(), request.getPort(), reply));
+  }
+
+  @Override
+  public void removeSwitch(
+      RemoveSwitchRequest request, StreamObserver<LoadTopologyResponse> observer) {
+    Arguments.checkName("id", request.getId());
+    changeInventory(
+        observer,
+        reply ->
+            manager
+                .getInventoryLoader()
+                .removeSwitch(request.getId(), request.getReleaseReservations(), reply));
+  }
+
+  private void changeInventory(
+      StreamObserver<LoadTopologyResponse> observer,
+      Consumer<CompletableFuture<Inventory>> change) {
     Replies.reply(
         observer,
         () ->
-            Replies.<Inventory>submit(
-                    logThread, reply -> manager.getInventoryLoader().loadTopology(topology, reply))
+            Replies.submit(logThread, change)
                 .thenApply(inventory ->
                     LoadTopologyResponse.newBuilder()
-                        .setSwitchCount(inventory.getSwitchCount())
-                        .setLinkCount(inventory.getDirectedLinkCount() / 2)
+                        .setSwitchCount(inventory.getPresentSwitchCount())
+                        .setLinkCount(inventory.getPresentLinkCount())
                         .build()));
   }
 
@@ -109,36 +137,26 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
       throw Arguments.createError(
           "port " + Integer.toUnsignedString(request.getPort()) + " needs a switch");
     }
-    int switchIndex = inventory.findSwitch(Arguments.checkName("switch", request.getSwitch()));
-    if (switchIndex < 0) {
-      throw new NetquorumException(
-          Reason.NOT_FOUND, "switch \"" + request.getSwitch() + "\" is not in the inventory");
-    }
-    if (request.getPort() == 0) {
-      return inventory.getOutgoingLinks(switchIndex);
-    }
-    int link = inventory.findLink(switchIndex, request.getPort());
-    if (link < 0) {
-      throw new NetquorumException(
-          Reason.NOT_FOUND,
-          "port "
-              + Integer.toUnsignedString(request.getPort())
-              + " of switch \""
-              + request.getSwitch()
-              + "\" has no link in the inventory");
-    }
-    return new int[] {link};
+    String id = Arguments.checkName("switch", request.getSwitch());
+    return request.getPort() == 0
+        ? inventory.getAllOutgoingLinks(Arguments.resolveSwitch(inventory, id))
+        : new int[] {Arguments.resolveLink(inventory, id, request.getPort())};
   }
 
+  /** {@code links} includes removed links, so that a removal does not shift the following pages. */
   private static ListLinksResponse encodePage(
       LinkBookings bookings, int[] links, int offset, int pageSize) {
     Inventory inventory = bookings.getInventory();
-    int end = Math.min(links.length, offset + pageSize);
-    ListLinksResponse.Builder response =
-        ListLinksResponse.newBuilder()
-            .setNextPageToken(end < links.length ? Integer.toString(end) : "");
-    for (int position = offset; position < end; position++) {
+    ListLinksResponse.Builder response = ListLinksResponse.newBuilder();
+    for (int position = offset; position < links.length; position++) {
       int link = links[position];
+      if (inventory.isLinkRemoved(link)) {
+        continue;
+      }
+      if (response.getLinksCount() == pageSize) {
+        response.setNextPageToken(Integer.toString(position));
+        break;
+      }
       response.addLinks(
           LinkBooking.newBuilder()
               .setSource(inventory.getSwitch(inventory.getSource(link)).id())
@@ -156,11 +174,17 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private static Topology encodeInventory(Inventory inventory) {
     Topology.Builder topology = Topology.newBuilder();
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
+      if (inventory.isSwitchRemoved(index)) {
+        continue;
+      }
       Inventory.Switch value = inventory.getSwitch(index);
       topology.addNodes(
           Node.newBuilder().setId(value.id()).setDpid(value.dpid()).setRegion(value.region()));
     }
     for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
+      if (inventory.isLinkRemoved(link)) {
+        continue;
+      }
       topology.addLinks(
           Link.newBuilder()
               .setSource(inventory.getSwitch(inventory.getSource(link)).id())

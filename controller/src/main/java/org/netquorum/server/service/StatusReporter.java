@@ -52,7 +52,8 @@ public final class StatusReporter {
     ReservationCounts counts = reservations.getCounts();
     int[] ownedCounts = new int[Member.MAX_ID + 1];
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
-      ownedCounts[owners.getOwner(index).controllerId()]++;
+      ownedCounts[owners.getOwner(index).controllerId()] +=
+          inventory.isSwitchRemoved(index) ? 0 : 1;
     }
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
@@ -62,9 +63,9 @@ public final class StatusReporter {
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
             .setAppliedIndex(log.getAppliedIndex())
-            .setSwitchCount(inventory.getSwitchCount())
-            .setLinkCount(inventory.getDirectedLinkCount() / 2)
-            .setOwnedSwitchCount(inventory.getSwitchCount() - ownedCounts[0])
+            .setSwitchCount(inventory.getPresentSwitchCount())
+            .setLinkCount(inventory.getPresentLinkCount())
+            .setOwnedSwitchCount(inventory.getPresentSwitchCount() - ownedCounts[0])
             .setReconciledSwitchCount(southbound.getReconciledSwitchCount())
             .setFreshLinkCount(view.getFreshLinkCount())
             .setReservationCount(counts.total())

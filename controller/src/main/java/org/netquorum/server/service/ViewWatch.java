@@ -112,7 +112,7 @@ final class ViewWatch {
       scheduleStep(periodMillis);
       return;
     }
-    TopologyView message = change.otherFields();
+    TopologyView message = change.buildOtherFields();
     request = request.toBuilder().setSessionToken(message.getSessionToken()).build();
     if (change.getLinkCount() > 0 || isHeartbeatDue()) {
       sentNanos = clock.getAsLong();

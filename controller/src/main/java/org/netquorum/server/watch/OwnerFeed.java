@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -40,13 +41,28 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {
       for (int switchIndex : switchIndexes) {
-        addChange(
-            owners.getOwner(switchIndex).index(),
-            new Change(switchIndex, owners.getOwner(switchIndex)));
+        if (!reservations.getInventory().isSwitchRemoved(switchIndex)) {
+          addChange(
+              owners.getOwner(switchIndex).index(),
+              new Change(switchIndex, owners.getOwner(switchIndex)));
+        }
       }
     });
     reservations.addListener(
         new ReservationTable.Listener() {
+          private Inventory previous = reservations.getInventory();
+
+          @Override
+          public void onInventoryChanged(Inventory inventory) {
+            // The stream has no event for a switch that is removed, or returns with its owner.
+            if (IntStream.range(0, previous.getSwitchCount())
+                .anyMatch(
+                    index -> previous.isSwitchRemoved(index) != inventory.isSwitchRemoved(index))) {
+              resetWatchers();
+            }
+            previous = inventory;
+          }
+
           @Override
           public void onSnapshotLoaded() {
             resetWatchers();
@@ -58,6 +74,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   Stream<Change> captureState() {
     List<Change> state =
         IntStream.range(0, reservations.getInventory().getSwitchCount())
+            .filter(index -> !reservations.getInventory().isSwitchRemoved(index))
             .mapToObj(index -> new Change(index, owners.getOwner(index)))
             .filter(change -> change.epoch() > 0)
             .toList();

@@ -1,0 +1,21 @@
+package org.netquorum.reservation.state;
+
+import java.util.List;
+import org.netquorum.model.ReservationRecord;
+
+/** Why the last chunk of an inventory change, or an earlier one, had no effect. */
+public sealed interface InventoryRefusal {
+  /** The chunk is out of sequence or based on an older inventory; the origin computes again. */
+  record Conflict() implements InventoryRefusal {}
+
+  record Overbooked(int directedLink) implements InventoryRefusal {}
+
+  /** An added link would use the egress port of {@code record}. */
+  record EgressPortInUse(ReservationRecord record) implements InventoryRefusal {}
+
+  /** An added link would use the source port of a removed link whose paths are not all retired. */
+  record PortInUse(int removedLink) implements InventoryRefusal {}
+
+  /** {@code records} start or end at a switch that would be removed. */
+  record SwitchInUse(List<ReservationRecord> records) implements InventoryRefusal {}
+}

@@ -1,0 +1,31 @@
+# Removing links and switches
+
+**Problem.** Only the ingress switch's confirmation frees a booking, so a switch that never returned kept its bandwidth
+for ever, and `status` listed its links as unreachable for ever. A timeout is no answer: a switch without a controller
+still forwards, and nothing but the operator can say that it is gone.
+
+**Indexes stay.** Records, view reports, the routing index and ownership all use dense indexes, and the view addresses a
+port by its position among the switch's links. Compacting them would touch every package and break peers whose inventory
+lags. A removed element therefore keeps its index and gets a flag, at about 40 bytes per link. It gets the same index back, and
+with it the switch's epoch and the link's label cursor.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a removed link is excluded from paths | Report it `DOWN` in the view, which needs no other change; or in the inventory | The inventory. The view lags it by a tick, so a request just after the link's return would get a wrong `NO_PATH` |
+| A removed switch that connects | Treat it as unknown, which leaves its rules; or keep it owned | It stays owned. Its expected rules are none, so the ordinary reconciliation deletes them, with no new data-plane code |
+| Reservations that end at it | `DOWN`, released, or refuse | Refuse, and release on request. `DOWN` would keep records that name a switch that does not exist |
+| Its ingress rules, if it never connects | Keep the first hop's label reserved; or continue the label cursor | Continue the cursor, also for another link on the same port. The next hop has no rule for the old labels |
+| A `dpid` under a new id | Rename the index; or a new index | Refused. A new index would restart the epoch below the switch's generation, and a renamed one would confuse watchers |
+| Log command | New fields of the inventory chunk; or a new kind | A new kind with the same chunk. Version 0.1.0 would ignore the fields and diverge; it stops at an unknown kind |
+
+A stale label can be allocated again only on a link whose 524,272 labels have wrapped, and only while the switch is
+back in the inventory and reports its ports. Its owner has fenced it by then, and is deleting the stale rule.
+
+Removal made four statements false that relied on a growing inventory. Each needed a change:
+
+- A watch compared links by their position in the scope. It now compares by link, which also corrects a watch of a region
+  whose membership changes.
+- A replica that knew both endpoints refused an `egress_port` on a link without a read barrier. It may be behind a removal.
+- An owner read trusted the local mapping from id to index. Inventory changes now count as touching every ownership key, and
+  a removal is acknowledged once both classes' write quorums hold it.
+- The page token of `ListLinks` is an offset, so it counts removed links.

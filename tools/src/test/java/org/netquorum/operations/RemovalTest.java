@@ -1,0 +1,110 @@
+package org.netquorum.operations;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Hop;
+import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.EmulatorClient;
+
+/** Removes switches and links from a real cluster, through the CLI and HTTP. */
+class RemovalTest {
+  @Test
+  void switchesAndLinksLeaveAndReturn(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory));
+        HttpClient http = HttpClient.newHttpClient()) {
+      cluster.client.reserve(TestCluster.createRequest("transit").build());
+      cluster.client.reserve(TestCluster.createRequest("from-b").setSource("b").build());
+      cluster.client.reserve(TestCluster.createRequest("leaked").setSource("e").build());
+
+      // The bandwidth of a failed ingress stays booked until the switch is removed.
+      emulators.setSwitchUp("e", false).get();
+      cluster.client.release(ReleaseRequest.newBuilder().setId("leaked").build());
+      assertTrue(getRetiringMbps(cluster) > 0);
+      String output = cluster.runCommand("topology", "remove-switch", "e").assertSuccess();
+      assertTrue(output.contains("4 switches and 4 links"), output);
+      assertEquals(0, getRetiringMbps(cluster));
+      cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+      cluster.runCommand("owner", "e").assertFailure("NOT_FOUND");
+      assertEquals(4, cluster.client.getTopology(ViewRequest.getDefaultInstance()).getLinksCount());
+
+      // A switch that is still connected loses its rules.
+      cluster.runCommand("topology", "remove-switch", "b").assertFailure("\"from-b\"");
+      HttpRequest removal =
+          HttpRequest.newBuilder(
+                  cluster.getUrl("c2").resolve("/v1/switches/b?release_reservations=true"))
+              .DELETE()
+              .build();
+      assertEquals(
+          "{\"switch_count\":3,\"link_count\":2}\n",
+          http.send(removal, HttpResponse.BodyHandlers.ofString()).body());
+      waitForPath(cluster, "a", "d", "c");
+      assertEquals(Set.of("transit"), TestCluster.listReservations(cluster.client).keySet());
+      emulators.setSwitchUp("e", true).get();
+      waitUntil(
+          () -> countRules(emulators), Map.of("a", 1, "b", 0, "c", 1, "d", 1, "e", 0)::equals);
+
+      cluster.runCommand("topology", "remove-link", "d", "1").assertSuccess();
+      waitUntil(() -> getTransit(cluster).getState(), ReservationState.DOWN::equals);
+      assertEquals(1, cluster.client.getInventory().getLinksCount());
+
+      cluster.runCommand("topology", "load", directory.resolve("topology.json")).assertSuccess();
+      waitForPath(cluster, "a", "b", "c");
+      cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+      TestCluster.waitUntilDelivered(
+          directory,
+          List.of(cluster.client.reserve(TestCluster.createRequest("new").setSource("e").build())));
+    }
+  }
+
+  private static void waitForPath(TestCluster cluster, String... switches) throws Exception {
+    Reservation reservation =
+        waitUntil(
+            () -> getTransit(cluster),
+            current ->
+                current.getState() == ReservationState.INSTALLED
+                    && current.getPathList().stream()
+                        .map(Hop::getSwitch)
+                        .toList()
+                        .equals(List.of(switches)));
+    TestCluster.waitUntilDelivered(cluster.directory, List.of(reservation));
+  }
+
+  private static Reservation getTransit(TestCluster cluster) {
+    return cluster.client.getReservation(
+        GetReservationRequest.newBuilder().setId("transit").build());
+  }
+
+  private static long getRetiringMbps(TestCluster cluster) {
+    return cluster.client.listLinks(ListLinksRequest.getDefaultInstance()).getLinksList().stream()
+        .mapToLong(LinkBooking::getRetiringMbps)
+        .sum();
+  }
+
+  private static Map<String, Integer> countRules(EmulatorClient emulators) {
+    Map<String, Integer> counts = new TreeMap<>();
+    TestCluster.SWITCHES.forEach(id -> counts.put(id, 0));
+    emulators.dumpTables(
+        tables -> counts.merge(tables.getSwitch(), tables.getRulesCount(), Integer::sum));
+    return counts;
+  }
+}
