@@ -2,6 +2,7 @@ package org.netquorum.model;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates what uncommitted reservation commands will do. Log thread only; may be wrong. */
@@ -14,8 +15,11 @@ public interface PathForecast {
    */
   record Path(int[] links, long createdIndex, @Nullable Demand demand) {}
 
-  /** Returns the paths of the command at {@code index}, in the order of their label allocation. */
-  List<Path> predictPaths(long index, ByteString command);
+  /**
+   * Returns the paths of the command at {@code index} that cross one of the directed {@code links},
+   * in the order of their label allocation.
+   */
+  List<Path> predictPaths(long index, ByteString command, IntPredicate links);
 
   /** Returns the label that the directed {@code link} allocates after {@code skipCount} others. */
   int predictLabel(int link, int skipCount);

@@ -38,8 +38,9 @@ final class OwnerAssigner {
     planner = new AssignmentPlanner(owners);
   }
 
-  void addReport(int senderId, ControllerReport report, long nowNanos) {
-    reports.addReport(senderId, report, nowNanos);
+  /** Returns whether the sender suspects more peers than before. */
+  boolean addReport(int senderId, ControllerReport report, long nowNanos) {
+    return reports.addReport(senderId, report, nowNanos);
   }
 
   /** The outstanding command, if any, was applied or can no longer be expected. */

@@ -33,6 +33,7 @@ public final class OwnershipManager implements ConnectionListener {
   private @Nullable ByteString encodedConnections;
   private ControllerReport sentReport = ControllerReport.getDefaultInstance();
   private long nextReportNanos;
+  private boolean tickScheduled;
   private volatile boolean draining;
 
   public OwnershipManager(
@@ -54,8 +55,8 @@ public final class OwnershipManager implements ConnectionListener {
   /** Callable from any thread. */
   public void start() {
     scheduler.execute(() -> {
-      channel.setReceiver((senderId, message) ->
-          assigner.addReport(senderId, ControllerReport.parseFrom(message), scheduler.getNanos()));
+      channel.setReceiver(
+          (senderId, message) -> receiveReport(senderId, ControllerReport.parseFrom(message)));
       owners.addListener(_ -> assigner.clearProposal());
       log.addListener(
           new ReplicatedLog.Listener() {
@@ -102,6 +103,17 @@ public final class OwnershipManager implements ConnectionListener {
   private void onTick() {
     sendReport();
     assigner.onTick(scheduler.getNanos());
+  }
+
+  /** A new suspicion may complete a majority, so it does not wait for the next tick. */
+  private void receiveReport(int senderId, ControllerReport report) {
+    if (assigner.addReport(senderId, report, scheduler.getNanos()) && !tickScheduled) {
+      tickScheduled = true;
+      scheduler.execute(() -> {
+        tickScheduled = false;
+        onTick();
+      });
+    }
   }
 
   private void sendReport() {

@@ -38,7 +38,8 @@ final class ReportTable {
     eligibleSinceNanos.clear();
   }
 
-  void addReport(int senderId, ControllerReport report, long nowNanos) {
+  /** Returns whether the sender suspects more peers than in its previous report. */
+  boolean addReport(int senderId, ControllerReport report, long nowNanos) {
     Entry previous = entries.get(senderId);
     // An unchanged bitmap keeps its instance, which makes the comparison of statuses cheap.
     BitSet connectedSwitches =
@@ -50,6 +51,8 @@ final class ReportTable {
     if (report.getReady()) {
       lastReadyNanos.put(senderId, nowNanos);
     }
+    return previous != null
+        && report.getSuspectedIdsCount() > previous.report().getSuspectedIdsCount();
   }
 
   List<ControllerStatus> assessMembers(List<Member> members, long nowNanos) {

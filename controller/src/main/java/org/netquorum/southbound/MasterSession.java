@@ -32,8 +32,6 @@ final class MasterSession {
     CONFIRMING_OWNERSHIP,
     /** A refused request leaves write access, so nothing is pipelined behind it. */
     REQUESTING_ROLE,
-    /** No rule of the previous owner may be newer than the local state. */
-    PASSING_BARRIER,
     READING_TABLES,
     WRITING,
     STOPPED
@@ -51,6 +49,10 @@ final class MasterSession {
   private int roleXid;
   private int rulesXid;
   private int metersXid;
+
+  /** Whether no rule of the previous owner can be newer than the local state. */
+  private boolean barrierPassed;
+
   private TableContents contents = new TableContents();
   private @Nullable CommandWriter writer;
   private @Nullable MeterAudit audit;
@@ -150,22 +152,32 @@ final class MasterSession {
       return;
     }
     owned.recordStep(Takeover.Step.FENCED);
-    passBarrier();
     monitor.stopReporting();
     monitor.startReporting();
+    barrierPassed = false;
+    readTables();
   }
 
+  /** Only this connection can change the tables, so they are listed while the barrier is passed. */
   private void passBarrier() {
-    enterState(State.PASSING_BARRIER);
     context
         .fencingReads()
-        .passReservationBarrier(createReadCallback(this::readTables, this::passBarrier));
+        .passReservationBarrier(createReadCallback(this::onBarrierPassed, this::passBarrier));
+  }
+
+  private void onBarrierPassed() {
+    barrierPassed = true;
+    owned.recordStep(Takeover.Step.RECORDS_LOADED);
+    reconcileIfReady();
   }
 
   private void readTables() {
     enterState(State.READING_TABLES);
     rulesXid = session.send(Request.RULES);
     metersXid = session.sendNow(Request.METERS);
+    if (!barrierPassed) {
+      passBarrier();
+    }
   }
 
   /** Starts writing the difference once both the switch's tables and the records are complete. */
@@ -175,6 +187,7 @@ final class MasterSession {
     } else if (state == State.READING_TABLES
         && rulesXid == SwitchSession.NO_XID
         && metersXid == SwitchSession.NO_XID
+        && barrierPassed
         && owned.hasRecords()) {
       if (contents.outdated) {
         readTables();
@@ -194,7 +207,8 @@ final class MasterSession {
    * Reconciles again after another writer, such as an operator's tool, deleted one of our rules.
    */
   private void onRuleRemoved(FlowMatch match) {
-    if (owned.getRules().isRemovalExpected(match)) {
+    // Before the records are loaded, the rule may be expected although the table lacks its entry.
+    if (barrierPassed && owned.hasRecords() && owned.getRules().isRemovalExpected(match)) {
       return;
     }
     if (state == State.WRITING) {
@@ -240,9 +254,7 @@ final class MasterSession {
   }
 
   private boolean isMaster() {
-    return state == State.PASSING_BARRIER
-        || state == State.READING_TABLES
-        || state == State.WRITING;
+    return state == State.READING_TABLES || state == State.WRITING;
   }
 
   private boolean isTableReply(int xid, int requestXid) {

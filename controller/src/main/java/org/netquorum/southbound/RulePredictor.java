@@ -60,8 +60,8 @@ final class RulePredictor implements ReplicatedLog.Listener {
   @Override
   public void onAppended(long index, long term, StateClass stateClass, ByteString command) {
     if (stateClass == StateClass.RESERVATION && !owned.switches.isEmpty()) {
-      for (PathForecast.Path expected : forecast.predictPaths(index, command)) {
-        if (hasAdjacentLink(expected.links()) && undecidedPaths.size() < MAX_UNDECIDED_PATH_COUNT) {
+      for (PathForecast.Path expected : forecast.predictPaths(index, command, owned::isAdjacent)) {
+        if (undecidedPaths.size() < MAX_UNDECIDED_PATH_COUNT) {
           addPath(index, term, expected);
         }
       }
@@ -81,15 +81,6 @@ final class RulePredictor implements ReplicatedLog.Listener {
             || undecidedPaths.element().term() < appliedTerm)) {
       removePath(undecidedPaths.remove());
     }
-  }
-
-  private boolean hasAdjacentLink(int[] links) {
-    for (int link : links) {
-      if (owned.isAdjacent(link)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void addPath(long index, long term, PathForecast.Path expected) {

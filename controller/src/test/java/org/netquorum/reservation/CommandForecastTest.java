@@ -2,12 +2,14 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.LinkState;
 import org.netquorum.model.PathForecast;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.CommandForecast;
@@ -29,7 +31,7 @@ class CommandForecastTest {
   }
 
   private List<PathForecast.Path> predictPaths(ByteString command) {
-    return forecast.predictPaths(cluster.getState().getLastIndex() + 1, command);
+    return forecast.predictPaths(cluster.getState().getLastIndex() + 1, command, _ -> true);
   }
 
   private void assertPredictionIsCommitted(String id) {
@@ -52,6 +54,24 @@ class CommandForecastTest {
   void predictsANewReservation() {
     var _ = cluster.reserve(2, "second", "a", "c", 10);
     assertPredictionIsCommitted("second");
+  }
+
+  @Test
+  void selectsPathsByTheLinksOfTheFirstCandidate() {
+    var _ = cluster.reserve(2, "second", "a", "c", 10);
+    ByteString command = takeProposal();
+    assertEquals(1, forecast.predictPaths(9, command, link -> link == 2).size());
+    assertEquals(List.of(), forecast.predictPaths(9, command, link -> link > 2));
+  }
+
+  @Test
+  void restoredPathsConsumeLabelsButAreNotInstalledEarly() {
+    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(200);
+    PathForecast.Path path = predictPaths(takeProposal()).getFirst();
+    assertArrayEquals(new int[] {4, 6}, path.links());
+    assertNull(path.demand());
   }
 
   @Test

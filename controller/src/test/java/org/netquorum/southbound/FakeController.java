@@ -55,6 +55,8 @@ final class FakeController
   /** While true, the replica applies nothing and its reads fail. */
   boolean partitioned;
 
+  boolean failsReservationReads;
+
   private final DataPlaneFixture fixture;
   private final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
   private final Map<Integer, Owner> owners = new HashMap<>();
@@ -205,7 +207,8 @@ final class FakeController
         3 * MILLISECOND,
         () -> {
           catchUp();
-          callback.onComplete(skipped || !partitioned);
+          boolean failed = failsReservationReads && stateClass == StateClass.RESERVATION;
+          callback.onComplete(skipped || !(partitioned || failed));
         });
   }
 
@@ -261,8 +264,10 @@ final class FakeController
   }
 
   @Override
-  public List<PathForecast.Path> predictPaths(long index, ByteString command) {
-    return List.of(announcedPath);
+  public List<PathForecast.Path> predictPaths(long index, ByteString command, IntPredicate links) {
+    return Arrays.stream(announcedPath.links()).anyMatch(links)
+        ? List.of(announcedPath)
+        : List.of();
   }
 
   @Override

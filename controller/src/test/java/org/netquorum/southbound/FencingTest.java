@@ -26,6 +26,41 @@ class FencingTest {
   }
 
   @Test
+  void successorListsTheTablesDuringTheReadBarrierButWritesOnlyAfterIt() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    FakeSwitch fake = fixture.getSwitch(0);
+    fixture.getController(3).failsReservationReads = true;
+    fixture.assignOwner(0, 3);
+    fixture.reserve(null, 100, 1, 0);
+    fixture.events.runFor(1000);
+    assertEquals(2, fake.listingCount);
+    assertEquals(List.of(), fake.executed);
+
+    fixture.getController(3).failsReservationReads = false;
+    fixture.events.runFor(1000);
+    fixture.invariants.checkConverged();
+    assertEquals(2, fake.listingCount);
+  }
+
+  @Test
+  void ruleThatIsRemovedAfterTheListingAndBeforeItsRecordArrivesIsRestored() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    FakeSwitch fake = fixture.getSwitch(0);
+    fixture.appendEntry(() -> fixture.assignOwner(0, 3));
+    fixture.appendReservation(1, 0);
+    fixture.events.runFor(50);
+    fixture.getController(3).failsReservationReads = true;
+    fixture.commitAppended(1);
+    fixture.events.runFor(100);
+    fake.removeRule(fake.rules.keySet().iterator().next());
+    fixture.events.runFor(10);
+    fixture.commitAppended();
+    fixture.getController(3).failsReservationReads = false;
+    fixture.events.runFor(2000);
+    fixture.invariants.checkConverged();
+  }
+
+  @Test
   void epochOfAnEarlierIncarnationIsNotUsed() {
     DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
     fixture.assignOwner(0, 2, DataPlaneFixture.INCARNATION - 1);
