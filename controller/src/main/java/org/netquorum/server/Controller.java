@@ -89,7 +89,8 @@ public final class Controller {
    */
   public static void start(ControllerConfig config, LinkConditions conditions) throws IOException {
     EventLoopScheduler logThread = new EventLoopScheduler("log");
-    EventLoopScheduler switchThread = new EventLoopScheduler("switch");
+    // If requests starve this thread, the view goes stale, and their retries then keep it so.
+    EventLoopScheduler switchThread = new EventLoopScheduler("switch", Thread.MAX_PRIORITY);
     Credentials credentials = config.credentials();
     PeerNetwork network =
         new PeerNetwork(

@@ -32,15 +32,25 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   private volatile long lagNanos;
 
   public EventLoopScheduler(String threadName) {
-    this(threadName, EventLoopScheduler::haltProcess);
+    this(threadName, Thread.NORM_PRIORITY);
+  }
+
+  public EventLoopScheduler(String threadName, int priority) {
+    this(threadName, priority, EventLoopScheduler::haltProcess);
   }
 
   /** Calls {@code failureHandler} instead of halting; for tests. */
   public EventLoopScheduler(String threadName, Consumer<Throwable> failureHandler) {
+    this(threadName, Thread.NORM_PRIORITY, failureHandler);
+  }
+
+  private EventLoopScheduler(String threadName, int priority, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     group =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(threadName), SocketTransport.createHandlerFactory());
+            1,
+            new DefaultThreadFactory(threadName, priority),
+            SocketTransport.createHandlerFactory());
     eventLoop = group.next();
     sampleLag(getNanos());
   }

@@ -13,6 +13,19 @@ record JavaOptions(List<String> controller, List<String> emulator) {
   /** Below this size, a cluster favors fast start-up on few cores over peak throughput. */
   private static final int SMALL_SWITCH_COUNT = 100;
 
+  /**
+   * Lowers all threads of a controller, except the switch thread and the collector, below the
+   * emulators. Lowering needs no privilege, but the JVM would warn that it may.
+   */
+  private static final List<String> PRIORITY_OPTIONS =
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:-PrintWarnings",
+          "-XX:JavaPriority5_To_OSPriority=8",
+          "-XX:CompilerThreadPriority=8",
+          "-XX:JavaPriority9_To_OSPriority=0",
+          "-XX:JavaPriority10_To_OSPriority=0");
+
   /** {@code NETQUORUM_JAVA_OPTIONS} comes last, so it overrides the computed options. */
   static JavaOptions compute(int controllerCount, int emulatorCount, int switchCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -39,6 +52,9 @@ record JavaOptions(List<String> controller, List<String> emulator) {
       controllerOptions.addAll(
           List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
     }
+    List<String> smallEmulatorOptions = List.copyOf(controllerOptions);
+    controllerOptions.addAll(PRIORITY_OPTIONS);
+
     // A maximum heap costs only address space until it is used. The initial heap avoids full
     // collections while the state grows, and the young generation's size bounds the pauses.
     int controllerMebibytes = 160 + switchCount / 48;
@@ -53,7 +69,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
             new Heap(false, controllerMebibytes),
             overrides),
         combineOptions(
-            switchCount < SMALL_SWITCH_COUNT ? controllerOptions : common,
+            switchCount < SMALL_SWITCH_COUNT ? smallEmulatorOptions : common,
             2,
             emulatorHeap,
             overrides));
