@@ -11,4 +11,16 @@ public record TrafficMatch(
     int sourcePrefixLength,
     int destinationAddress,
     int destinationPrefixLength,
-    int egressPort) {}
+    int egressPort) {
+  /** Returns the fields that select traffic at the ingress. */
+  public TrafficMatch withoutEgressPort() {
+    return new TrafficMatch(
+        inPort,
+        vlan,
+        sourceAddress,
+        sourcePrefixLength,
+        destinationAddress,
+        destinationPrefixLength,
+        0);
+  }
+}

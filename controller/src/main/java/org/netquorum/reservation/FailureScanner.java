@@ -1,7 +1,11 @@
 package org.netquorum.reservation;
 
 import java.util.Arrays;
-import java.util.function.IntConsumer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
@@ -26,7 +30,13 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 final class FailureScanner implements ReservationTable.Listener {
   private static final long POLL_NANOS = 10_000_000L;
   private static final long RESCAN_NANOS = 300_000_000L;
-  private static final int SCAN_PAUSE_FACTOR = 10;
+
+  /**
+   * In a storm every poll finds a new failure, so scans get a tenth of the thread after a burst.
+   */
+  private static final int SCAN_SHARE_DIVISOR = 10;
+
+  private static final long SCAN_BURST_NANOS = 30_000_000L;
   private static final int SLOTS_PER_TASK = 4096;
 
   /** The slots equal to {@code rank} modulo {@code count}. */
@@ -38,16 +48,32 @@ final class FailureScanner implements ReservationTable.Listener {
   private final LinkStateTable linkStates;
   private final PeerHealth health;
   private final RandomGenerator random;
-  private final IntConsumer onAffected;
+  private final Consumer<ReservationRecord> onAffected;
 
+  private final TimeBudget scanBudget;
+
+  /** The slots of the records that are down, in all shares. */
+  private final BitSet downSlots = new BitSet();
+
+  /** The affected slots that the last rescan found in {@link #sampledShare}. */
+  private IntSet suspectedSlots = new IntOpenHashSet();
+
+  private Share sampledShare = new Share(0, 1);
   private Share share = new Share(0, 1);
   private long polledFailureCount;
   private long nextRescanNanos;
-  private long nextScanNanos;
+
   private int runningScanCount;
   private int linkQuarter;
   private boolean needsScan;
   private boolean foundAffected;
+
+  /**
+   * Whether scans decode every record, to find the paths that an inventory change has broken.
+   */
+  private boolean checksInventory;
+
+  private boolean foundBrokenByInventory;
 
   FailureScanner(
       ReplicatedLog log,
@@ -56,7 +82,7 @@ final class FailureScanner implements ReservationTable.Listener {
       LinkStateTable linkStates,
       PeerHealth health,
       RandomGenerator random,
-      IntConsumer onAffected) {
+      Consumer<ReservationRecord> onAffected) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -65,7 +91,7 @@ final class FailureScanner implements ReservationTable.Listener {
     this.random = random;
     this.onAffected = onAffected;
     nextRescanNanos = scheduler.getNanos();
-    nextScanNanos = nextRescanNanos;
+    scanBudget = new TimeBudget(scheduler, SCAN_SHARE_DIVISOR, SCAN_BURST_NANOS);
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
@@ -76,14 +102,15 @@ final class FailureScanner implements ReservationTable.Listener {
   /** Returns whether the record's path cannot carry its traffic as promised. */
   boolean isBroken(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
-    if (path == null) {
-      return false;
-    }
+    return path != null && (hasLinkInState(path, LinkState.DOWN) || isBrokenByInventory(record));
+  }
+
+  private boolean isBrokenByInventory(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
     Inventory inventory = state.getInventory();
-    return hasLinkInState(path, LinkState.DOWN)
-        || (inventory.getRevision() > path.revision()
-            && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
-                || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved)));
+    return path != null
+        && inventory.getRevision() > path.revision()
+        && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros() || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
   }
 
   /**
@@ -102,12 +129,18 @@ final class FailureScanner implements ReservationTable.Listener {
   @Override
   public void onRecordChanged(
       @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (after != null && after.phase() == Phase.DOWN) {
+      downSlots.set(after.slot());
+    } else if (before != null && before.phase() == Phase.DOWN) {
+      downSlots.clear(before.slot());
+    }
     if (after != null
         && after.slot() % share.count() == share.rank()
         && after.phase() == Phase.ACTIVE
         && !after.isSettled()
         && needsPath(after)) {
-      report(after.slot());
+      foundAffected = true;
+      onAffected.accept(after);
     }
   }
 
@@ -117,15 +150,24 @@ final class FailureScanner implements ReservationTable.Listener {
     // skipped.
     needsScan = true;
     foundAffected = true;
+    checksInventory = true;
+    foundBrokenByInventory = true;
   }
 
   @Override
   public void onSnapshotLoaded() {
-    needsScan = true;
+    downSlots.clear();
+    if (state.getCounts().down() > 0) {
+      state
+          .copyRecords()
+          .filter(record -> record.phase() == Phase.DOWN)
+          .forEach(record -> downSlots.set(record.slot()));
+    }
+    onInventoryChanged(state.getInventory());
   }
 
   private void poll() {
-    if (!log.isReady() || runningScanCount > 0 || scheduler.getNanos() < nextScanNanos) {
+    if (!log.isReady() || runningScanCount > 0 || scanBudget.getCreditNanos() <= 0) {
       return;
     }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
@@ -135,15 +177,17 @@ final class FailureScanner implements ReservationTable.Listener {
     }
     if (isRescanDue) {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
+      checksInventory = foundBrokenByInventory;
+      foundBrokenByInventory = false;
       if (foundAffected || state.getCounts().down() > 0 || hasFailedLink()) {
         foundAffected = false;
         needsScan = true;
-        startScan(new Share(random.nextInt(share.count()), share.count()), false);
+        sampleOtherShare();
       }
     }
     if (needsScan) {
       needsScan = false;
-      startScan(share, true);
+      startScan(share, onAffected);
     }
   }
 
@@ -173,12 +217,11 @@ final class FailureScanner implements ReservationTable.Listener {
     return false;
   }
 
-  private boolean isFailedAndReserved(LinkBookings bookings, int link) {
-    LinkState linkState = linkStates.getState(link);
-    return (linkState == LinkState.DOWN
-            || linkState == LinkState.UNREACHABLE
-            || bookings.getInventory().isLinkRemoved(link))
-        && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
+  private boolean isFailed(int link) { LinkState linkState = linkStates.getState(link);
+return linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE || state.getInventory().isLinkRemoved(link); }
+
+private boolean isFailedAndReserved(LinkBookings bookings, int link) {
+    return isFailed(link) && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 
   private Share computeShare() {
@@ -193,35 +236,54 @@ final class FailureScanner implements ReservationTable.Listener {
     return new Share(rank, count);
   }
 
-  private void startScan(Share scanned, boolean isOwn) {
-    if (isOwn || !scanned.equals(share)) {
-      runningScanCount++;
-      scan(scanned.rank(), scanned.count());
+  /**
+   * Scans a random share in two consecutive rescans, and reports what is affected in both. After
+   * the first alone, its own controller is most likely restoring the same records.
+   */
+  private void sampleOtherShare() {
+    IntSet previousSlots = suspectedSlots;
+    IntSet foundSlots = new IntOpenHashSet();
+    suspectedSlots = foundSlots;
+    if (!previousSlots.isEmpty()) {
+      startScan(
+          sampledShare,
+          record -> {
+            if (previousSlots.contains(record.slot())) {
+              onAffected.accept(record);
+            }
+          });
+      return;
+    }
+    sampledShare = new Share(random.nextInt(share.count()), share.count());
+    if (!sampledShare.equals(share)) {
+      startScan(sampledShare, record -> foundSlots.add(record.slot()));
     }
   }
 
-  private void scan(int firstSlot, int stride) {
+  private void startScan(Share scanned, Consumer<ReservationRecord> onFound) {
+    runningScanCount++;
+    scan(scanned.rank(), scanned.count(), onFound);
+  }
+
+  private void scan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
     long startNanos = scheduler.getNanos();
     int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
-      ReservationRecord record = state.getRecord(slot);
-      if (record != null && needsPath(record)) {
-        report(slot);
+      if (checksInventory || downSlots.get(slot) || state.usesAny(slot, _ -> false, this::isFailed)) {
+        ReservationRecord record = state.getRecord(slot);
+        if (record != null && needsPath(record)) {
+          foundAffected = true;
+          foundBrokenByInventory |= checksInventory && isBrokenByInventory(record);
+          onFound.accept(record);
+        }
       }
     }
-    // In a storm every poll finds a new failure, so scans are limited to a share of the thread.
-    long nowNanos = scheduler.getNanos();
-    nextScanNanos = nowNanos + Math.min(SCAN_PAUSE_FACTOR * (nowNanos - startNanos), RESCAN_NANOS);
+    scanBudget.charge(scheduler.getNanos() - startNanos);
     if (endSlot < state.getSlotLimit()) {
-      scheduler.schedule(1, () -> scan(endSlot, stride));
+      scheduler.schedule(1, () -> scan(endSlot, stride, onFound));
     } else {
       runningScanCount--;
     }
-  }
-
-  private void report(int slot) {
-    foundAffected = true;
-    onAffected.accept(slot);
   }
 
   private boolean hasLinkInState(PathVersion path, LinkState expected) {

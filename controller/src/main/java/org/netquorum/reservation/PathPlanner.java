@@ -1,12 +1,12 @@
 package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
@@ -50,34 +50,74 @@ final class PathPlanner {
       List<PathVersion> heldPaths,
       IntToLongFunction contendedMbps) {
     PathResult result = findBestPath(bookings, demand, bandwidthMbps, heldPaths);
-    List<Route> candidates = new ArrayList<>(2);
-    if (result instanceof PathResult.Found(int[] links)) {
-      candidates.add(createRoute(links));
-      IntPredicate isUncontended =
-          link ->
-              bookings.hasCapacity(
-                  link, bandwidthMbps + contendedMbps.applyAsLong(link), heldPaths);
-      if (!Arrays.stream(links).allMatch(isUncontended)
-          && findPath(bookings, demand, isUncontended)
-              instanceof PathResult.Found(int[] alternative)) {
-        candidates.add(createRoute(alternative));
-      }
-    }
-    return new Plan(bookings.getInventory().getRevision(), result, candidates);
+    return new Plan(
+        bookings.getInventory().getRevision(),
+        result,
+        result instanceof PathResult.Found(int[] links)
+            ? addAlternative(
+                links,
+                bookings,
+                demand,
+                link -> bandwidthMbps + contendedMbps.applyAsLong(link),
+                heldPaths)
+            : List.of());
+  }
+
+  /** Returns the candidates of {@link #planPath}, without the cost of explaining a failure. */
+  List<Route> findCandidates(
+      LinkBookings bookings,
+      Demand demand,
+      long bandwidthMbps,
+      List<PathVersion> heldPaths,
+      IntToLongFunction contendedMbps) {
+    int[] links =
+        findLinks(bookings, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
+    return links == null
+        ? List.of()
+        : addAlternative(
+            links,
+            bookings,
+            demand,
+            link -> bandwidthMbps + contendedMbps.applyAsLong(link),
+            heldPaths);
   }
 
   PathResult findBestPath(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
-    return findPath(bookings, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
-  }
-
-  private PathResult findPath(LinkBookings bookings, Demand demand, IntPredicate hasCapacity) {
     return pathFinders
         .apply(bookings.getInventory())
         .findPath(
-            new PathQuery(
-                demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity),
+            createQuery(demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths)),
             linkStates);
+  }
+
+  private List<Route> addAlternative(
+      int[] bestLinks,
+      LinkBookings bookings,
+      Demand demand,
+      IntToLongFunction requiredMbps,
+      List<PathVersion> heldPaths) {
+    IntPredicate isUncontended =
+        link -> bookings.hasCapacity(link, requiredMbps.applyAsLong(link), heldPaths);
+    int[] alternative =
+        Arrays.stream(bestLinks).allMatch(isUncontended)
+            ? null
+            : findLinks(bookings, demand, isUncontended);
+    return alternative == null
+        ? List.of(createRoute(bestLinks))
+        : List.of(createRoute(bestLinks), createRoute(alternative));
+  }
+
+  private int @Nullable [] findLinks(
+      LinkBookings bookings, Demand demand, IntPredicate hasCapacity) {
+    return pathFinders
+        .apply(bookings.getInventory())
+        .findLinks(createQuery(demand, hasCapacity), linkStates);
+  }
+
+  private static PathQuery createQuery(Demand demand, IntPredicate hasCapacity) {
+    return new PathQuery(
+        demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity);
   }
 
   static Refusal createRefusal(int[] fullLinks) {

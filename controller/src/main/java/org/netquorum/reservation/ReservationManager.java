@@ -56,7 +56,7 @@ public final class ReservationManager {
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);
-    state.addCommandListener(
+    Restorer restorer =
         new Restorer(
             log,
             state,
@@ -72,7 +72,9 @@ public final class ReservationManager {
                     routing.linkStates(),
                     health,
                     random,
-                    onAffected)));
+                    onAffected));
+    state.addListener(restorer);
+    state.addCommandListener(restorer);
   }
 
   /**

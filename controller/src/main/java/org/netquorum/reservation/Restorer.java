@@ -1,14 +1,17 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.CommandListener;
@@ -21,20 +24,26 @@ import org.netquorum.reservation.wire.Route;
 
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
- * batches.
+ * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
  */
-final class Restorer implements CommandListener {
-  /**
-   * One batch at a time uses the search pool, so that new requests wait for at most this many
-   * searches.
-   */
+final class Restorer implements CommandListener, ReservationTable.Listener {
   private static final int BATCH_SIZE = 64;
 
-  /** Searches that fail get a fifth of the time; under overload, more would keep the view stale. */
-  private static final int FAILED_SEARCH_PAUSE_FACTOR = 4;
+  /** One batch at a time uses the search pool, so a new request waits about this long at most. */
+  private static final long BATCH_NANOS = 2_000_000L;
 
+  /**
+   * Bounds the restorations of all controllers between proposal and retirement. The log and the
+   * switch connections are FIFO queues, so new requests wait behind at most this many.
+   */
+  private static final int CLUSTER_WINDOW_SIZE = 8192;
+
+  /** Searches for records that had no path before get a fifth of the time when they fail again. */
+  private static final int RETRY_SHARE_DIVISOR = 5;
+
+  private static final long RETRY_BURST_NANOS = 20_000_000L;
   private static final long RESEND_NANOS = 700_000_000L;
-  private static final long NO_PATH_BACKOFF_NANOS = 250_000_000L;
+  private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
   private final ReservationLog log;
@@ -44,10 +53,19 @@ final class Restorer implements CommandListener {
   private final PathPlanner planner;
   private final FailureScanner scanner;
   private final ReservationCounters counters;
-  private final IntLinkedOpenHashSet queuedSlots = new IntLinkedOpenHashSet();
+  private final TimeBudget retryBudget;
 
-  /** The time before which a slot is not planned again. */
-  private final Int2LongOpenHashMap backoffNanos = new Int2LongOpenHashMap();
+  /** Records whose current path is broken. They precede {@link #retrySlots} and have no budget. */
+  private final IntLinkedOpenHashSet brokenSlots = new IntLinkedOpenHashSet();
+
+  /** Records that are down, or cannot be installed since a switch is unreachable. */
+  private final IntLinkedOpenHashSet retrySlots = new IntLinkedOpenHashSet();
+
+  /** The deadline of each slot whose change is proposed but not applied, in ascending order. */
+  private final Int2LongLinkedOpenHashMap proposalDeadlines = new Int2LongLinkedOpenHashMap();
+
+  /** The deadline of each slot whose change is applied but not retired, in ascending order. */
+  private final Int2LongLinkedOpenHashMap installDeadlines = new Int2LongLinkedOpenHashMap();
 
   /**
    * Estimates by directed link what all controllers are about to book; used by one batch at a time.
@@ -64,72 +82,105 @@ final class Restorer implements CommandListener {
       Executor searchPool,
       PathPlanner planner,
       ReservationCounters counters,
-      Function<IntConsumer, FailureScanner> createScanner) {
-    this.counters = counters;
+      Function<Consumer<ReservationRecord>, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
     this.searchPool = searchPool;
     this.planner = planner;
+    this.counters = counters;
+    retryBudget = new TimeBudget(scheduler, RETRY_SHARE_DIVISOR, RETRY_BURST_NANOS);
     scanner = createScanner.apply(this::enqueue);
     state.addListener(scanner);
     contentionExpiryNanos = scheduler.getNanos();
     scheduler.repeat(
-        RESEND_NANOS,
-        () -> backoffNanos.values().removeIf((long dueNanos) -> dueNanos <= scheduler.getNanos()));
-    log.addLeaderListener(backoffNanos::clear);
+        EXPIRY_PERIOD_NANOS,
+        () -> {
+          removeExpired(proposalDeadlines);
+          removeExpired(installDeadlines);
+          requestBatch();
+        });
+    log.addLeaderListener(proposalDeadlines::clear);
   }
 
-  private void enqueue(int slot) {
-    if (backoffNanos.getOrDefault(slot, Long.MIN_VALUE) > scheduler.getNanos()) {
-      return;
+  private void removeExpired(Int2LongLinkedOpenHashMap deadlines) {
+    while (!deadlines.isEmpty() && deadlines.get(deadlines.firstIntKey()) <= scheduler.getNanos()) {
+      deadlines.removeFirstLong();
     }
-    ReservationRecord record = state.getRecord(slot);
-    if (record != null && record.phase() == ReservationRecord.Phase.ACTIVE) {
-      queuedSlots.addAndMoveToFirst(slot);
-    } else {
-      queuedSlots.add(slot);
+  }
+
+  private void enqueue(ReservationRecord record) {
+    if (!proposalDeadlines.containsKey(record.slot())) {
+      (scanner.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
+      requestBatch();
     }
-    if (!isPlanning) {
+  }
+
+  private void requestBatch() {
+    if (!isPlanning && getBatchLimit() > 0 && (!brokenSlots.isEmpty() || canRetry())) {
       isPlanning = true;
       scheduler.execute(this::planBatch);
     }
   }
 
+  private boolean canRetry() {
+    return !retrySlots.isEmpty() && retryBudget.getCreditNanos() > 0;
+  }
+
+  private int getBatchLimit() {
+    int windowSize = Math.ceilDiv(CLUSTER_WINDOW_SIZE, scanner.getLiveControllerCount());
+    return Math.min(BATCH_SIZE, windowSize - proposalDeadlines.size() - installDeadlines.size());
+  }
+
   private void planBatch() {
-    long nowNanos = scheduler.getNanos();
+    boolean isRetry = brokenSlots.isEmpty();
+    IntLinkedOpenHashSet queue = isRetry ? retrySlots : brokenSlots;
     List<ReservationRecord> records = new ArrayList<>();
-    while (!queuedSlots.isEmpty() && records.size() < BATCH_SIZE) {
-      ReservationRecord record = state.getRecord(queuedSlots.removeFirstInt());
-      if (record != null && log.isReady() && scanner.needsPath(record)) {
+    for (int limit = getBatchLimit(); !queue.isEmpty() && records.size() < limit; ) {
+      int slot = queue.removeFirstInt();
+      ReservationRecord record = state.getRecord(slot);
+      if (record != null
+          && log.isReady()
+          && !proposalDeadlines.containsKey(slot)
+          && scanner.needsPath(record)) {
         records.add(record);
-        backoffNanos.put(record.slot(), nowNanos + RESEND_NANOS);
       }
     }
-    isPlanning = !records.isEmpty();
-    if (!isPlanning) {
+    if (records.isEmpty()) {
+      finishBatch();
       return;
     }
-    if (nowNanos >= contentionExpiryNanos) {
-      contentionExpiryNanos = nowNanos + CONTENTION_WINDOW_NANOS;
+    if (scheduler.getNanos() >= contentionExpiryNanos) {
+      contentionExpiryNanos = scheduler.getNanos() + CONTENTION_WINDOW_NANOS;
       contendedMbps.clear();
     }
     LinkBookings bookings = state.getBookings();
     int controllerCount = scanner.getLiveControllerCount();
     searchPool.execute(() -> {
-      List<List<Route>> candidates =
-          records.stream().map(record -> planRecord(bookings, record, controllerCount)).toList();
+      long startNanos = scheduler.getNanos();
+      List<List<Route>> candidates = new ArrayList<>();
+      do {
+        candidates.add(planRecord(bookings, records.get(candidates.size()), controllerCount));
+      } while (candidates.size() < records.size()
+          && scheduler.getNanos() - startNanos < BATCH_NANOS);
+      long searchNanos = scheduler.getNanos() - startNanos;
       scheduler.execute(() -> {
+        if (isRetry) {
+          retryBudget.charge(
+              searchNanos * candidates.stream().filter(List::isEmpty).count() / candidates.size());
+        }
+        records
+            .subList(candidates.size(), records.size())
+            .forEach(record -> queue.addAndMoveToFirst(record.slot()));
         proposeBatch(bookings.getInventory().getRevision(), records, candidates);
-        long failedCount = candidates.stream().filter(List::isEmpty).count();
-        long pauseNanos =
-            FAILED_SEARCH_PAUSE_FACTOR
-                * (scheduler.getNanos() - nowNanos)
-                * failedCount
-                / records.size();
-        scheduler.schedule(Math.min(pauseNanos, NO_PATH_BACKOFF_NANOS), this::planBatch);
+        finishBatch();
       });
     });
+  }
+
+  private void finishBatch() {
+    isPlanning = false;
+    requestBatch();
   }
 
   private List<Route> planRecord(
@@ -138,14 +189,8 @@ final class Restorer implements CommandListener {
       return List.of();
     }
     List<Route> candidates =
-        planner
-            .planPath(
-                bookings,
-                record.demand(),
-                record.bandwidthMbps(),
-                record.paths(),
-                contendedMbps::get)
-            .candidates();
+        planner.findCandidates(
+            bookings, record.demand(), record.bandwidthMbps(), record.paths(), contendedMbps::get);
     if (!candidates.isEmpty()) {
       // The other controllers restore similar reservations onto the same links at the same time.
       Route route = candidates.getLast();
@@ -156,25 +201,26 @@ final class Restorer implements CommandListener {
     return candidates;
   }
 
+  /** Proposes the first records, one for each element of {@code candidates}. */
   private void proposeBatch(
       long inventoryRevision, List<ReservationRecord> records, List<List<Route>> candidates) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     LongArrayList keys = new LongArrayList();
-    for (int position = 0; position < records.size(); position++) {
+    for (int position = 0; position < candidates.size(); position++) {
       ReservationRecord record = records.get(position);
       if (candidates.get(position).isEmpty()) {
         counters.increment(Counter.RESTORE_NO_PATH);
+        if (!scanner.isBroken(record)) {
+          continue;
+        }
       }
-      if (candidates.get(position).isEmpty() && !scanner.isBroken(record)) {
-        backoffNanos.put(record.slot(), scheduler.getNanos() + NO_PATH_BACKOFF_NANOS);
-      } else {
-        restore.addChanges(
-            Restore.Change.newBuilder()
-                .setSlot(record.slot())
-                .setExpectedRevision(record.revision())
-                .addAllCandidates(candidates.get(position)));
-        keys.add(ReservationKeys.hashId(record.id()));
-      }
+      restore.addChanges(
+          Restore.Change.newBuilder()
+              .setSlot(record.slot())
+              .setExpectedRevision(record.revision())
+              .addAllCandidates(candidates.get(position)));
+      keys.add(ReservationKeys.hashId(record.id()));
+      proposalDeadlines.putAndMoveToLast(record.slot(), scheduler.getNanos() + RESEND_NANOS);
     }
     if (!keys.isEmpty()) {
       log.propose(keys.toLongArray(), Command.newBuilder().setRestore(restore));
@@ -184,22 +230,35 @@ final class Restorer implements CommandListener {
   @Override
   public void onRestoreApplied(Restore restore) {
     for (Restore.Change change : restore.getChangesList()) {
-      backoffNanos.remove(change.getSlot());
-      // A change that lost a race is planned again at once; planBatch skips the restored records.
-      if (change.getCandidatesCount() > 0) {
-        counters.increment(classifyResult(change));
-        enqueue(change.getSlot());
+      proposalDeadlines.remove(change.getSlot());
+      ReservationRecord record = state.getRecord(change.getSlot());
+      if (record == null || change.getCandidatesCount() == 0) {
+        continue;
+      }
+      if (record.revision() == state.getLastIndex()) {
+        counters.increment(Counter.RESTORE_MOVED);
+        installDeadlines.putAndMoveToLast(record.slot(), scheduler.getNanos() + RESEND_NANOS);
+      } else {
+        counters.increment(
+            record.revision() == change.getExpectedRevision()
+                ? Counter.RESTORE_CONFLICT
+                : Counter.RESTORE_OUTDATED);
+      }
+      // The change lost a race, or its new path has failed already.
+      if (scanner.needsPath(record)) {
+        installDeadlines.remove(record.slot());
+        enqueue(record);
       }
     }
+    requestBatch();
   }
 
-  private Counter classifyResult(Restore.Change change) {
-    ReservationRecord record = state.getRecord(change.getSlot());
-    if (record != null && record.revision() == change.getExpectedRevision()) {
-      return Counter.RESTORE_CONFLICT;
+  @Override
+  public void onRecordChanged(
+      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    if (before != null && !installDeadlines.isEmpty() && (after == null || after.isSettled())) {
+      installDeadlines.remove(before.slot());
+      requestBatch();
     }
-    return record != null && record.revision() == state.getLastIndex()
-        ? Counter.RESTORE_MOVED
-        : Counter.RESTORE_OUTDATED;
   }
 }

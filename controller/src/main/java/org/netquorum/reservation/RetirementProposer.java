@@ -33,6 +33,7 @@ final class RetirementProposer implements InstallListener {
 
     scheduler.repeat(RESEND_NANOS, this::resendOverdue);
     log.addLeaderListener(() -> {
+      // The old leader may have lost any proposal, and each call resends only the older generation.
       resendOverdue();
       resendOverdue();
     });

@@ -31,9 +31,4 @@ final class TimeBudget {
   void charge(long workNanos) {
     creditNanos = Math.max(-burstNanos, getCreditNanos() - workNanos);
   }
-
-  /** Returns the time until the debt is repaid, or 0. */
-  long getPauseNanos() {
-    return Math.max(0, -getCreditNanos() * shareDivisor);
-  }
 }

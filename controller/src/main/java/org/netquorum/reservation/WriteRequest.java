@@ -45,6 +45,7 @@ public record WriteRequest(
             ReservationKeys.hashId(endpoints.source()),
             ReservationKeys.hashId(endpoints.destination()),
             endpoints.maxDelayMicros());
+    // The fields are listed because the hash code of a record is unspecified and may change.
     TrafficMatch match = endpoints.match();
     return match == null
         ? key

@@ -24,10 +24,7 @@ final class InventoryPathFinder implements PathFinder {
 
   @Override
   public PathResult findPath(PathQuery query, LinkStateTable linkStates) {
-    BidirectionalSearch search = idleSearches.poll();
-    if (search == null) {
-      search = searchFactory.get();
-    }
+    BidirectionalSearch search = acquireSearch();
     boolean wasCurrent = linkStates.isCurrent();
     PathResult result;
     search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
@@ -39,6 +36,20 @@ final class InventoryPathFinder implements PathFinder {
     }
     idleSearches.offer(search);
     return result;
+  }
+
+  @Override
+  public int @Nullable [] findLinks(PathQuery query, LinkStateTable linkStates) {
+    BidirectionalSearch search = acquireSearch();
+    search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
+    int[] links = search.findPath(query) ? search.getLinks() : null;
+    idleSearches.offer(search);
+    return links;
+  }
+
+  private BidirectionalSearch acquireSearch() {
+    BidirectionalSearch search = idleSearches.poll();
+    return search == null ? searchFactory.get() : search;
   }
 
   /**

@@ -1,8 +1,14 @@
 package org.netquorum.routing;
 
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.LinkStateTable;
 
 /** Searches one inventory version. Callable from several threads at once. */
 public interface PathFinder {
   PathResult findPath(PathQuery query, LinkStateTable linkStates);
+
+  /**
+   * Returns the links of the same path, or null. A failure is cheaper, since it needs no reason.
+   */
+  int @Nullable [] findLinks(PathQuery query, LinkStateTable linkStates);
 }

@@ -1,6 +1,7 @@
 package org.netquorum.routing;
 
 import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import org.netquorum.model.Inventory;
 
 /** Creates path finders. All of them return paths of the same, minimum delay. */
@@ -29,16 +30,24 @@ public final class PathFinders {
   }
 
   private static PathFinder create(SearchGraph graph, Options options) {
+    return new InventoryPathFinder(createSearchFactory(graph, options));
+  }
+
+  private static Supplier<BidirectionalSearch> createSearchFactory(
+      SearchGraph graph, Options options) {
     Landmarks landmarks =
         new Landmarks(
             graph.inventory(), graph.countCoreSwitches() > 0 ? options.landmarkCount() : 0);
-    return new InventoryPathFinder(
-        () -> new BidirectionalSearch(graph, landmarks, options.optimisticRounds()));
+    return () -> new BidirectionalSearch(graph, landmarks, options.optimisticRounds());
   }
 
   /** Returns at once a slower finder, for use until {@link #create} has finished. */
   public static PathFinder createUnindexed(Inventory inventory) {
-    var finder = Suppliers.memoize(() -> create(inventory, Options.UNINDEXED));
-    return (query, linkStates) -> finder.get().findPath(query, linkStates);
+    var searchFactory =
+        Suppliers.memoize(() ->
+            createSearchFactory(
+                GraphContraction.buildGraph(inventory, Options.UNINDEXED.maxContractedDegree()),
+                Options.UNINDEXED));
+    return new InventoryPathFinder(() -> searchFactory.get().get());
   }
 }

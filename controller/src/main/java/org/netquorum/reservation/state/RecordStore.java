@@ -147,17 +147,8 @@ final class RecordStore implements RecordTable {
   }
 
   private static Selector createSelector(Demand demand) {
-    TrafficMatch match = Objects.requireNonNull(demand.match());
     return new Selector(
-        demand.source(),
-        new TrafficMatch(
-            match.inPort(),
-            match.vlan(),
-            match.sourceAddress(),
-            match.sourcePrefixLength(),
-            match.destinationAddress(),
-            match.destinationPrefixLength(),
-            0));
+        demand.source(), Objects.requireNonNull(demand.match()).withoutEgressPort());
   }
 
   private IntSet findLinkLabels(int link) {
