@@ -98,9 +98,11 @@ final class ConflictRepairer implements ReservationTable.Listener {
       return null;
     }
     ReservationRecord record = projection.findRecord(request.getId());
-    // The origin has checked the endpoints against its inventory, and must do so for another.
-    if ((request.hasDemand() && request.getInventoryRevision() != getInventoryRevision())
-        || (record != null && !record.canAddPath())) {
+    // Only a search on the same inventory shows that the request's endpoints are valid in it.
+    boolean hasCurrentSearch =
+        (request.getCandidatesCount() > 0 || request.hasRefusal())
+            && request.getInventoryRevision() == getInventoryRevision();
+    if ((request.hasDemand() && !hasCurrentSearch) || (record != null && !record.canAddPath())) {
       return null;
     }
     Demand demand = record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();

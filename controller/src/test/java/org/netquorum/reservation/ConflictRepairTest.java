@@ -113,6 +113,16 @@ class ConflictRepairTest {
     assertEquals(2, cluster.withheldProposals.size());
   }
 
+  @Test
+  void leaderThatHasNotAppliedTheInventoryDoesNotSearch() {
+    ScriptedCluster cluster = createCluster("a b 100 1");
+    cluster.await(cluster.reserve(1, "repeated", "a", "b", 10));
+    cluster.replicas.getFirst().withholdsProposals = true;
+    cluster.reserve(1, "repeated", "a", "b", 10);
+    ByteString proposal = cluster.withheldProposals.getFirst();
+    assertSame(proposal, cluster.new Replica(4).state.reviseProposal(100, proposal));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void noWriteConflictsOnAFullNetwork(long seed) {
