@@ -1,11 +1,10 @@
 package org.netquorum.reservation;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
@@ -68,9 +67,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private boolean needsScan;
   private boolean foundAffected;
 
-  /**
-   * Whether scans decode every record, to find the paths that an inventory change has broken.
-   */
+  /** Whether scans decode every record, to find the paths that an inventory change has broken. */
   private boolean checksInventory;
 
   private boolean foundBrokenByInventory;
@@ -110,7 +107,8 @@ final class FailureScanner implements ReservationTable.Listener {
     Inventory inventory = state.getInventory();
     return path != null
         && inventory.getRevision() > path.revision()
-        && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros() || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
+        && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
+            || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
   }
 
   /**
@@ -217,11 +215,16 @@ final class FailureScanner implements ReservationTable.Listener {
     return false;
   }
 
-  private boolean isFailed(int link) { LinkState linkState = linkStates.getState(link);
-return linkState == LinkState.DOWN || linkState == LinkState.UNREACHABLE || state.getInventory().isLinkRemoved(link); }
+  private boolean isFailed(int link) {
+    LinkState linkState = linkStates.getState(link);
+    return linkState == LinkState.DOWN
+        || linkState == LinkState.UNREACHABLE
+        || state.getInventory().isLinkRemoved(link);
+  }
 
-private boolean isFailedAndReserved(LinkBookings bookings, int link) {
-    return isFailed(link) && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
+  private boolean isFailedAndReserved(LinkBookings bookings, int link) {
+    return isFailed(link)
+        && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 
   private Share computeShare() {
@@ -269,7 +272,9 @@ private boolean isFailedAndReserved(LinkBookings bookings, int link) {
     long startNanos = scheduler.getNanos();
     int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
-      if (checksInventory || downSlots.get(slot) || state.usesAny(slot, _ -> false, this::isFailed)) {
+      if (checksInventory
+          || downSlots.get(slot)
+          || state.usesAny(slot, _ -> false, this::isFailed)) {
         ReservationRecord record = state.getRecord(slot);
         if (record != null && needsPath(record)) {
           foundAffected = true;

@@ -1,5 +1,6 @@
 package org.netquorum.routing;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -49,6 +50,9 @@ class PathFinderPropertyTest {
         PathResult result = finder.findPath(query, states);
         assertInstanceOf(expected, result);
         verifyResult(inventory, query, states, result);
+        assertArrayEquals(
+            result instanceof PathResult.Found(int[] links) ? links : null,
+            finder.findLinks(query, states));
       }
     }
     Statistics.coverage(coverage ->
