@@ -41,6 +41,7 @@ import org.netquorum.server.service.StatusReporter;
 import org.netquorum.server.service.ViewGrpcService;
 import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
+import org.netquorum.southbound.IsolationDetector;
 import org.netquorum.southbound.Southbound;
 import org.netquorum.storage.FileLogStorage;
 import org.netquorum.transport.EventLoopScheduler;
@@ -209,6 +210,8 @@ public final class Controller {
     view.start();
     ownership.start();
     southbound.start();
+    new IsolationDetector(log::getMembers, network.getHealth(), southbound::setIsolated)
+        .start(logThread);
     policy.start();
   }
 

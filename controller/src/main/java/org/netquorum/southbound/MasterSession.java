@@ -46,6 +46,7 @@ final class MasterSession {
   /** Increases with each state change, which invalidates earlier callbacks and timers. */
   private int transitionCount;
 
+  private boolean wasFenced;
   private int roleXid;
   private int rulesXid;
   private int metersXid;
@@ -79,6 +80,11 @@ final class MasterSession {
 
   boolean isReconciled() {
     return writer != null && writer.hasWrittenDifference() && monitor.isReporting();
+  }
+
+  /** Returns whether the switch has accepted this session as its master, even if demoted since. */
+  boolean wasFenced() {
+    return wasFenced;
   }
 
   void requestPortStatistics() {
@@ -151,6 +157,7 @@ final class MasterSession {
       onRefused("answered the MASTER request with role " + reply.role());
       return;
     }
+    wasFenced = true;
     owned.recordStep(Takeover.Step.FENCED);
     monitor.stopReporting();
     monitor.startReporting();

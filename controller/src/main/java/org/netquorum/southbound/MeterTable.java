@@ -9,6 +9,9 @@ final class MeterTable {
   /** The rate of a meter that the switch does not hold. */
   static final long ABSENT = -1;
 
+  /** Lower ids are left to other writers (journal/meter-ids.md). */
+  static final int FIRST_ID = 101;
+
   /** Above every id that {@link #allocate} can reach; keeps foreign ids out of the bit set. */
   private static final int ID_LIMIT = 1 << 23;
 
@@ -24,12 +27,12 @@ final class MeterTable {
   }
 
   private static boolean isAllocatable(int meterId) {
-    return meterId > 0 && meterId < ID_LIMIT;
+    return meterId >= FIRST_ID && meterId < ID_LIMIT;
   }
 
   /** Reserves the lowest free id. */
   int allocate() {
-    int meterId = usedIds.nextClearBit(1);
+    int meterId = usedIds.nextClearBit(FIRST_ID);
     usedIds.set(meterId);
     return meterId;
   }

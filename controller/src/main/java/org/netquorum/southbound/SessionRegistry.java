@@ -27,6 +27,7 @@ final class SessionRegistry {
   private final Long2ObjectOpenHashMap<List<SwitchSession>> sessionsByDpid =
       new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet unknownDpids = new LongOpenHashSet();
+  private boolean isolated;
 
   SessionRegistry(
       SwitchContext context,
@@ -49,8 +50,19 @@ final class SessionRegistry {
   SwitchSession accept(SwitchConnection connection) {
     SwitchSession session = new SwitchSession(connection, this);
     sessions.add(session);
-    session.start();
+    if (isolated) {
+      session.closeUnlessFenced();
+    } else {
+      session.start();
+    }
     return session;
+  }
+
+  void setIsolated(boolean isolated) {
+    this.isolated = isolated;
+    if (isolated) {
+      sessions.forEach(SwitchSession::closeUnlessFenced);
+    }
   }
 
   void onIdentified(SwitchSession session, long dpid) {

@@ -102,6 +102,14 @@ public final class Southbound {
     return OpenFlowListener.bind(switchLoop, address, sslContext, this::accept);
   }
 
+  /**
+   * While {@code isolated}, only the connections that feed the view stay open. Callable from any
+   * thread.
+   */
+  public void setIsolated(boolean isolated) {
+    switchScheduler.execute(() -> sessions.setIsolated(isolated));
+  }
+
   /** Starts the handshake on a new connection. Switch thread only. */
   public SwitchConnection.Handler accept(SwitchConnection connection) {
     return sessions.accept(connection);

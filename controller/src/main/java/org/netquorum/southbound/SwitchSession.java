@@ -104,6 +104,14 @@ final class SwitchSession implements SwitchConnection.Handler {
     }
   }
 
+  /** Closes without a log line, since the switch dials again every second. */
+  void closeUnlessFenced() {
+    if (state != State.CLOSED && (master == null || !master.wasFenced())) {
+      state = State.CLOSED;
+      connection.close();
+    }
+  }
+
   @Override
   public void onClosed() {
     state = State.CLOSED;

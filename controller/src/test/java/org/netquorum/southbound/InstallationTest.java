@@ -51,7 +51,8 @@ class InstallationTest {
     fixture.resize(slot, 250);
     awaitConvergence();
     assertEquals(commandCount + 1, fixture.countExecutedCommands());
-    assertEquals(new ControllerMessage.ModifyMeter(1, 250_000), source.executed.getLast());
+    assertEquals(
+        new ControllerMessage.ModifyMeter(MeterTable.FIRST_ID, 250_000), source.executed.getLast());
   }
 
   @Test
@@ -187,24 +188,39 @@ class InstallationTest {
     FlowMatch orphanHop = FlowMatch.ofLabel(2, 5000);
     FlowMatch orphanIngress = FlowMatch.ofLabel(0, 600_000);
     source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
-    source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 2, 5002, 3));
-    source.meterRates.putAll(Map.of(1, 7L, 2, 7L, 3, 7000L, 4, 7000L));
-    source.foreignMeterIds.add(3);
+    source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 102, 5002, 3));
+    source.meterRates.putAll(Map.of(101, 7L, 102, 7L, 103, 7000L, 104, 7000L));
+    source.foreignMeterIds.add(103);
     fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
     fixture.assignOwner(1, 1);
     fixture.events.runFor(100);
     fixture.assignOwner(0, 2);
     awaitConvergence();
-    assertEquals(Map.of(1, 100_000L, 3, 7000L), source.meterRates);
+    assertEquals(Map.of(101, 100_000L, 103, 7000L), source.meterRates);
+  }
+
+  @Test
+  void meterOfAnEarlierVersionStaysUntilItsReservationIsReleased() {
+    int slot = fixture.reserve(MATCH, 100, 0, 1);
+    awaitConvergence();
+    source.rules.replaceAll((match, rule) ->
+        new FlowRule(match, rule.createdIndex(), 1, rule.outLabel(), rule.outPort()));
+    source.meterRates.put(1, source.meterRates.remove(MeterTable.FIRST_ID));
+    fixture.assignOwner(0, 2);
+    awaitConvergence();
+    assertEquals(Map.of(1, 100_000L), source.meterRates);
+    fixture.deactivate(slot, Phase.RELEASED);
+    awaitConvergence();
+    assertEquals(Map.of(), source.meterRates);
   }
 
   @Test
   void meterCreatedByAnotherWriterIsNoticedThroughItsError() {
-    source.meterRates.put(1, 7L);
-    source.foreignMeterIds.add(1);
+    source.meterRates.put(101, 7L);
+    source.foreignMeterIds.add(101);
     fixture.reserve(null, 100, 0, 1);
     awaitConvergence();
-    assertEquals(Map.of(1, 7L, 2, 100_000L), source.meterRates);
+    assertEquals(Map.of(101, 7L, 102, 100_000L), source.meterRates);
   }
 
   @Test
@@ -240,15 +256,16 @@ class InstallationTest {
   }
 
   @Test
-  void reconciliationKeepsUnusedMetersOfAnotherFormatAndVirtualMeters() {
+  void reconciliationKeepsUnusedMetersOfAnotherFormatOrIdRange() {
     int controllerMeterId = 0xfffffffe; // OFPM_CONTROLLER
-    Map<Integer, Long> foreignRates = Map.of(1, 0L, 2, 1500L, controllerMeterId, 1000L);
+    Map<Integer, Long> foreignRates =
+        Map.of(1, 10_000L, 100, 10_000L, 101, 0L, 102, 1500L, controllerMeterId, 1000L);
     source.meterRates.putAll(foreignRates);
     fixture.assignOwner(0, 2);
     fixture.events.runFor(1000);
     assertEquals(foreignRates, source.meterRates);
     fixture.reserve(MATCH, 100, 0, 1);
     fixture.events.runFor(100);
-    assertEquals(100_000L, source.meterRates.get(3));
+    assertEquals(100_000L, source.meterRates.get(103));
   }
 }

@@ -55,6 +55,22 @@ class MonitoringTest {
   }
 
   @Test
+  void isolatedControllerKeepsOnlyTheConnectionsThatItHasFenced() {
+    owner.southbound.setIsolated(true);
+    fixture.events.runFor(100);
+    assertEquals(Set.of(2), owner.connectedSwitches);
+    fixture.connectAll();
+    monitored.setPortUp(4, false);
+    assertEquals(List.of("port 2:4 down"), takeObservations(100));
+    assertEquals(Set.of(2), owner.connectedSwitches);
+    owner.southbound.setIsolated(false);
+    fixture.events.runFor(100);
+    fixture.connectAll();
+    fixture.events.runFor(100);
+    assertEquals(DataPlaneFixture.SWITCH_COUNT, owner.connectedSwitches.size());
+  }
+
+  @Test
   void idleSwitchIsProbedEvery120Milliseconds() {
     int echoCount = monitored.findConnection(owner).echoCount;
     fixture.events.runFor(12_000);

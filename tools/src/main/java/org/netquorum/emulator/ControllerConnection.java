@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,10 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   final EmulatedSwitch device;
   final int controllerIndex;
+
+  /** Completes with true on the controller's HELLO, or with false on an earlier close. */
+  final CompletableFuture<Boolean> handshake = new CompletableFuture<>();
+
   int role = OpenFlow.ROLE_EQUAL;
 
   /** The generation of the last accepted MASTER or SLAVE request, or -1. */
@@ -117,6 +122,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
     if (!closed) {
       flush();
       closed = true;
+      handshake.complete(false);
       deferredRequests = null;
       device.connections.remove(this);
       channel.close();
@@ -234,6 +240,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
             : input.getUnsignedByte(offset) >= OpenFlow.VERSION;
     if (compatible && input.getByte(offset + 1) == OpenFlow.HELLO) {
       established = true;
+      handshake.complete(true);
       device.connections.add(this);
     } else {
       writeError(ErrorCode.HELLO_INCOMPATIBLE, input, offset, length);

@@ -28,7 +28,7 @@ final class ControllerDialer {
   private final @Nullable SslContext sslContext;
   private final List<InetSocketAddress> addresses;
 
-  /** The controllers whose latest completed attempt succeeded. */
+  /** The controllers whose latest completed attempt got a HELLO. */
   private final BitSet reachableControllers = new BitSet();
 
   private final int[] dialCounts;
@@ -93,11 +93,12 @@ final class ControllerDialer {
       channel.pipeline().addLast(new DelayHandler(delayNanos));
     }
     ControllerConnection connection = new ControllerConnection(device, controllerIndex, channel);
+    connection.handshake.thenAccept(
+        succeeded -> reachableControllers.set(controllerIndex, succeeded.booleanValue()));
     channel.pipeline().addLast(connection);
     channel
         .connect(addresses.get(controllerIndex))
         .addListener(result -> {
-          reachableControllers.set(controllerIndex, result.isSuccess());
           if (!result.isSuccess()) {
             connection.close();
           }

@@ -4,8 +4,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one switch connected to its regular controllers. While none of them responds, one more
- * connection tries the other controllers in turn.
+ * Keeps one switch connected to its regular controllers. While none of them responds, or only one
+ * accepts its connection (which may be an owner without a majority), one more connection tries the
+ * other controllers in turn.
  */
 final class SwitchConnector {
   /** As in Open vSwitch: an idle connection is probed after 5 s, and closed after 10 s. */
@@ -13,6 +14,9 @@ final class SwitchConnector {
 
   /** A switch that hears from no controller probes after 1 s, and dials a fallback after 2 s. */
   private static final long SILENCE_PROBE_NANOS = 1_000_000_000L;
+
+  /** A switch that has had only one regular connection for this long dials a fallback. */
+  private static final long SOLE_CONNECTION_NANOS = 2_000_000_000L;
 
   private static final long MIN_BACKOFF_NANOS = 100_000_000L;
   private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
@@ -27,6 +31,7 @@ final class SwitchConnector {
   private final Target fallback = new Target();
   private int fallbackIndex;
   private long fallbackNeededNanos;
+  private long redundantNanos = System.nanoTime();
 
   SwitchConnector(EmulatedSwitch device, ControllerDialer dialer, int[] controllerOrder) {
     this.device = device;
@@ -47,6 +52,7 @@ final class SwitchConnector {
     }
     long silenceNanos = Long.MAX_VALUE;
     boolean awaitsDial = false;
+    int connectionCount = 0;
     for (int index = 0; index < regularTargets.length; index++) {
       Target target = regularTargets[index];
       if (target.isDialDue(nowNanos)) {
@@ -55,6 +61,10 @@ final class SwitchConnector {
                 && dialer.isReachable(controllerOrder[index]);
       }
       silenceNanos = Math.min(silenceNanos, target.getSilenceNanos(nowNanos));
+      connectionCount += target.getSilenceNanos(nowNanos) == Long.MAX_VALUE ? 0 : 1;
+    }
+    if (connectionCount > 1 || awaitsDial) {
+      redundantNanos = nowNanos;
     }
     boolean silent =
         Math.min(silenceNanos, fallback.getSilenceNanos(nowNanos)) > SILENCE_PROBE_NANOS;
@@ -62,9 +72,13 @@ final class SwitchConnector {
       target.probeConnection(nowNanos, silent);
     }
     fallback.probeConnection(nowNanos, silent);
-    if (silenceNanos > 2 * SILENCE_PROBE_NANOS && !awaitsDial) {
+    boolean unanswered = silenceNanos > 2 * SILENCE_PROBE_NANOS && !awaitsDial;
+    if (unanswered || nowNanos - redundantNanos > SOLE_CONNECTION_NANOS) {
       fallbackNeededNanos = nowNanos;
-      maintainFallback(nowNanos);
+      // Beside a responsive master, an established fallback is an idle standby.
+      if (unanswered || !fallback.isEstablished()) {
+        maintainFallback(nowNanos);
+      }
     } else if (fallback.connection != null
         && fallback.connection.role != OpenFlow.ROLE_MASTER
         && nowNanos - fallbackNeededNanos > FALLBACK_LINGER_NANOS) {
@@ -90,6 +104,10 @@ final class SwitchConnector {
     private long dialNanos;
     private long backoffNanos;
     private long probeNanos;
+
+    boolean isEstablished() {
+      return connection != null && connection.isEstablished();
+    }
 
     boolean isDialDue(long nowNanos) {
       return connection == null || (connection.isClosed() && nowNanos - dialNanos >= backoffNanos);
