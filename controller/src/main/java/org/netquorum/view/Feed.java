@@ -1,15 +1,10 @@
 package org.netquorum.view;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntIterators;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.netquorum.model.Member;
 import org.netquorum.view.wire.FeedCursor;
 import org.netquorum.view.wire.FeedDelta;
-import org.netquorum.view.wire.SwitchReport;
 
 /**
  * A gap-free replica of what one owner process has published: the newest report of each switch, and
@@ -43,9 +38,7 @@ final class Feed {
   int topologyWriteQuorum = 1;
   int loadWriteQuorum = 1;
 
-  /** In ascending order of sequence. */
-  private final Int2ObjectLinkedOpenHashMap<SwitchReport> reports =
-      new Int2ObjectLinkedOpenHashMap<>();
+  final ReportLog reports = new ReportLog();
 
   private final long[] peerSequences = new long[Member.MAX_ID + 1];
 
@@ -54,14 +47,6 @@ final class Feed {
     changedTick = tick;
     refreshedTick = tick;
     Arrays.fill(peerSequences, UNKNOWN);
-  }
-
-  void putReport(SwitchReport report) {
-    reports.putAndMoveToLast(report.getSwitchIndex(), report);
-  }
-
-  Collection<SwitchReport> getReports() {
-    return reports.values();
   }
 
   /**
@@ -85,25 +70,11 @@ final class Feed {
   }
 
   FeedDelta createDelta(long fromSequence, long nowNanos) {
-    List<SwitchReport> changed = new ArrayList<>();
-    if (fromSequence < sequence) {
-      var newestFirst =
-          reports.isEmpty()
-              ? IntIterators.EMPTY_ITERATOR
-              : reports.keySet().iterator(reports.lastIntKey());
-      while (newestFirst.hasPrevious()) {
-        SwitchReport report = reports.get(newestFirst.previousInt());
-        if (report.getSequence() <= fromSequence) {
-          break;
-        }
-        changed.add(report);
-      }
-    }
     return FeedDelta.newBuilder()
         .setStream(stream)
         .setFromSequence(Math.min(fromSequence, sequence))
         .setToSequence(sequence)
-        .addAllReports(changed.reversed())
+        .addAllReports(fromSequence < sequence ? reports.getReportsAfter(fromSequence) : List.of())
         .setAgeMicros(ViewClock.encodeAgeMicros(nowNanos, vouchedNanos))
         .setTopologyWriteQuorum(topologyWriteQuorum)
         .setLoadWriteQuorum(loadWriteQuorum)

@@ -149,7 +149,7 @@ final class FeedStore {
         iterator.remove();
         feedsByStream.remove(feed.stream);
         table.removeFeed(feed);
-        feed.getReports().clear();
+        feed.reports.clear();
       }
     }
     table.completeExpiry(oldestNanos);
@@ -173,7 +173,7 @@ final class FeedStore {
 
   private void applyReport(Feed feed, SwitchReport report) {
     reportCount++;
-    feed.putReport(report);
+    feed.reports.add(report);
     table.applyReport(feed, report);
   }
 

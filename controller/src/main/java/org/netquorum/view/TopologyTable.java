@@ -230,7 +230,7 @@ final class TopologyTable implements LinkStateTable {
   void removeFeed(Feed feed) {
     usedSlots.clear(feed.slot);
     feed.slot = 0;
-    feed.getReports().forEach(report -> updateLinks(report.getSwitchIndex()));
+    feed.reports.getReportsAfter(0).forEach(report -> updateLinks(report.getSwitchIndex()));
   }
 
   /** Expires excluded switches; {@code oldestWatermarkNanos} is that of the fresh feeds. */
