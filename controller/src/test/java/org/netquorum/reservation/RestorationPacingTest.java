@@ -1,0 +1,66 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ManualScheduler;
+import org.netquorum.reservation.ReservationCounters.Counter;
+
+/** Restoration leaves room for new requests, in simulated time. */
+class RestorationPacingTest {
+  private static ScriptedCluster createLoadedCluster(int reservationCount) {
+    ScriptedCluster cluster = new ScriptedCluster("a b 100000 1", "a b 100000 2");
+    for (int index = 0; index < reservationCount; index++) {
+      cluster.reserve(1 + index % 3, "r" + index, "a", "b", 1);
+      cluster.advanceMillis(index % 500 == 0 ? 1 : 0);
+    }
+    cluster.advanceMillis(1000);
+    return cluster;
+  }
+
+  @Test
+  void unconfirmedRestorationsFillTheWindowButDoNotBlockItForEver() {
+    ScriptedCluster cluster = createLoadedCluster(10_000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(500);
+    assertEquals(3L * Math.ceilDiv(8192, 3), cluster.getBookedMbps(1));
+    cluster.advanceMillis(500);
+    assertEquals(10_000, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void retirementsOpenTheWindow() {
+    ScriptedCluster cluster = createLoadedCluster(10_000);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(200);
+    assertEquals(10_000, cluster.getBookedMbps(1));
+    assertEquals(10_000, cluster.sumCounter(Counter.RESTORE_MOVED));
+    assertEquals(0, cluster.sumCounter(Counter.RESTORE_OUTDATED));
+  }
+
+  @Test
+  void anotherShareIsTakenOverOnlyAfterASecondScan() {
+    ScriptedCluster cluster = createLoadedCluster(30);
+    cluster.replicas.get(2).withholdsProposals = true;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(300);
+    assertEquals(20, cluster.getBookedMbps(1));
+    cluster.advanceMillis(10_000);
+    assertEquals(30, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void timeBudgetRefillsAtItsShareAndBoundsCreditAndDebt() {
+    ManualScheduler scheduler = new ManualScheduler();
+    TimeBudget budget = new TimeBudget(scheduler, 4, 10_000_000);
+    budget.charge(1_000_000_000);
+    assertEquals(-10_000_000, budget.getCreditNanos());
+    scheduler.advanceMillis(44);
+    assertTrue(budget.getCreditNanos() > 0);
+    scheduler.advanceMillis(1000);
+    assertEquals(10_000_000, budget.getCreditNanos());
+  }
+}
