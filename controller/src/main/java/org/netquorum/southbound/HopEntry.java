@@ -64,6 +64,12 @@ final class HopEntry extends TableEntry {
     return content != Content.NO_RULE;
   }
 
+  @Override
+  @Nullable FlowRule getInstalledRule() {
+    HopRule target = getTarget();
+    return target != null && content == Content.TARGET_RULE ? target.toFlowRule() : null;
+  }
+
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;

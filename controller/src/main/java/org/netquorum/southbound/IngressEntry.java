@@ -76,6 +76,11 @@ final class IngressEntry extends TableEntry {
     return installed != null;
   }
 
+  @Override
+  @Nullable FlowRule getInstalledRule() {
+    return installed;
+  }
+
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;

@@ -57,6 +57,7 @@ final class MasterSession {
   private TableContents contents = new TableContents();
   private @Nullable CommandWriter writer;
   private @Nullable MeterAudit audit;
+  private @Nullable RuleAudit ruleAudit;
 
   MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
@@ -98,8 +99,9 @@ final class MasterSession {
       writer.tick(nowNanos);
       commandCount = writer.getInFlightCount();
     }
-    if (audit != null) {
+    if (audit != null && ruleAudit != null) {
       audit.tick(elapsedTicks);
+      ruleAudit.tick(elapsedTicks);
     }
     long nextProbeNanos =
         monitor.tick(nowNanos, elapsedTicks, commandCount, state != State.REQUESTING_ROLE);
@@ -128,6 +130,11 @@ final class MasterSession {
       }
       case SwitchMessage.Meters part -> {
         if (audit != null && audit.findDifference(xid, part)) {
+          readTables();
+        }
+      }
+      case SwitchMessage.Rules part -> {
+        if (ruleAudit != null && ruleAudit.findDifference(xid, part)) {
           readTables();
         }
       }
@@ -207,6 +214,7 @@ final class MasterSession {
       owned.getRules().attach(writer, actual);
       writer.scheduleFlush();
       audit = new MeterAudit(session, writer, owned.getRules().getMeters(), owned.getIndex());
+      ruleAudit = new RuleAudit(session, owned.getRules(), owned.getIndex());
     }
   }
 
@@ -278,6 +286,7 @@ final class MasterSession {
       writer.close();
       writer = null;
       audit = null;
+      ruleAudit = null;
     }
   }
 

@@ -4,8 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -162,6 +166,16 @@ final class RuleTable {
     if (writer != null) {
       writer.enqueue(entry);
     }
+  }
+
+  /** Returns a new, mutable set of the installed rules that no command in flight changes. */
+  Set<FlowRule> collectInstalledRules() {
+    return Stream.<TableEntry>concat(hops.values().stream(), ingresses.values().stream())
+        .filter(entry ->
+            entry.stage != TableEntry.Stage.IN_FLIGHT && entry.stage != TableEntry.Stage.DELETING)
+        .map(TableEntry::getInstalledRule)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   SwitchContext getContext() {

@@ -2,6 +2,7 @@ package org.netquorum.southbound;
 
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.FlowRule;
 
 /**
  * A rule or meter that converges to its expected state one command at a time. Its next command is
@@ -25,6 +26,14 @@ abstract class TableEntry {
   /** Returns whether the switch is known to hold a rule of this entry. */
   boolean hasInstalledRule() {
     return false;
+  }
+
+  /**
+   * Returns the rule that the switch is known to hold, or null if it holds none or its content is
+   * unknown.
+   */
+  @Nullable FlowRule getInstalledRule() {
+    return null;
   }
 
   /** Returns the next command, or null if the entry has converged or is waiting. */

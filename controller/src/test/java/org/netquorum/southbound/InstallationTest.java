@@ -246,6 +246,22 @@ class InstallationTest {
   }
 
   @Test
+  void auditFindsModifiedAndOverwrittenRulesAndIsQuietOtherwise() {
+    fixture.reserve(MATCH, 100, 0, 1, 2);
+    fixture.events.runFor(200_000);
+    // One reconciliation and two audits.
+    assertEquals(3, source.listingCount);
+    source.rules.replaceAll((match, rule) ->
+        new FlowRule(match, rule.createdIndex(), rule.meterId(), rule.outLabel(), 5));
+    fixture.events.runFor(120_000);
+    awaitConvergence();
+    // A rule that is overwritten with another cookie is no longer listed.
+    fixture.getSwitch(2).rules.clear();
+    fixture.events.runFor(120_000);
+    awaitConvergence();
+  }
+
+  @Test
   void restartedSwitchGetsItsRulesAgain() {
     fixture.reserve(MATCH, 100, 0, 1, 2);
     fixture.reserve(null, 100, 3, 0, 2);

@@ -1,0 +1,58 @@
+package org.netquorum.southbound;
+
+import java.util.Set;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.SwitchMessage;
+
+/**
+ * Periodically checks that a switch still holds the rules that it confirmed. OpenFlow 1.3 does not
+ * report a rule that another writer modifies or overwrites. Commands continue during the listing.
+ */
+final class RuleAudit {
+  private static final int PERIOD_TICKS = 6000;
+
+  private final SwitchSession session;
+  private final RuleTable rules;
+  private int remainingTicks;
+  private int requestXid = SwitchSession.NO_XID;
+
+  /** The rules that were installed at the request, and that its reply has not listed yet. */
+  private Set<FlowRule> unlistedRules = Set.of();
+
+  RuleAudit(SwitchSession session, RuleTable rules, int switchIndex) {
+    this.session = session;
+    this.rules = rules;
+    remainingTicks = PERIOD_TICKS / 2 + 7 * switchIndex % (PERIOD_TICKS / 2);
+  }
+
+  void tick(int elapsedTicks) {
+    remainingTicks -= elapsedTicks;
+    if (remainingTicks <= 0) {
+      remainingTicks = PERIOD_TICKS;
+      unlistedRules = rules.collectInstalledRules();
+      requestXid =
+          unlistedRules.isEmpty()
+              ? SwitchSession.NO_XID
+              : session.sendNow(ControllerMessage.Request.RULES);
+    }
+  }
+
+  /**
+   * Returns whether the reply is complete and lacks a rule. A switch that executes later commands
+   * before it lists its rules causes only a needless reconciliation.
+   */
+  boolean findDifference(int xid, SwitchMessage.Rules part) {
+    if (xid != requestXid || xid == SwitchSession.NO_XID) {
+      return false;
+    }
+    part.rules().forEach(unlistedRules::remove);
+    if (!part.last()) {
+      return false;
+    }
+    boolean differs = !unlistedRules.isEmpty();
+    requestXid = SwitchSession.NO_XID;
+    unlistedRules = Set.of();
+    return differs;
+  }
+}
