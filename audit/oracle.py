@@ -83,9 +83,10 @@ class PathOracle:
             "resize" if previous else "reserve", url, reservation_id,
             {"bandwidth_mbps": bandwidth_mbps} if previous else request)
         actual = [event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")]
+        # If the replica may have chosen a path that is full by now, its alternative may be booked.
         if actual[0] == expected[0] == "OK" and fitting_us < actual[2] <= request["max_delay_us"] and (
-                actual[2] in replica_delays):
-            print(f"note: delay_us {actual[2]}, not {fitting_us}, is minimal on a state that {url} may have had")
+                actual[2] in replica_delays or min(replica_delays) < fitting_us):
+            print(f"note: delay_us {actual[2]}, not {fitting_us}; the minima that {url} may have seen: {replica_delays}")
             expected[2] = actual[2]
         self.probes.expect_equal("the outcome and delay equal the oracle's", actual, expected, [event, replica_delays])
         if event["outcome"] == "OK":

@@ -55,3 +55,34 @@ With 4 of 9 controllers cut off and no link failed, 182 feasible writes got a fi
 Switches connected only to the minority were `UNREACHABLE`, and the path search treated their links
 as down. No check reported it; the outcome counts did. The search now answers `STALE_VIEW`, which the
 client retries, and the check "justified NO_PATH" fails on that history.
+
+## Evidence for P5 and NO_PATH
+
+On separate machines, neither check ever had evidence. `bench` sent writes to a minority only if it had made the
+partition itself, a failed call did not name its controller, and every generated delay bound is feasible.
+
+| Option | Verdict |
+|---|---|
+| Tell `bench` the partition times | They are known only afterwards |
+| Send feasible reserves to all controllers all the time | They take capacity, and so change the outcomes of a trace |
+| Name the controller of a failed call | Done, but the client leaves a cut-off side after one failure |
+| Send reserves that cannot fit to all controllers | Done. A bound at or 1 us below a link's delay tests both refusals at their boundary, and a minority must give neither |
+| Send feasible reserves to controllers whose last probe found no quorum | Done. Only these can show a wrong acknowledgement |
+
+The file format is unchanged.
+
+## The CPU time of bench
+
+In the one-machine comparison `bench` competes with the cluster. A profile at 3,000 requests/s with a history (3,000 switches,
+3 controllers, seconds 3 to 15 of the load) showed 55% in the JIT compilers, 25% in the client's I/O threads and 8% in
+the dispatcher. No method of `bench` had over 3%; writing the history had 0.5%. Each trial starts a new JVM and lasts 13 s,
+so the optimizing compiler never repays its cost, while the peers' clients stay in one warm JVM.
+
+| Compiler of `bench`, alternately, 11 s of load | CPU seconds, start-up and final audit included |
+|---|---|
+| Default | 28.9, 34.4, 37.4 |
+| `-XX:TieredStopAtLevel=1` | 13.1, 21.8, 21.7 |
+
+The machine was shared and heavily loaded, and the first run of the second row had timeouts. The comparison now starts
+`bench` with that option. The launcher's default stays, since long runs at high rates do repay the compiler. The effect on
+the comparison's result was not measured.

@@ -30,16 +30,22 @@ If the others lose both, they cannot tell an installed path from a stuck one unt
 | Ask the controller that got the notice | It can be the one that is cut off |
 | A longer wait, and a documented limit | Tried first. The audit still failed on it |
 
-## Expectations that were wrong
+## Relaxed probes, and their review
 
-These probes first demanded more than the design promises, and were changed. The limits are in `docs/guarantees.md`.
+Three probes first demanded more and were relaxed by their author. A reviewer who had written neither the product nor
+the probes compared each with the design and the documents.
 
-- **Minimum delay on any controller.** 1 of about 130 sequential requests got 640 us where 196 us was free. The
-  probable cause is a replica that had not applied a release made on another controller; the search is local by
-  design. The oracle still demands the exact outcome everywhere, and the exact delay on a controller that made or read
-  the last write. An exact search would need a read barrier before it, or a proof of the full links that it avoided.
-- **A raised `delay_us` shows at once.** The reservation is rerouted or becomes `DOWN` shortly after the change,
-  as after a link failure. The probe now waits for that.
+| Probe | Relaxation | Verdict | Now |
+|---|---|---|---|
+| Minimum delay | 1 of about 130 sequential requests got 640 us where 196 us was free. A controller that had not made or read the last write could then return any delay within the bound | **Right in kind, not as strict.** The design searches the local replica and promises only the bound and exact refusals. But the probe would have passed a search that ignores delay on those controllers, and it sent every release to the last writer | The delay must be the exact minimum on one of the states that this controller can have had since its last write or link read, unless the best path of such a state has since been filled: then the documented alternative path may be booked. Releases go to any controller |
+| Raised `delay_us` | It demanded a refusal or `DOWN` in the next read, and then waited 10 s for `DOWN` | **Right in kind, not as strict.** Restoration is asynchronous by design, and refusing the change would not shorten the fiber. But it no longer looked at the reads in between, where an old `delay_us` would violate P2 | Every controller must show the raised `delay_us` at once. A second probe demands the best detour. The product passes both |
+| `PUT /v1/reservations/%ff` | The message had to name the value and no longer the field | **It hid a fault.** Errors promise both. The probe was also weaker than it looked: it searched for the substring `id`, which `a%0Ab` passed with "Inval**id** request path" | Whole words. Both messages name `id`. The second cannot quote the value, which the HTTP library withholds |
+
+An exact search on every controller would need a read barrier before each search, a round trip for every write, to gain
+a path that no promise asks for. It was not built.
+
+A fourth change leaves the recording switches' reservations out of the packet traces. It is sound: the emulator does not
+host those switches.
 
 ## The checker
 
@@ -95,3 +101,27 @@ closes its sockets.
 - The new tests are as strict. The old ones asserted how a read waits for the log, which no read does now. The new
   ones assert the cause: neither a write nor a read shows `INSTALLED` before it is logged. They caught 3 of 3 mutants:
   a write that does not wait, a write that reports `INSTALLED` when a release ends its wait, and a read that always does.
+
+## Closing the gaps
+
+The audit had no gRPC call, membership change, corrupt disk, clock fault or ownership check on a minority, and no test
+slowed the disk of a real process.
+
+| Question | Options | Choice |
+|---|---|---|
+| gRPC client | HTTP/2, HPACK and protobuf by hand; grpcio | grpcio, with the schema compiled at start. It is a second implementation of gRPC, and its replies must equal the JSON ones |
+| Clock faults | Time namespaces, which offset only the monotonic clock and only at start; libfaketime; a hook in the product; a preloaded library | A library of 55 lines, which also delays `fsync`. It leaves the monotonic clock alone, since the JVM passes absolute deadlines on it to the kernel |
+| Ownership on a minority | Compare with an epoch read before the partition; compare with what the other side showed | The latter: rebalancing may commit between that read and the partition. A drain right after the cut gives the old leader a reason to move switches |
+
+| Defect | Evidence | Change |
+|---|---|---|
+| A forward step of the wall clock by over 35 minutes halted a controller | 1 of 5, in the first run. The age in a view message overflowed 32 bits of microseconds. The view's simulation steps by 73 minutes and had never hit it | The age saturates |
+| With syncs of 400 ms on 3 of 5 controllers, no leader was elected | Terms 7 to 51 in 30 s. A vote takes two syncs, longer than the voters waited. The simulator's slow disks recover within 2.5 s, which hid it | See `ElectionScenarioTest`; a timeout that grew with each failed term (52e3540) was replaced by votes that count for their whole term |
+
+Each new check rejects a corrupted history in `test_checks.py`. Builds with a seeded bug show that the scenarios also
+produce the evidence:
+
+| Seeded bug | Scenario | Violations |
+|---|---|---|
+| Acknowledge before `fsync` | `slow_disks` | 34 of 63 writes were faster than the sync |
+| A resumed watch skips 5 entries | `slow_disks` | 14 of 1,606 reservations were missing |

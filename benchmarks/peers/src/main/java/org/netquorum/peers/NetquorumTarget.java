@@ -36,12 +36,18 @@ final class NetquorumTarget implements RateSearch.Target, AutoCloseable {
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     command.addAll(commonArguments);
     Path logFile = directory.resolve("commands.log");
-    Process process =
+    ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-            .start();
-    if (process.onExit().join().exitValue() != 0) {
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    if (arguments[0].equals("bench")) {
+      // Each trial is a new JVM. The optimizing compiler would take more CPU from the cluster than
+      // it saves within a trial; see journal/history-checking.md.
+      builder
+          .environment()
+          .merge("NETQUORUM_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1", (old, added) -> added + " " + old);
+    }
+    if (builder.start().onExit().join().exitValue() != 0) {
       throw new IOException(String.join(" ", command) + " failed; see " + logFile);
     }
   }
