@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
@@ -18,6 +19,7 @@ import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Restore;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 
 /**
@@ -26,7 +28,9 @@ import org.netquorum.routing.PathResult;
  * conflict, and the next race (journal/conflict-repair.md).
  *
  * <p>The state machine checks a repaired proposal like any other, and the search obeys the same
- * freshness rules on the leader's view. A proposal that is not repaired is appended unchanged.
+ * freshness rules on the leader's view. A first candidate that loses to the alternative is removed,
+ * because the hop owners install the first candidate before the commit. Any other proposal is
+ * appended unchanged.
  */
 final class ConflictRepairer implements ReservationTable.Listener {
   /** Searches run on the log thread, and get a quarter of its time. */
@@ -95,7 +99,10 @@ final class ConflictRepairer implements ReservationTable.Listener {
   /** Returns null if the request needs no repair or gets none. */
   private @Nullable Request repairRequest(Projection projection, Request request) {
     if (projection.applyRequest(request) != Outcome.CONFLICT) {
-      return null;
+      return request.getCandidatesCount() == 2
+              && isOnRoute(projection.findRecord(request.getId()), request.getCandidates(1))
+          ? request.toBuilder().removeCandidates(0).build()
+          : null;
     }
     ReservationRecord record = projection.findRecord(request.getId());
     // Only a search on the same inventory shows that the request's endpoints are valid in it.
@@ -143,6 +150,12 @@ final class ConflictRepairer implements ReservationTable.Listener {
     for (int position = 0; position < restore.getChangesCount(); position++) {
       Restore.Change change = restore.getChanges(position);
       if (projection.applyRestoration(change) != Outcome.CONFLICT) {
+        if (change.getCandidatesCount() == 2
+            && isOnRoute(projection.getRecord(change.getSlot()), change.getCandidates(1))) {
+          repaired =
+              (repaired == null ? restore.toBuilder() : repaired)
+                  .setChanges(position, change.toBuilder().removeCandidates(0));
+        }
         continue;
       }
       ReservationRecord record = projection.getRecord(change.getSlot());
@@ -170,6 +183,11 @@ final class ConflictRepairer implements ReservationTable.Listener {
       }
     }
     return repaired == null ? null : repaired.build();
+  }
+
+  private static boolean isOnRoute(@Nullable ReservationRecord record, Route route) {
+    PathVersion path = record == null ? null : record.getCurrentPath();
+    return path != null && IntList.of(path.links()).equals(route.getLinksList());
   }
 
   /** Returns null unless the budget has more credit than {@code requiredCreditNanos}. */

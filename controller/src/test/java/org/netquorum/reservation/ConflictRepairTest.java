@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.wire.Command;
 
 /** The leader repairs proposals that would lose a race, so that each write needs one commit. */
 class ConflictRepairTest {
@@ -43,6 +47,24 @@ class ConflictRepairTest {
         new int[] {2}, cluster.await(second).orElseThrow().record().getCurrentPath().links());
     assertEquals(leaderRepairs ? 0 : 2, countRetriedWrites(cluster));
     assertEquals(leaderRepairs ? 0 : 3, cluster.sumCounter(Counter.PATH_CONFLICT));
+  }
+
+  @Test
+  void firstCandidateOfEachAppendedRequestIsTheOneThatIsBooked()
+      throws InvalidProtocolBufferException {
+    ScriptedCluster cluster = createCluster("a b 100 1", "a b 10000 2");
+    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
+    cluster.reserve(1, "first", "a", "b", 99);
+    cluster.reserve(2, "second", "a", "b", 99);
+    cluster.advanceMillis(1);
+    long index = cluster.getState().getLastIndex();
+    List<List<Integer>> firstCandidates = new ArrayList<>();
+    for (ByteString proposal : cluster.withheldProposals) {
+      assertEquals(2, Command.parseFrom(proposal).getRequest().getCandidatesCount());
+      ByteString appended = cluster.getState().reviseProposal(++index, proposal);
+      firstCandidates.add(Command.parseFrom(appended).getRequest().getCandidates(0).getLinksList());
+    }
+    assertEquals(List.of(List.of(0), List.of(2)), firstCandidates);
   }
 
   @Test
