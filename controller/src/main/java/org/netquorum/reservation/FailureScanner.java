@@ -41,13 +41,21 @@ final class FailureScanner implements ReservationTable.Listener {
   /** The slots equal to {@code rank} modulo {@code count}. */
   record Share(int rank, int count) {}
 
+  /** Receives the records that need a path; one may be reported repeatedly. */
+  interface Sink {
+    void addAffected(ReservationRecord record);
+
+    /** Returns whether so many records wait that a scan would mostly find them again. */
+    boolean hasBacklog();
+  }
+
   private final ReplicatedLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final LinkStateTable linkStates;
   private final PeerHealth health;
   private final RandomGenerator random;
-  private final Consumer<ReservationRecord> onAffected;
+  private final Sink sink;
 
   private final TimeBudget scanBudget;
 
@@ -79,14 +87,14 @@ final class FailureScanner implements ReservationTable.Listener {
       LinkStateTable linkStates,
       PeerHealth health,
       RandomGenerator random,
-      Consumer<ReservationRecord> onAffected) {
+      Sink sink) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
     this.linkStates = linkStates;
     this.health = health;
     this.random = random;
-    this.onAffected = onAffected;
+    this.sink = sink;
     nextRescanNanos = scheduler.getNanos();
     scanBudget = new TimeBudget(scheduler, SCAN_SHARE_DIVISOR, SCAN_BURST_NANOS);
     scheduler.repeat(POLL_NANOS, this::poll);
@@ -138,7 +146,7 @@ final class FailureScanner implements ReservationTable.Listener {
         && !after.isSettled()
         && needsPath(after)) {
       foundAffected = true;
-      onAffected.accept(after);
+      sink.addAffected(after);
     }
   }
 
@@ -165,7 +173,10 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void poll() {
-    if (!log.isReady() || runningScanCount > 0 || scanBudget.getCreditNanos() <= 0) {
+    if (!log.isReady()
+        || runningScanCount > 0
+        || sink.hasBacklog()
+        || scanBudget.getCreditNanos() <= 0) {
       return;
     }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
@@ -185,7 +196,7 @@ final class FailureScanner implements ReservationTable.Listener {
     }
     if (needsScan) {
       needsScan = false;
-      startScan(share, onAffected);
+      startScan(share, sink::addAffected);
     }
   }
 
@@ -252,7 +263,7 @@ final class FailureScanner implements ReservationTable.Listener {
           sampledShare,
           record -> {
             if (previousSlots.contains(record.slot())) {
-              onAffected.accept(record);
+              sink.addAffected(record);
             }
           });
       return;

@@ -64,15 +64,9 @@ public final class ReservationManager {
             routing.searchPool(),
             planner,
             counters,
-            onAffected ->
+            sink ->
                 new FailureScanner(
-                    replicatedLog,
-                    state,
-                    scheduler,
-                    routing.linkStates(),
-                    health,
-                    random,
-                    onAffected));
+                    replicatedLog, state, scheduler, routing.linkStates(), health, random, sink));
     state.addListener(restorer);
     state.addCommandListener(restorer);
   }

@@ -1,13 +1,11 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.ReservationRecord;
@@ -26,23 +24,16 @@ import org.netquorum.reservation.wire.Route;
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
  * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
  */
-final class Restorer implements CommandListener, ReservationTable.Listener {
+final class Restorer implements CommandListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
   /** One batch at a time uses the search pool, so a new request waits about this long at most. */
   private static final long BATCH_NANOS = 2_000_000L;
 
-  /**
-   * Bounds the restorations of all controllers between proposal and retirement. The log and the
-   * switch connections are FIFO queues, so new requests wait behind at most this many.
-   */
-  private static final int CLUSTER_WINDOW_SIZE = 8192;
-
   /** Searches for records that had no path before get a fifth of the time when they fail again. */
   private static final int RETRY_SHARE_DIVISOR = 5;
 
   private static final long RETRY_BURST_NANOS = 20_000_000L;
-  private static final long RESEND_NANOS = 700_000_000L;
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
@@ -54,18 +45,13 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
   private final FailureScanner scanner;
   private final ReservationCounters counters;
   private final TimeBudget retryBudget;
+  private final RestorationWindow window;
 
   /** Records whose current path is broken. They precede {@link #retrySlots} and have no budget. */
   private final IntLinkedOpenHashSet brokenSlots = new IntLinkedOpenHashSet();
 
   /** Records that are down, or cannot be installed since a switch is unreachable. */
   private final IntLinkedOpenHashSet retrySlots = new IntLinkedOpenHashSet();
-
-  /** The deadline of each slot whose change is proposed but not applied, in ascending order. */
-  private final Int2LongLinkedOpenHashMap proposalDeadlines = new Int2LongLinkedOpenHashMap();
-
-  /** The deadline of each slot whose change is applied but not retired, in ascending order. */
-  private final Int2LongLinkedOpenHashMap installDeadlines = new Int2LongLinkedOpenHashMap();
 
   /**
    * Estimates by directed link what all controllers are about to book; used by one batch at a time.
@@ -82,7 +68,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
       Executor searchPool,
       PathPlanner planner,
       ReservationCounters counters,
-      Function<Consumer<ReservationRecord>, FailureScanner> createScanner) {
+      Function<FailureScanner.Sink, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
@@ -90,30 +76,30 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
     this.planner = planner;
     this.counters = counters;
     retryBudget = new TimeBudget(scheduler, RETRY_SHARE_DIVISOR, RETRY_BURST_NANOS);
-    scanner = createScanner.apply(this::enqueue);
+    scanner = createScanner.apply(this);
+    window = new RestorationWindow(scheduler, scanner::getLiveControllerCount);
     state.addListener(scanner);
     contentionExpiryNanos = scheduler.getNanos();
     scheduler.repeat(
         EXPIRY_PERIOD_NANOS,
         () -> {
-          removeExpired(proposalDeadlines);
-          removeExpired(installDeadlines);
+          window.checkTimeouts();
           requestBatch();
         });
-    log.addLeaderListener(proposalDeadlines::clear);
+    log.addLeaderListener(window::clearProposals);
   }
 
-  private void removeExpired(Int2LongLinkedOpenHashMap deadlines) {
-    while (!deadlines.isEmpty() && deadlines.get(deadlines.firstIntKey()) <= scheduler.getNanos()) {
-      deadlines.removeFirstLong();
-    }
-  }
-
-  private void enqueue(ReservationRecord record) {
-    if (!proposalDeadlines.containsKey(record.slot())) {
+  @Override
+  public void addAffected(ReservationRecord record) {
+    if (!window.isProposed(record.slot())) {
       (scanner.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
       requestBatch();
     }
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return brokenSlots.size() > BATCH_SIZE;
   }
 
   private void requestBatch() {
@@ -128,8 +114,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
   }
 
   private int getBatchLimit() {
-    int windowSize = Math.ceilDiv(CLUSTER_WINDOW_SIZE, scanner.getLiveControllerCount());
-    return Math.min(BATCH_SIZE, windowSize - proposalDeadlines.size() - installDeadlines.size());
+    return Math.min(BATCH_SIZE, window.getFreeCount());
   }
 
   private void planBatch() {
@@ -141,7 +126,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
       ReservationRecord record = state.getRecord(slot);
       if (record != null
           && log.isReady()
-          && !proposalDeadlines.containsKey(slot)
+          && !window.isProposed(slot)
           && scanner.needsPath(record)) {
         records.add(record);
       }
@@ -220,7 +205,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
               .setExpectedRevision(record.revision())
               .addAllCandidates(candidates.get(position)));
       keys.add(ReservationKeys.hashId(record.id()));
-      proposalDeadlines.putAndMoveToLast(record.slot(), scheduler.getNanos() + RESEND_NANOS);
+      window.recordProposal(record.slot());
     }
     if (!keys.isEmpty()) {
       log.propose(keys.toLongArray(), Command.newBuilder().setRestore(restore));
@@ -230,24 +215,22 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
   @Override
   public void onRestoreApplied(Restore restore) {
     for (Restore.Change change : restore.getChangesList()) {
-      proposalDeadlines.remove(change.getSlot());
       ReservationRecord record = state.getRecord(change.getSlot());
       if (record == null || change.getCandidatesCount() == 0) {
+        window.recordApplied(change.getSlot(), /* awaitsInstall= */ false);
         continue;
       }
-      if (record.revision() == state.getLastIndex()) {
-        counters.increment(Counter.RESTORE_MOVED);
-        installDeadlines.putAndMoveToLast(record.slot(), scheduler.getNanos() + RESEND_NANOS);
-      } else {
-        counters.increment(
-            record.revision() == change.getExpectedRevision()
-                ? Counter.RESTORE_CONFLICT
-                : Counter.RESTORE_OUTDATED);
-      }
-      // The change lost a race, or its new path has failed already.
-      if (scanner.needsPath(record)) {
-        installDeadlines.remove(record.slot());
-        enqueue(record);
+      boolean isMoved = record.revision() == state.getLastIndex();
+      boolean isConflict = record.revision() == change.getExpectedRevision();
+      counters.increment(
+          isMoved
+              ? Counter.RESTORE_MOVED
+              : isConflict ? Counter.RESTORE_CONFLICT : Counter.RESTORE_OUTDATED);
+      // True if the change lost a race, or its new path has failed already.
+      boolean needsPath = scanner.needsPath(record);
+      window.recordApplied(record.slot(), isMoved && !needsPath);
+      if (needsPath) {
+        addAffected(record);
       }
     }
     requestBatch();
@@ -256,8 +239,9 @@ final class Restorer implements CommandListener, ReservationTable.Listener {
   @Override
   public void onRecordChanged(
       @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-    if (before != null && !installDeadlines.isEmpty() && (after == null || after.isSettled())) {
-      installDeadlines.remove(before.slot());
+    if (before != null
+        && (after == null || after.isSettled())
+        && window.recordRetirement(before.slot())) {
       requestBatch();
     }
   }

@@ -21,13 +21,15 @@ class RestorationPacingTest {
   }
 
   @Test
-  void unconfirmedRestorationsFillTheWindowButDoNotBlockItForEver() {
+  void unconfirmedRestorationsHalveTheWindowAndThenTimeOut() {
     ScriptedCluster cluster = createLoadedCluster(10_000);
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(500);
-    assertEquals(3L * Math.ceilDiv(8192, 3), cluster.getBookedMbps(1));
-    cluster.advanceMillis(500);
+    assertEquals(3L * Math.ceilDiv(4096, 3), cluster.getBookedMbps(1));
+    cluster.advanceMillis(1000);
+    assertEquals(3L * Math.ceilDiv(4096, 3) + 3L * Math.ceilDiv(2048, 3), cluster.getBookedMbps(1));
+    cluster.advanceMillis(3000);
     assertEquals(10_000, cluster.getBookedMbps(1));
   }
 
@@ -50,6 +52,26 @@ class RestorationPacingTest {
     assertEquals(20, cluster.getBookedMbps(1));
     cluster.advanceMillis(10_000);
     assertEquals(30, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void windowDoublesAfterQuickInstallsAndResetsWhenIdle() {
+    ManualScheduler scheduler = new ManualScheduler();
+    RestorationWindow window = new RestorationWindow(scheduler, () -> 8);
+    assertEquals(512, window.getFreeCount());
+    for (int slot = 0; slot < 512; slot++) {
+      window.recordProposal(slot);
+      window.recordApplied(slot, /* awaitsInstall= */ true);
+    }
+    assertEquals(0, window.getFreeCount());
+    scheduler.advanceMillis(200);
+    for (int slot = 0; slot < 512; slot++) {
+      assertTrue(window.recordRetirement(slot));
+    }
+    assertEquals(1024, window.getFreeCount());
+    scheduler.advanceMillis(3000);
+    window.checkTimeouts();
+    assertEquals(512, window.getFreeCount());
   }
 
   @Test
