@@ -125,3 +125,6 @@ produce the evidence:
 |---|---|---|
 | Acknowledge before `fsync` | `slow_disks` | 34 of 63 writes were faster than the sync |
 | A resumed watch skips 5 entries | `slow_disks` | 14 of 1,606 reservations were missing |
+| Unconfirmed members form a quorum | `corrupt_newest_copy` | P6: 50 of 93; also P1 and P2 |
+| 2 of 5 commit, and nothing else changes | `drain_on_minority` | None of P5; only the final state failed |
+| 2 of 5 are a majority everywhere | `drain_on_minority` | P1, P2, and 3 epochs with two owners; none of P5, probably since the pinned W still withheld the replies |

@@ -51,7 +51,7 @@ The overload did not end when the rate fell. Goodput stayed near 50 writes/s for
 controller proposed every unanswered write again once per second, so a backlog of more than 1 s multiplied the load on
 the log, and the limit of 4,096 writes per controller admitted 10 s of work. Two changes (929f24d): a proposal is resent
 only if a later one was applied or none was for 1 s, and new writes get `OVERLOADED` while 32 have waited for over 1 s.
-The run that collapsed was not repeated, so the effect of these changes on it is not measured.
+The run that collapsed was not repeated on separate machines. A [local repetition](overload.md) still collapses.
 
 After the 24/24 split healed in the first run, three terms passed in 4 s before a leader lasted. The cause was not found.
 
