@@ -130,8 +130,10 @@ def find_fault_seconds(report):
     return lost, back
 
 
-def count_reversals(write_quorums):
-    raises = [after > before for before, after in pairwise(write_quorums) if after != before]
+def count_reversals(sizes):
+    """A change is a raise if W grows, or if W stays and R shrinks."""
+    keys = [(write, -read) for write, read in sizes]
+    raises = [after > before for before, after in pairwise(keys)]
     return sum(first != second for first, second in pairwise(raises))
 
 
@@ -145,7 +147,7 @@ def judge_changes(report, phase, state_class, trigger_seconds):
             setting for setting in settings if phase.start_seconds <= setting[0] < phase.end_seconds
         ]
         sizes = [setting[1:] for setting in earlier[-1:] + changes]
-        traces.append((count_reversals([write for write, _ in sizes]), len(changes), sizes))
+        traces.append((count_reversals(sizes), len(changes), sizes))
         if changes:
             settling_seconds = max(settling_seconds, changes[-1][0] - trigger_seconds)
     if not traces:

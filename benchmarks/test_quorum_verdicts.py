@@ -83,6 +83,11 @@ class VerdictTest(unittest.TestCase):
         self.add_settings((45.5, "topology", 3), (46, "topology", 48))
         self.assert_failures(("region-lost", "topology", "oscillation"))
 
+    def test_reversal_of_the_read_quorum_alone_fails(self):
+        self.add_settings((31, "topology", 25), (32, "topology", 25))
+        self.policy["quorum_history"][-2]["read_quorum"] += 1
+        self.assert_failures(("storm", "topology", "oscillation"))
+
     def test_two_raises_in_the_recovery_fail(self):
         self.add_settings((66, "reservation", 44))
         self.assert_failures(("recovery", "reservation", "oscillation"))

@@ -20,7 +20,9 @@ above the test's limit of 20. A half-life of 30 s with 3.5 tolerated changes pas
 
 ## Other choices
 
-- The smallest W among near-equal pairs wins, since it tolerates the most failures: (43, 6) rather than (47, 2).
+- The smallest W among near-equal pairs wins, since it tolerates the most failures.
 - The reads that fence a switch are not counted. They come in bursts during failover, which is the worst time to raise W.
 - Weak sizes are decided by each controller, because the minority side of a partition has no leader. Their pins are log
   entries, because gossip would need its own storage and its own rule for conflicts.
+
+[policy-stability.md](policy-stability.md) has the later changes, for failures, recoveries and the leader's region.

@@ -12,7 +12,7 @@ import org.netquorum.policy.Measurements.Region;
  * assumes the majority, which is the size whenever writes dominate, so a resize never moves it.
  */
 final class LeaderRule {
-  private static final long CONFIRMATION_NANOS = 1_500_000_000;
+  private static final long CONFIRMATION_NANOS = 1_000_000_000;
 
   /** A transfer pauses writes, so the leader stays this long after an election or a failure. */
   private static final long MINIMUM_TENURE_NANOS = 10_000_000_000L;
@@ -36,11 +36,10 @@ final class LeaderRule {
 
   private LeaderRule() {}
 
-  static Choice<String> chooseRegion(
-      Measurements input, Choice<String> previous, Liveness liveness) {
+  static Choice<String> chooseRegion(Measurements input, Choice<String> choice, Liveness liveness) {
     long nowNanos = input.nowNanos();
     Region leader = input.getRegion(input.localRegion());
-    Choice<String> choice = previous.observeValue(leader.name());
+
     boolean regionLost = input.regions().stream().anyMatch(region -> region.liveCount() == 0);
     List<Region> candidates =
         input.regions().stream().filter(region -> region.report().candidateId() != 0).toList();

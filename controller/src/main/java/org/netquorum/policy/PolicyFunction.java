@@ -7,6 +7,9 @@ import org.netquorum.model.StateClass;
 
 /** The policy: a pure function from measurements and its previous output to its next output. */
 final class PolicyFunction {
+  /** The leader rule is the most expensive one, and its input changes slowly. */
+  private static final long LEADER_PERIOD_NANOS = 1_000_000_000;
+
   private PolicyFunction() {}
 
   static PolicyState decideQuorums(Measurements input, PolicyState previous) {
@@ -26,10 +29,14 @@ final class PolicyFunction {
                     : choice.cancelPending();
           });
     }
-    Choice<String> leaderRegion =
-        input.leading()
-            ? LeaderRule.chooseRegion(input, previous.leaderRegion(), liveness)
-            : Choice.create(input.localRegion(), "elected", input.nowNanos());
-    return new PolicyState(sizes, leaderRegion, liveness, viewLate);
+    Choice<String> leaderRegion = previous.leaderRegion().observeValue(input.localRegion());
+    long evaluatedNanos = previous.leaderEvaluatedNanos();
+    if (!input.leading()) {
+      leaderRegion = Choice.create(input.localRegion(), "elected", input.nowNanos());
+    } else if (input.nowNanos() - evaluatedNanos >= LEADER_PERIOD_NANOS) {
+      leaderRegion = LeaderRule.chooseRegion(input, leaderRegion, liveness);
+      evaluatedNanos = input.nowNanos();
+    }
+    return new PolicyState(sizes, leaderRegion, evaluatedNanos, liveness, viewLate);
   }
 }

@@ -35,7 +35,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
-  private static final long PERIOD_NANOS = 100_000_000;
+  private static final long TICK_NANOS = 100_000_000;
+
+  /** Reports arrive at this period, so only a failure or a return is worth an earlier run. */
+  private static final int TICKS_PER_RUN = 2;
 
   /**
    * A new leader first collects every acknowledgement and report. It cannot lower W sooner, since
@@ -57,6 +60,8 @@ public final class PolicyRunner {
   private final Map<StateClass, QuorumSize> requestedSizes = new EnumMap<>(StateClass.class);
   private PolicyState state;
   private long leaderChangedNanos;
+  private long tickCount;
+  private int connectedCount;
   private List<Member> groupedMembers = List.of();
   private List<List<Member>> membersByRegion = List.of();
 
@@ -109,7 +114,7 @@ public final class PolicyRunner {
         });
     reporter.start(scheduler);
     publishSettings();
-    scheduler.repeat(PERIOD_NANOS, this::runPolicy);
+    scheduler.repeat(TICK_NANOS, this::runTick);
   }
 
   /** Returns the settings as this controller knows them; available without a quorum. */
@@ -138,6 +143,15 @@ public final class PolicyRunner {
   private Quorum refreshQuorum(StateClass stateClass) {
     publishSettings();
     return history.getCurrent(stateClass);
+  }
+
+  private void runTick() {
+    viewSampler.addSample(scheduler.getNanos(), view.getPortEventCount(), view.getAgeMillis());
+    int previousCount = connectedCount;
+    connectedCount = countMembers(log.getMembers(), health::isAlive);
+    if (tickCount++ % TICKS_PER_RUN == 0 || connectedCount != previousCount) {
+      runPolicy();
+    }
   }
 
   private void runPolicy() {
@@ -174,7 +188,7 @@ public final class PolicyRunner {
                 collector.getReadAgeNanos(stateClass)));
       }
     }
-    viewSampler.addSample(scheduler.getNanos(), view.getPortEventCount(), view.getAgeMillis());
+
     return new Measurements(
         scheduler.getNanos(),
         localRegion,

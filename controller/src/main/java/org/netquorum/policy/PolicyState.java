@@ -10,6 +10,7 @@ import org.netquorum.model.StateClass;
 record PolicyState(
     Map<StateClass, Choice<QuorumSize>> sizes,
     Choice<String> leaderRegion,
+    long leaderEvaluatedNanos,
     Liveness liveness,
     boolean viewLate) {
 
@@ -21,6 +22,7 @@ record PolicyState(
     return new PolicyState(
         sizes,
         Choice.create(localRegion, "elected", nowNanos),
+        nowNanos,
         Liveness.createInitial(nowNanos),
         false);
   }
@@ -29,7 +31,7 @@ record PolicyState(
   PolicyState resetChoice(StateClass stateClass, QuorumSize size, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
     changed.put(stateClass, Choice.create(size, "pinned", nowNanos));
-    return new PolicyState(changed, leaderRegion, liveness, viewLate);
+    return new PolicyState(changed, leaderRegion, leaderEvaluatedNanos, liveness, viewLate);
   }
 
   Choice<QuorumSize> getChoice(StateClass stateClass) {

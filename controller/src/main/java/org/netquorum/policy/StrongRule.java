@@ -9,8 +9,13 @@ import org.netquorum.model.StateClass;
 
 /** Chooses the size of a strong class: the lowest expected latency that leaves slack. */
 final class StrongRule {
-  /** After a change of the mix, the window holds only the new mix by the end of this time. */
-  private static final long CONFIRMATION_NANOS = 900_000_000;
+  /**
+   * After a change of the mix, the window holds only the new mix by the end of these times. Reads
+   * outweigh writes when they are a third of the window, and writes when they are two thirds.
+   */
+  private static final long RAISE_CONFIRMATION_NANOS = 800_000_000;
+
+  private static final long LOWERING_CONFIRMATION_NANOS = 600_000_000;
 
   /** A raise needs reads this recent throughout its confirmation, so one burst raises nothing. */
   private static final long SUSTAINED_READ_NANOS = 600_000_000;
@@ -116,7 +121,9 @@ final class StrongRule {
             target,
             reason,
             nowNanos,
-            raise ? choice.getDampedDelayNanos(CONFIRMATION_NANOS) : CONFIRMATION_NANOS);
+            raise
+                ? choice.getDampedDelayNanos(RAISE_CONFIRMATION_NANOS)
+                : LOWERING_CONFIRMATION_NANOS);
   }
 
   /** Returns the sizes that are equivalent to the best, in ascending order of W. */
