@@ -24,5 +24,19 @@ Milliseconds at the reference size, alternating `3120515` and `96e02e3` against 
 
 The small command did not get slower on 32 cores. The other commands keep C1, as this was not measured on few cores.
 
-Still open: the HTTP read of the whole topology exceeds the 500 ms age bound. The first attempt above did not shorten the
-conversion enough to matter; the next candidate is to keep the converted JSON of unchanged links.
+## Second attempt at the start-up
+
+A profile of `status` showed more CPU time in the C1 thread than in `main`: the AOT cache replays the compilations of its
+training run, which include the API server. Medians of 9 alternating runs in milliseconds, on cores with four runnable threads each:
+
+| Attempt | Wall | CPU | Kept |
+|---|---|---|---|
+| Before | 910 | 1,746 | |
+| `-XX:-AOTReplayTraining` | 797 | 1,319 | Yes. Two more rounds: 1,099 to 982, and 905 to 814 |
+| The same, with a second cache trained on the client alone | 722 | 1,223 | No: 43 MB and a second training run per build |
+| A static CDS archive of the client | 748 | 1,265 | No, for the same reason |
+| Initializing Jackson and Netty on two threads while picocli starts | 807, against 814 | 1,391, against 1,213 | No. It may gain on idle cores, which were not available |
+| `-Dio.netty.transport.noNative`, or G1 | No change beyond the noise | | No |
+
+Of the 400 ms of CPU time in `main`, picocli takes 200, Jackson 90 and the client's construction 66.
+The HTTP read of the whole topology is in [wide-reads.md](wide-reads.md).

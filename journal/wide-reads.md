@@ -20,6 +20,9 @@ was heavily loaded by other work. The age is what producing the reply adds to a 
 
 The first HTTP call of a process was refused in all three runs of the old code, and had an age of 193 to 362 ms with the new.
 
+On a real cluster of 3 controllers, with 3,000 switches and 120,000 links, three alternating runs of 20 HTTP reads gave 20, 11
+and 7 refusals before, and 1, 0 and 0 after. Accepted reads took 173 and 237 ms before, and 105, 101 and 51 ms after.
+
 The third row was a wrong guess. A safepoint-biased profile blamed string encoding; the time was really in the cache misses
 from switch index to `Switch` to `String` to its bytes. `EncodedIds` takes 0.7 MB at the reference size.
 

@@ -143,6 +143,19 @@ class RemovalScenariosTest {
   }
 
   @Test
+  void egressPortIsRefusedOnlyAfterAReadBarrier() {
+    var endpoints =
+        new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 3));
+    cluster.replicas.getFirst().withholdsProposals = true;
+    removeLink("b", 3);
+    cluster.advanceMillis(1);
+    var reply = cluster.submit(2, Request.Kind.RESERVE, "r", 0, 1, endpoints);
+    // The replica catches up with the removal before its read completes.
+    cluster.commit(cluster.withheldProposals.getFirst());
+    assertEquals("r", cluster.await(reply).orElseThrow().record().id());
+  }
+
+  @Test
   void idMayReturnWithAnotherDpidButNotADpidWithAnotherId() {
     cluster.await(removeSwitch("c", false));
     Topology.Builder topology = ScriptedCluster.createTopology(LINKS).toBuilder();
