@@ -23,8 +23,9 @@ public interface SwitchObserver {
   void onUnreachable(int switchIndex, long epoch);
 
   /**
-   * The switch has another master, which the local log does not name yet. Reports continue, so that
-   * a controller that is cut off from the log can still serve the switches that it reaches.
+   * The switch has another master, or is about to. Reports continue, so that the view stays fresh
+   * during a handover, and a controller that is cut off from the log can still serve the switches
+   * that it reaches.
    */
   void onDemoted(int switchIndex);
 

@@ -6,7 +6,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.ControllerStatus.State;
 
-/** Decides which switches change owner. Each round is derived from the current state alone. */
+/** Decides which switches change owner. */
 final class AssignmentPlanner {
   /**
    * A switch's connections open and close at slightly different times. Waiting for the remaining
@@ -14,13 +14,19 @@ final class AssignmentPlanner {
    */
   private static final long SETTLE_NANOS = 200_000_000;
 
+  private static final long BULK_SETTLE_NANOS = 5_000_000_000L;
   private static final long INTERIM_OWNER_GRACE_NANOS = 3_000_000_000L;
   private static final long REBALANCE_INTERVAL_NANOS = 1_000_000_000;
   private static final int MIN_REBALANCE_COUNT = 8;
   private static final int REBALANCE_FRACTION_DIVISOR = 200;
-  private static final int IMBALANCE_TOLERANCE_DIVISOR = 10;
+
+  // A move delays the installations on its switch, so rebalancing starts at a difference of a
+  // quarter, and then continues to a tenth.
+  private static final int START_IMBALANCE_DIVISOR = 4;
+  private static final int STOP_IMBALANCE_DIVISOR = 10;
 
   private final OwnerTable owners;
+  private final BulkConnectionDetector bulkConnections = new BulkConnectionDetector();
 
   /**
    * By switch index: when it was first seen waiting for a connected owner, or for an interim owner.
@@ -29,6 +35,7 @@ final class AssignmentPlanner {
 
   private Int2LongOpenHashMap orphanedSinceNanos = new Int2LongOpenHashMap();
   private long nextRebalanceNanos;
+  private boolean rebalancing;
 
   AssignmentPlanner(OwnerTable owners) {
     this.owners = owners;
@@ -43,11 +50,13 @@ final class AssignmentPlanner {
 
   AssignmentRound planRound(Inventory inventory, List<ControllerStatus> statuses, long nowNanos) {
     var round = new AssignmentRound(inventory, owners, statuses);
+    bulkConnections.updateConnections(statuses, inventory.getSwitchCount(), nowNanos);
     replaceOwners(round, inventory.getSwitchCount(), nowNanos);
     if (nowNanos >= nextRebalanceNanos) {
       nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
       if (round.getChangeCount() == 0) {
         rebalanceOwners(round, inventory.getSwitchCount());
+        rebalancing = round.getChangeCount() > 0;
       }
     }
     return round;
@@ -62,13 +71,22 @@ final class AssignmentPlanner {
       if (owner != null
           && retained
           && (owner.state() == State.SILENT || owner.connectedSwitches().get(switchIndex))) {
+        bulkConnections.setAwaited(switchIndex, false);
         continue;
       }
       ControllerStatus successor = round.findBestController(switchIndex, true);
-      if (successor != null && (retained || owners.getOwner(switchIndex).epoch() == 0)) {
+      boolean unowned = owners.getOwner(switchIndex).epoch() == 0;
+      if (successor == null || unowned) {
+        bulkConnections.setAwaited(switchIndex, true);
+      }
+      boolean connecting = bulkConnections.isConnecting(switchIndex);
+      if (successor != null && (retained || unowned || connecting)) {
         long sinceNanos = settlingSinceNanos.getOrDefault(switchIndex, nowNanos);
         settling.put(switchIndex, sinceNanos);
-        successor = nowNanos - sinceNanos >= SETTLE_NANOS ? successor : null;
+        successor =
+            nowNanos - sinceNanos >= (connecting ? BULK_SETTLE_NANOS : SETTLE_NANOS)
+                ? successor
+                : null;
       } else if (successor == null && !retained) {
         // An interim owner has no connection, but it lets the view report the switch as
         // unreachable.
@@ -86,7 +104,7 @@ final class AssignmentPlanner {
     orphanedSinceNanos = orphaned;
   }
 
-  private static void rebalanceOwners(AssignmentRound round, int switchCount) {
+  private void rebalanceOwners(AssignmentRound round, int switchCount) {
     int maxChangeCount = Math.max(MIN_REBALANCE_COUNT, switchCount / REBALANCE_FRACTION_DIVISOR);
     for (int switchIndex = 0;
         switchIndex < switchCount && round.getChangeCount() < maxChangeCount;
@@ -103,7 +121,7 @@ final class AssignmentPlanner {
     }
   }
 
-  private static boolean isImprovement(
+  private boolean isImprovement(
       AssignmentRound round, int switchIndex, ControllerStatus owner, ControllerStatus candidate) {
     boolean candidateInRegion = round.isInRegion(candidate, switchIndex);
     if (candidateInRegion != round.isInRegion(owner, switchIndex)) {
@@ -111,6 +129,7 @@ final class AssignmentPlanner {
     }
     int ownerCount = round.getSwitchCount(owner);
     return ownerCount - round.getSwitchCount(candidate)
-        > Math.max(1, ownerCount / IMBALANCE_TOLERANCE_DIVISOR);
+        > Math.max(
+            1, ownerCount / (rebalancing ? STOP_IMBALANCE_DIVISOR : START_IMBALANCE_DIVISOR));
   }
 }

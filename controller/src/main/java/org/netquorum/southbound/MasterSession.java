@@ -57,6 +57,7 @@ final class MasterSession {
   private TableContents contents = new TableContents();
   private @Nullable CommandWriter writer;
   private @Nullable MeterAudit audit;
+  private @Nullable Runnable handoverFinishAction;
   private @Nullable RuleAudit ruleAudit;
 
   MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
@@ -77,6 +78,17 @@ final class MasterSession {
     owned.clearProblem(Problems.Kind.REFUSED_REQUEST);
     owned.clearProblem(Problems.Kind.REFUSED_COMMAND);
     session.setMaster(null);
+  }
+
+  /**
+   * Stops writing, and vouches for the switch until {@link #close}. A port change runs {@code
+   * finishAction} and is left to the successor, since changes reported in two epochs delay the
+   * readers that hold session tokens.
+   */
+  void startHandover(Runnable finishAction) {
+    handoverFinishAction = finishAction;
+    enterState(State.STOPPED);
+    context.observer().onDemoted(owned.getIndex());
   }
 
   boolean isReconciled() {
@@ -109,6 +121,10 @@ final class MasterSession {
   }
 
   void onMessage(int xid, SwitchMessage message) {
+    if (handoverFinishAction != null && message instanceof SwitchMessage.PortStatus) {
+      handoverFinishAction.run();
+      return;
+    }
     monitor.onMessage(xid, message);
     switch (message) {
       case Signal signal when signal == Signal.BARRIER_REPLY && writer != null ->

@@ -14,6 +14,7 @@ final class OwnedSwitch {
   private @Nullable Takeover takeover;
   private boolean recordsLoaded;
   private boolean reconciled;
+  private boolean handingOver;
   private int elapsedTicks;
   private long nextTickNanos;
 
@@ -55,6 +56,21 @@ final class OwnedSwitch {
       master = null;
     }
     leaveTakeover();
+  }
+
+  /** Stops writing but keeps monitoring. Does nothing and returns false unless it is reconciled. */
+  boolean startHandover(Runnable finishAction) {
+    if (master == null || !master.isReconciled()) {
+      return false;
+    }
+    master.startHandover(finishAction);
+    handingOver = true;
+    reconciled = false;
+    return true;
+  }
+
+  boolean isHandingOver() {
+    return handingOver;
   }
 
   /** A switch without a connection is not part of a takeover. */
@@ -115,7 +131,7 @@ final class OwnedSwitch {
   }
 
   void requestPortStatistics() {
-    if (master != null) {
+    if (master != null && !handingOver) {
       master.requestPortStatistics();
     }
   }

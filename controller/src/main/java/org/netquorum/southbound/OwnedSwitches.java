@@ -12,6 +12,9 @@ import org.netquorum.southbound.wire.HopQuery;
 final class OwnedSwitches {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Covers the successor's fencing, so that the view of a moved switch does not age meanwhile. */
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
   private final SwitchContext context;
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<SwitchSession> sessions = new Int2ObjectOpenHashMap<>();
@@ -44,7 +47,23 @@ final class OwnedSwitches {
     Objects.requireNonNull(switches.get(switchIndex)).joinTakeover(takeover, previousOwnerId);
   }
 
+  /** Stops writing at once. A reconciled switch is still monitored during the handover. */
   void release(int switchIndex) {
+    OwnedSwitch owned = Objects.requireNonNull(switches.get(switchIndex));
+    Runnable finishAction =
+        () -> {
+          if (owned.equals(switches.get(switchIndex))) {
+            finishRelease(switchIndex);
+          }
+        };
+    if (owned.startHandover(finishAction)) {
+      context.scheduler().schedule(HANDOVER_NANOS, finishAction);
+    } else {
+      finishRelease(switchIndex);
+    }
+  }
+
+  private void finishRelease(int switchIndex) {
     Objects.requireNonNull(switches.remove(switchIndex)).close();
     context.observer().onReleased(switchIndex);
     SwitchSession session = sessions.get(switchIndex);
@@ -61,7 +80,9 @@ final class OwnedSwitches {
       sessions.put(switchIndex, session);
     }
     OwnedSwitch owned = switches.get(switchIndex);
-    if (owned != null) {
+    if (owned != null && owned.isHandingOver()) {
+      finishRelease(switchIndex);
+    } else if (owned != null) {
       owned.setSession(session);
     }
   }

@@ -92,6 +92,40 @@ class OwnershipManagerTest {
   }
 
   @Test
+  void switchesThatConnectOverSecondsGetTheirFinalOwnersAtOnce() {
+    cluster = new SimulatedCluster(9, 3, 900);
+    for (Node node : cluster.nodes.values()) {
+      IntStream.range(0, 900).forEach(node.manager::onSwitchDisconnected);
+    }
+    advanceMillis(5_000);
+    cluster.batchSizes.clear();
+    for (Node node : cluster.nodes.values()) {
+      IntStream.range(0, 900)
+          .filter(index -> cluster.getConnectedNodes(index).contains(node))
+          .forEach(node.manager::onSwitchConnected);
+      advanceMillis(400);
+    }
+    advanceMillis(1_500);
+    assertEquals(1, cluster.batchSizes.size());
+    assertBalancedRegionalAndStable();
+  }
+
+  @Test
+  void smallImbalanceIsNotRebalanced() {
+    Node node = cluster.nodes.get(1);
+    int[] moved =
+        IntStream.range(0, 900)
+            .filter(index -> cluster.getOwnerNode(index).equals(node))
+            .limit(10)
+            .toArray();
+    IntStream.of(moved).forEach(node.manager::onSwitchDisconnected);
+    advanceMillis(1_000);
+    IntStream.of(moved).forEach(node.manager::onSwitchConnected);
+    advanceMillis(10_000);
+    assertEquals(moved.length, countChanges());
+  }
+
+  @Test
   void newLeaderReplacesTheOldLeaderOnly() {
     int expectedCount = cluster.nodes.get(1).manager.getOwnedSwitchCount();
     cluster.nodes.get(1).stopped = true;

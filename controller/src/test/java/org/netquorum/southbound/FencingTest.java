@@ -1,6 +1,7 @@
 package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,7 +23,28 @@ class FencingTest {
     fixture.events.runFor(100);
     assertEquals(List.of(Role.SLAVE, Role.SLAVE, Role.MASTER), getRoles(fixture.getSwitch(0)));
     assertEquals(2, fixture.getSwitch(0).generation);
+    fixture.events.runFor(600);
     assertTrue(fixture.getController(1).observations.contains("released 0"));
+  }
+
+  @Test
+  void previousOwnerVouchesButDoesNotWriteUntilTheHandoverEnds() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    FakeController previous = fixture.getController(1);
+    fixture.getController(3).partitioned = true;
+    fixture.assignOwner(0, 3);
+    fixture.reserve(null, 100, 1, 0);
+    fixture.events.runFor(100);
+    previous.vouchedNanos.clear();
+    fixture.events.runFor(300);
+    assertTrue(previous.vouchedNanos.containsKey(0));
+    assertTrue(previous.observations.contains("demoted 0"));
+    assertEquals(1, previous.southbound.getReconciledSwitchCount());
+
+    fixture.events.runFor(300);
+    assertTrue(previous.observations.contains("released 0"));
+    assertEquals(List.of(Role.SLAVE, Role.SLAVE, Role.SLAVE), getRoles(fixture.getSwitch(0)));
+    assertEquals(List.of(), fixture.getSwitch(0).executed);
   }
 
   @Test
@@ -58,6 +80,18 @@ class FencingTest {
     fixture.getController(3).failsReservationReads = false;
     fixture.events.runFor(2000);
     fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void portChangeEndsTheHandoverAndIsReportedOnlyByTheSuccessor() {
+    DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+    fixture.assignOwner(0, 3);
+    fixture.events.runFor(100);
+    fixture.getSwitch(0).setPortUp(2, false);
+    fixture.events.runFor(10);
+    assertEquals("released 0", fixture.getController(1).observations.getLast());
+    assertFalse(fixture.getController(1).observations.contains("port 0:2 down"));
+    assertTrue(fixture.getController(3).observations.contains("port 0:2 down"));
   }
 
   @Test

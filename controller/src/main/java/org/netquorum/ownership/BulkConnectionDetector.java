@@ -1,0 +1,44 @@
+package org.netquorum.ownership;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Detects that a large part of the network is connecting, as at the start of a cluster. A switch's
+ * connections then open seconds apart, and an owner chosen from the first would soon be replaced.
+ */
+final class BulkConnectionDetector {
+  private static final long QUIET_NANOS = 1_000_000_000;
+  private static final int MIN_SWITCH_COUNT = 64;
+  private static final int MIN_FRACTION_DIVISOR = 4;
+
+  /** The switches that lacked every connection, and have had no connected owner since. */
+  private final BitSet awaitedSwitches = new BitSet();
+
+  private long connectionCount;
+  private long lastGrowthNanos;
+  private boolean active;
+
+  void updateConnections(List<ControllerStatus> statuses, int switchCount, long nowNanos) {
+    long previousCount = connectionCount;
+    connectionCount =
+        statuses.stream()
+            .filter(ControllerStatus::isEligible)
+            .mapToLong(status -> status.connectedSwitches().cardinality())
+            .sum();
+    lastGrowthNanos = connectionCount > previousCount ? nowNanos : lastGrowthNanos;
+    int thresholdCount = Math.max(MIN_SWITCH_COUNT, switchCount / MIN_FRACTION_DIVISOR);
+    active =
+        nowNanos - lastGrowthNanos < QUIET_NANOS
+            && (active || awaitedSwitches.cardinality() >= thresholdCount);
+  }
+
+  void setAwaited(int switchIndex, boolean awaited) {
+    awaitedSwitches.set(switchIndex, awaited);
+  }
+
+  /** Returns whether more connections of the switch are likely to follow. */
+  boolean isConnecting(int switchIndex) {
+    return active && awaitedSwitches.get(switchIndex);
+  }
+}
