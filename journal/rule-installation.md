@@ -46,7 +46,7 @@ stays under 400 ms during that burst, and a switch at 200 rules/s is not declare
 Transit rules are written at commit, but a read barrier covers only visible entries, so a new owner might
 seem able to delete a rule that it does not know yet. It cannot: ownership is in the same log, and both
 kinds of change reach the switch thread in log order, so the old owner wrote nothing after the entry that
-deposed it.
+deposed it. Predicted rules are the exception; see [early-installation.md](early-installation.md).
 
 ## Rules deleted by other writers
 
