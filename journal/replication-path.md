@@ -39,6 +39,8 @@ Relays with direct acknowledgements. Details that keep the cost down:
   over several terms needs a second rewind within the same round, and one simulator seed repeated the first for ever.
   A hint before the last rewind now always counts.
 
+[commit-latency.md](commit-latency.md) measures each delay on separate machines.
+
 Not tried: sending proposals through the relays too. Pacing allows up to 15,700 proposal messages/s at the leader,
 which is over half of what it still handles.
 

@@ -53,7 +53,7 @@ the log, and the limit of 4,096 writes per controller admitted 10 s of work. Two
 only if a later one was applied or none was for 1 s, and new writes get `OVERLOADED` while 32 have waited for over 1 s.
 The run that collapsed was not repeated on separate machines. A [local repetition](overload.md) still collapses.
 
-After the 24/24 split healed in the first run, three terms passed in 4 s before a leader lasted. The cause was not found.
+After the 24/24 split healed in the first run, three terms passed in 4 s before a leader lasted. [elections.md](elections.md) has the search for the cause.
 
 ## 4. Where the commit latency goes (8 cores from here on)
 
