@@ -128,3 +128,4 @@ produce the evidence:
 | Unconfirmed members form a quorum | `corrupt_newest_copy` | P6: 50 of 93; also P1 and P2 |
 | 2 of 5 commit, and nothing else changes | `drain_on_minority` | None of P5; only the final state failed |
 | 2 of 5 are a majority everywhere | `drain_on_minority` | P1, P2, and 3 epochs with two owners; none of P5, probably since the pinned W still withheld the replies |
+| The same, and W is 2 | `drain_on_minority` | P5: 78 of 106 writes and 220 of 282 owners; all three watch checks |
