@@ -24,7 +24,7 @@ their latencies cannot be compared: the same sizes gave a `topology` read p50 of
 | The leader followed 1.2 s of demand | Section 9 | Each controller keeps 60 s of write counts. A young load may move the leader only to the best region for all regions. Keeping this state at the leader was rejected on paper: each new leader would assume load from all regions, and move back |
 
 `PolicyTest` runs the 48 policies in simulated time. With the recovery wait, the second age threshold, the new leader's delay and the rule for young
-loads removed, 13 of its 28 cases fail, and the leader moves up to three times.
+loads removed, 13 of its first 28 cases fail, and the leader moves up to three times.
 
 ## R = 2 or more slack
 
@@ -46,9 +46,13 @@ Each row is one run at 300 requests/s. The columns count the pairs of a phase an
 | New, at 2,000 events/s | 76 to 49 | 20 | 20 | 2.1 s |
 | New | 140 to 90 | 20 | 20 | 2.1 s |
 | New | 43 to 89 | 20 | 19 | 2.9 s |
-| New, evaluated every 200 ms (the default) | 77 to 143 | 12 | 16 | 3.6 s |
+| New, evaluated every 200 ms | 77 to 143 | 12 | 16 | 3.6 s |
+| The same again | 76 to 140 | 10 | 13 | 5.0 s |
+| Also with a hold-down for a late view (the default) | 95 to 79 | 18 | 20 | 3.0 s |
 
-In the last run, writes took over 1 s for lack of CPU. The weak classes followed a view that really became late and timely again, and no threshold prevents that.
+In the two runs before the last, writes took over 1 s for lack of CPU. The view really became late and timely again, and the weak classes followed it with up to 5
+reversals in a phase. A view that is late twice within 30 s therefore now counts as late until it has been timely for 30 s. The last run had only one late period, at the end of the
+storm, which caused both of its late changes; so only `PolicyTest` has exercised the hold-down.
 The strong classes changed at most once per phase in every new run.
 
 ## Cost

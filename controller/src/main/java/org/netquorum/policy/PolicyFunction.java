@@ -14,15 +14,16 @@ final class PolicyFunction {
 
   static PolicyState decideQuorums(Measurements input, PolicyState previous) {
     Liveness liveness = previous.liveness().observeRegions(input.regions(), input.nowNanos());
-    boolean viewLate = WeakRule.isViewLate(input, previous.viewLate());
+    ViewLateness lateness =
+        previous.viewLateness().observeAge(input.viewAgeMillis(), input.nowNanos());
     Map<StateClass, Choice<QuorumSize>> sizes = new EnumMap<>(StateClass.class);
     for (StateClass stateClass : StateClass.values()) {
       Choice<QuorumSize> choice = previous.getChoice(stateClass);
       sizes.put(
           stateClass,
           switch (stateClass) {
-            case TOPOLOGY -> WeakRule.chooseTopologySize(input, choice, liveness, viewLate);
-            case LOAD -> WeakRule.chooseLoadSize(input, choice, viewLate);
+            case TOPOLOGY -> WeakRule.chooseTopologySize(input, choice, liveness, lateness.late());
+            case LOAD -> WeakRule.chooseLoadSize(input, choice, lateness.late());
             case RESERVATION, OWNERSHIP ->
                 input.leading()
                     ? StrongRule.chooseSize(input, stateClass, choice, liveness)
@@ -37,6 +38,6 @@ final class PolicyFunction {
       leaderRegion = LeaderRule.chooseRegion(input, leaderRegion, liveness);
       evaluatedNanos = input.nowNanos();
     }
-    return new PolicyState(sizes, leaderRegion, evaluatedNanos, liveness, viewLate);
+    return new PolicyState(sizes, leaderRegion, evaluatedNanos, liveness, lateness);
   }
 }

@@ -12,7 +12,7 @@ record PolicyState(
     Choice<String> leaderRegion,
     long leaderEvaluatedNanos,
     Liveness liveness,
-    boolean viewLate) {
+    ViewLateness viewLateness) {
 
   static PolicyState createInitial(String localRegion, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> sizes = new EnumMap<>(StateClass.class);
@@ -24,14 +24,14 @@ record PolicyState(
         Choice.create(localRegion, "elected", nowNanos),
         nowNanos,
         Liveness.createInitial(nowNanos),
-        false);
+        ViewLateness.createInitial(nowNanos));
   }
 
   /** Forgets the hysteresis of a class whose size the policy does not control at present. */
   PolicyState resetChoice(StateClass stateClass, QuorumSize size, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
     changed.put(stateClass, Choice.create(size, "pinned", nowNanos));
-    return new PolicyState(changed, leaderRegion, leaderEvaluatedNanos, liveness, viewLate);
+    return new PolicyState(changed, leaderRegion, leaderEvaluatedNanos, liveness, viewLateness);
   }
 
   Choice<QuorumSize> getChoice(StateClass stateClass) {

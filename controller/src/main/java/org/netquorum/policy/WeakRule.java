@@ -9,18 +9,11 @@ final class WeakRule {
   /** The cluster's budget for direct topology writes and their acknowledgements. */
   private static final double MESSAGES_PER_SECOND = 2000;
 
-  private static final double LATE_AGE_MILLIS = 400;
-  private static final double TIMELY_AGE_MILLIS = 330;
   private static final int REGIONAL_WRITE_QUORUM = 3;
   private static final int LOAD_WRITE_QUORUM = 2;
   private static final long RAISE_DELAY_NANOS = 1_000_000_000;
 
   private WeakRule() {}
-
-  /** Has two thresholds, so that an age near one of them does not oscillate. */
-  static boolean isViewLate(Measurements input, boolean wasLate) {
-    return input.viewAgeMillis() > (wasLate ? TIMELY_AGE_MILLIS : LATE_AGE_MILLIS);
-  }
 
   static Choice<QuorumSize> chooseTopologySize(
       Measurements input, Choice<QuorumSize> previous, Liveness liveness, boolean viewLate) {

@@ -242,6 +242,20 @@ class PolicyTest {
     assertOneChange(TOPOLOGY, 48, 48, OBSERVER_ID);
   }
 
+  @Test
+  void intermittentlyLateViewIsHeldAsLate() {
+    cluster.runMillis(3000);
+    for (int cycle = 0; cycle < 8; cycle++) {
+      cluster.viewAgeMillis = 410;
+      cluster.runMillis(2000);
+      cluster.viewAgeMillis = 220;
+      cluster.runMillis(3000);
+    }
+    assertEquals(3, cluster.listChanges(OBSERVER_ID, TOPOLOGY, 3000).size());
+    runPhase(0, 0, 40_000);
+    assertOneChangeAfter(27_000, TOPOLOGY, 48, 48, OBSERVER_ID);
+  }
+
   private void runPhase(double readsPerSecond, double writesPerSecond, long durationMillis) {
     cluster.readsPerSecond = readsPerSecond;
     cluster.writesPerSecond = writesPerSecond;
