@@ -68,6 +68,19 @@ A commit passes through four or five processes, so their pauses set its tail. In
 The heap is so tight that G1 marks continuously, with a remark pause of 7 to 12 every 3 s. A fixed marking threshold of 75% and free ratios of 35 to 45% removed those: 375 to
 710 of pauses per minute instead of 470 to 760, with 30,000 switches. Resident memory rose from 0.65 to 0.68 GiB to 0.81 to 0.91, too close to the target of 1 GiB, so I did not keep it.
 
+## At the client
+
+One run each, with the changes that were kept, in Seattle, Denver and New York:
+
+| Workload | Commit p50 | Commit p99 | Installed p99 |
+|---|---|---|---|
+| Small reservations, 20,739 writes/s; a third of the controllers had the old cache | 46, 51, 61 | 73, 80, 92 | 155, 162, 173 |
+| The same with no write waiting for its installation | 48, 53, 62 | 78, 133, 168 | |
+| Links that fill, 20,250 writes/s, with a history that passed `check` (32efcf5) | 54, 56, 75 | 105, 100, 127 | 211, 212, 235 |
+| 30,000 switches on the same machines, 20,600 writes/s, two runs | 56 to 82 | 165 to 306 | 1,034 to 1,157 |
+
+The last row has 2.7 times the reference's switches per controller and per emulator, which is the likely cause of its tail; I did not isolate it.
+
 ## Reads
 
 The round to the replicas, at 3,000 reads/s with (W, R) = (15, 4):

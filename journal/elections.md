@@ -39,3 +39,6 @@ about 0.7 s, and I left it. Exclusive pre-votes would prevent it, but after a le
 The last is in use. It needs no estimate of the disks: a quorum for the next pre-vote contains a controller that the election still awaits. The
 vote rules are unchanged, and the Spin model has no timers, so it already allowed late votes. 12,000 simulator seeds passed. Each defect has a scenario
 test that fails without its fix.
+
+On 18 machines under load, one 9/9 split healed with normal disks, and one while 12 disks were limited to 20 operations/s. Each took one term, of 0.1 and 0.9 s
+from the candidacy to the leader, and the history passed `check`.
