@@ -31,3 +31,35 @@ test of one-sided connectivity on 9 controllers moves 312 of 900 switches; with 
 ## Cost
 
 If the leader fails together with an owner, the failover waits for the election. So would any claim.
+
+## Where a failover's time goes
+
+Polling `status` could not tell a failover from the rebalancing that follows it, so successors now log each takeover. Setup: 9 controllers in
+3 regions with `wan.json` on 14 cores, 3,000 switches, 20,000 reservations, 400 requests/s; 9019b83 and fd8d119 alternately. The
+second lists the tables during the read barrier, and plans as soon as a report adds a suspicion. Times are ms from the fault to the last
+reconciled switch.
+
+| Fault | Switches | Before | After | Of which after the assignment |
+|---|---|---|---|---|
+| 2 followers paused | 455 to 539 | 878, 920, 887 | 857, 903, 882 | 66 to 95 |
+| 2 followers killed | 824 to 880 | 273, 218, 214 | 236, 242, 203 | 76 to 143 |
+| Leader paused | 389 to 410 | 828, 778, 876 | 856, 862, 862 | 65 to 85 |
+
+After a kill, the proposal comes after 73 to 97 ms instead of 112 to 169, but the totals do not differ beyond their variation. Listing during the barrier
+gained nothing here, where a listing takes a few ms; it can save at most the listing's duration. I had suspected the scan of the records, which takes about
+10 ms. A pause is dominated by the 700 ms timeout. It stays, since 250 ms between heartbeats and a 200 ms pause must fit it with a margin.
+
+The slow case needs a high ownership W. If fewer than W controllers survive, no epoch is visible until W is lowered, and a new leader first waits
+700 ms for the leases of its predecessor. On an overloaded machine, with the leader among two failed controllers, fencing then came 0.8 to 1.1 s after the
+assignment. Voters could report how long they have not acknowledged any leader, which would shorten that wait; this is not built. Fencing with an
+epoch that is only committed would let a later owner read return the previous epoch.
+
+## Rebalancing after a start
+
+With 24 controllers and 15,000 switches, rebalancing ran for minutes after `local up`. On a busy host a switch's connections open more than 200 ms apart,
+so many first owners were remote. While much of the network is connecting, assignment now waits for 1 s without a new connection. With 9 controllers and
+3,000 switches (one run each), the owners had 271 to 384 switches 8 s after the start, with 15 moves a second; now they have 333 or 334, and nothing moves.
+
+A move also left its switch without probes until the successor had fenced it, which raised the view's age. The previous owner now vouches
+for 600 ms more. It reports no port change in that time, because a change in two epochs delays reads with session tokens. The effect on the age
+was not measured.
