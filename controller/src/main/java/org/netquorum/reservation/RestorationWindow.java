@@ -11,9 +11,9 @@ import org.netquorum.model.Scheduler;
  * (journal/restoration-pacing.md).
  */
 final class RestorationWindow {
-  // Sizes are for the whole cluster. Three round trips from the initial size restore 20,000.
+  // Sizes are for the whole cluster. Two round trips from the initial size restore 20,000.
   private static final int MIN_SIZE = 2048;
-  private static final int INITIAL_SIZE = 4096;
+  private static final int INITIAL_SIZE = 8192;
   private static final int MAX_SIZE = 16_384;
 
   /** Two commits and an installation take up to about two thirds of this across a continent. */

@@ -22,15 +22,15 @@ class RestorationPacingTest {
 
   @Test
   void unconfirmedRestorationsHalveTheWindowAndThenTimeOut() {
-    ScriptedCluster cluster = createLoadedCluster(10_000);
+    ScriptedCluster cluster = createLoadedCluster(15_000);
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(500);
-    assertEquals(3L * Math.ceilDiv(4096, 3), cluster.getBookedMbps(1));
+    assertEquals(3L * Math.ceilDiv(8192, 3), cluster.getBookedMbps(1));
     cluster.advanceMillis(1000);
-    assertEquals(3L * Math.ceilDiv(4096, 3) + 3L * Math.ceilDiv(2048, 3), cluster.getBookedMbps(1));
+    assertEquals(8192 + 4096, cluster.getBookedMbps(1));
     cluster.advanceMillis(3000);
-    assertEquals(10_000, cluster.getBookedMbps(1));
+    assertEquals(15_000, cluster.getBookedMbps(1));
   }
 
   @Test
@@ -58,20 +58,20 @@ class RestorationPacingTest {
   void windowDoublesAfterQuickInstallsAndResetsWhenIdle() {
     ManualScheduler scheduler = new ManualScheduler();
     RestorationWindow window = new RestorationWindow(scheduler, () -> 8);
-    assertEquals(512, window.getFreeCount());
-    for (int slot = 0; slot < 512; slot++) {
+    assertEquals(1024, window.getFreeCount());
+    for (int slot = 0; slot < 1024; slot++) {
       window.recordProposal(slot);
       window.recordApplied(slot, /* awaitsInstall= */ true);
     }
     assertEquals(0, window.getFreeCount());
     scheduler.advanceMillis(200);
-    for (int slot = 0; slot < 512; slot++) {
+    for (int slot = 0; slot < 1024; slot++) {
       assertTrue(window.recordRetirement(slot));
     }
-    assertEquals(1024, window.getFreeCount());
+    assertEquals(2048, window.getFreeCount());
     scheduler.advanceMillis(3000);
     window.checkTimeouts();
-    assertEquals(512, window.getFreeCount());
+    assertEquals(1024, window.getFreeCount());
   }
 
   @Test
