@@ -1,0 +1,72 @@
+# Restoration: what slowed it, and how it is paced
+
+## Problem
+
+Restoring 20,000 reservations over the WAN took 1.10 s at p99, and 0.51 s in an earlier run. In the first seconds of a storm, new requests took up to
+1.5 s ([wan-measurements.md](wan-measurements.md)).
+
+The setup is that of [conflict-repair.md](conflict-repair.md), on Clos at 2,000 requests/s. Each build ran three failures of the busiest switch in one
+cluster; the builds did not alternate within a series. Eight controllers install six times as many rules each as 48, so with 20,000 affected the 14 cores are
+saturated. **The WAN run was not repeated, and this setup cannot show whether it meets 1 s.** Latencies are in ms.
+
+## Causes
+
+The first three are counted by `restore_attempts_total`; the others come from reading and from a profile.
+
+1. Conflicts: 12 to 32% of the affected reservations in the small case, each costing another commit. The leader now repairs them.
+2. Duplicates. Every 300 ms each controller restored a second share at once, although its own controller was doing the same. A record is now taken
+   over only if two rescans find it, and nothing is scanned during a backlog.
+3. The burst of rule changes made the view stale. Searches then failed, and reservations went through `DOWN` and a later rescan.
+4. The pause after failed searches, added in 3120515, was four times the wall time of the batch, queueing included, and also delayed broken
+   reservations that had a path. A slow scan likewise blocked the next for up to 300 ms, just when the other links of a failed switch were reported. Both are now
+   token buckets, and only repeated searches are charged. Their share of the 1.10 s was not isolated.
+5. A failed search ran up to three more to find a reason that restoration does not use. So did the search for an alternative path.
+6. Scans decoded every record: 45 to 74 ms for 200,000, against 22 to 60 ms for testing the links in place.
+
+## Results
+
+"After" has all changes, and a window that started at 4,096.
+
+| | Before | After |
+|---|---|---|
+| 2,300 to 3,100 affected: restored p99 | 561; 413; 448 | 499; 456; 292 |
+| Conflicts | 364; 306; 736 | 0; 0; 0 |
+| Duplicates | 1,170; 118; 568 | 24; 14; 6 |
+| 16,000 to 21,000 affected: restored p50 | 2,589; 1,483; 2,152 | 2,228; 1,545; 2,073 |
+| Restored p99 | 3,891; 2,413; 2,728 | 3,918; 2,877; 3,541 |
+| New requests, installed p99 | 2,041; 1,395; 1,945 | 737; 553; 517 |
+| Conflicts | 1,987; 3,548; 9,228 | 307; 0; 0 |
+| Duplicates | 13,130; 7,084; 12,363 | 1,467; 844; 1,908 |
+| Failed searches | 16,680; 7,537; 5,465 | 1,733; 514; 167 |
+| Storm, first 5 s (4,000 events/s, 60,000 reservations, one run): new requests, commit / installed p99 | 1,853 / 2,404 | 286 / 890 |
+| Its restored p99 | 3,078 | 3,135 |
+
+On a saturated cluster the gain goes to new requests, and the tail of restoration is up to 30% longer.
+
+## The window
+
+A fixed window by itself, with the repair, 16,000 to 20,000 affected, in one cluster:
+
+| Window | Restored p99 | New requests, installed p99 | Writes that met a stale view |
+|---|---|---|---|
+| None | 2,241; 2,710 | 1,931; 2,126 | 1,083; 867 |
+| 8,192 | 2,882; 2,906 | 1,299; 1,210 | 674; 480 |
+| 2,048 | 3,314; 2,818 | 593; 479 | 48; 1 |
+
+A fixed 2,048 would need ten round trips of about 170 ms for 20,000, however fast the cluster. So the window adapts: it shrinks only while the latency shows that
+queues exist, that is, while something else is the limit. The initial size was then raised from 4,096 to 8,192, to save a round trip on a cluster with spare CPU. That last step is by
+reasoning: on a saturated cluster, expect the first second to resemble the fixed 8,192.
+
+## Shared search trees
+
+In one thread at the reference size, with the busiest switch failed:
+
+| | Clos | Mesh |
+|---|---|---|
+| Affected, and their distinct sources | 22,242; 7,738 | 21,166; 7,142 |
+| In one share of 48 | 435; 360 | 475; 341 |
+| One search, us | 18 to 28 | 48 to 82 |
+| One Dijkstra tree, us | 6,000 to 9,600 | 9,100 to 11,600 |
+
+A tree costs as much as 100 to 300 searches, and would serve 1.3 reservations, or 3 if shares were divided by source. A controller's whole share takes 8 to 39 ms
+of searching. Trees were not built into the product.
