@@ -3,6 +3,7 @@
 import os
 import pathlib
 import tempfile
+import threading
 import urllib.parse
 
 # The fork handlers of grpcio would run for every command that the audit starts.
@@ -56,6 +57,7 @@ class GrpcClient:
         self._metadata = [("authorization", f"Bearer {token}")] if token else []
         self._credentials = grpc.ssl_channel_credentials(authority and pathlib.Path(authority).read_bytes())
         self._channels = {}
+        self._channel_lock = threading.Lock()
 
     @staticmethod
     def has_method(op):
@@ -82,12 +84,18 @@ class GrpcClient:
             return
 
     def _get_channel(self, url):
-        if url not in self._channels:
-            address = urllib.parse.urlsplit(url)
-            self._channels[url] = (
-                grpc.secure_channel(address.netloc, self._credentials, CHANNEL_OPTIONS)
-                if address.scheme == "https" else grpc.insecure_channel(address.netloc, CHANNEL_OPTIONS))
-        return self._channels[url]
+        with self._channel_lock:
+            if url not in self._channels:
+                self._channels[url] = self._open_channel(urllib.parse.urlsplit(url))
+            return self._channels[url]
+
+    def _open_channel(self, address):
+        channel = (grpc.secure_channel(address.netloc, self._credentials, CHANNEL_OPTIONS)
+                   if address.scheme == "https" else grpc.insecure_channel(address.netloc, CHANNEL_OPTIONS))
+        # grpcio polls sockets only for a waiting thread. After a restart of all controllers every call
+        # fails at once, so without this subscription no channel would complete its reconnection.
+        channel.subscribe(lambda _: None, try_to_connect=True)
+        return channel
 
     def _start_call(self, create_stub, op, request, timeout_seconds):
         pool = self._classes["netquorum.v1.Reservation"].DESCRIPTOR.file.pool

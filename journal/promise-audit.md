@@ -129,3 +129,8 @@ produce the evidence:
 | 2 of 5 commit, and nothing else changes | `drain_on_minority` | None of P5; only the final state failed |
 | 2 of 5 are a majority everywhere | `drain_on_minority` | P1, P2, and 3 epochs with two owners; none of P5, probably since the pinned W still withheld the replies |
 | The same, and W is 2 | `drain_on_minority` | P5: 78 of 106 writes and 220 of 282 owners; all three watch checks |
+
+Full runs with 5 controllers passed on 52e3540 (seed 2) and fddbe9a (seed 3). On 3dca95a, seed 1 passed the 22 other checks
+and failed 7 final comparisons through a defect of the audit: after `restart_all`, its grpcio channels did not reconnect, since
+no thread polled them. HTTP was unaffected. The passing runs may thus have had few gRPC calls after that scenario. In 25 s of
+repeated full restarts, 1 gRPC call succeeded before the fix and 388 after it. No expectation was changed.
