@@ -152,8 +152,11 @@ final class FailureScanner implements ReservationTable.Listener {
 
   @Override
   public void onInventoryChanged(Inventory inventory) {
-    // A longer delay or a removal may break paths in any share, so the next scans must not be
-    // skipped.
+    // A longer delay or a removal may break paths in any share.
+    requestFullScan();
+  }
+
+  private void requestFullScan() {
     needsScan = true;
     foundAffected = true;
     checksInventory = true;
@@ -169,7 +172,7 @@ final class FailureScanner implements ReservationTable.Listener {
           .filter(record -> record.phase() == Phase.DOWN)
           .forEach(record -> downSlots.set(record.slot()));
     }
-    onInventoryChanged(state.getInventory());
+    requestFullScan();
   }
 
   private void poll() {
@@ -182,7 +185,12 @@ final class FailureScanner implements ReservationTable.Listener {
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
     needsScan |= hasNewFailure();
     if (isRescanDue || needsScan) {
+      Share previous = share;
       share = computeShare();
+      if (!share.equals(previous)) {
+        // No link state shows a path over its delay bound that another controller has left behind.
+        requestFullScan();
+      }
     }
     if (isRescanDue) {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;

@@ -3,10 +3,16 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.wire.Request;
 
 /** Restoration leaves room for new requests, in simulated time. */
 class RestorationPacingTest {
@@ -52,6 +58,34 @@ class RestorationPacingTest {
     assertEquals(20, cluster.getBookedMbps(1));
     cluster.advanceMillis(10_000);
     assertEquals(30, cluster.getBookedMbps(1));
+  }
+
+  /**
+   * The others sample one random share after the change, so they miss at least one of the three.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void pathOverItsDelayBoundMovesAlthoughTheControllerOfItsShareDies(int deadId) {
+    ScriptedCluster cluster = createLoadedCluster(0);
+    for (int slot = 0; slot < 3; slot++) {
+      var endpoints = new WriteRequest.Endpoints("a", "b", slot + 1 == deadId ? 10 : 1000, null);
+      cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r" + slot, 0, 1, endpoints));
+    }
+    cluster.replicas.get(deadId - 1).ready = false;
+    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+    cluster
+        .replicas
+        .get(deadId % 3)
+        .manager
+        .getInventoryLoader()
+        .loadTopology(ScriptedCluster.createTopology("a b 100000 500"), reply);
+    cluster.await(reply);
+    cluster.advanceMillis(1000);
+
+    cluster.suspectController(deadId);
+    cluster.advanceMillis(1000);
+
+    assertEquals(List.of(2L, 1L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
   }
 
   @Test

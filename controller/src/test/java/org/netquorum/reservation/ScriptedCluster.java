@@ -292,6 +292,10 @@ final class ScriptedCluster {
     scheduler.skipMillis(millis);
   }
 
+  void suspectController(int controllerId) {
+    linkStates.suspectController(controllerId);
+  }
+
   void setLinkState(int linkIndex, LinkState state) {
     linkStates.setLinkState(linkIndex, state);
   }

@@ -1,15 +1,22 @@
 package org.netquorum.reservation;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PeerHealth;
 
-/** Link states that a test sets, and a failure detector that suspects nobody. */
+/** Link states that a test sets, and a failure detector that suspects the controllers it names. */
 final class ScriptedLinks implements LinkStateTable, PeerHealth {
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
+  private final Set<Integer> suspectedIds = new HashSet<>();
   private long changeCount;
+
+  void suspectController(int controllerId) {
+    suspectedIds.add(controllerId);
+  }
 
   void setLinkState(int linkIndex, LinkState state) {
     linkStates.put(linkIndex, state);
@@ -33,7 +40,7 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
 
   @Override
   public boolean isAlive(int controllerId) {
-    return true;
+    return !suspectedIds.contains(controllerId);
   }
 
   @Override
