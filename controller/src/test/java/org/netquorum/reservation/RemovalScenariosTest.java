@@ -119,6 +119,31 @@ class RemovalScenariosTest {
   }
 
   @Test
+  void switchThatReturnsWithAnotherDpidGetsNoLabelOfItsStaleRules() {
+    PathVersion stale =
+        cluster
+            .await(cluster.reserve(1, "r", "c", "b", 100))
+            .orElseThrow()
+            .record()
+            .getCurrentPath();
+    cluster.await(removeSwitch("c", true));
+    Topology.Builder topology = ScriptedCluster.createTopology(LINKS).toBuilder();
+    topology.getNodesBuilder(2).setDpid(7);
+    Inventory inventory = cluster.await(cluster.loadTopology(topology.build()));
+
+    PathVersion path =
+        cluster
+            .await(cluster.reserve(1, "r", "c", "b", 100))
+            .orElseThrow()
+            .record()
+            .getCurrentPath();
+
+    assertEquals(
+        inventory.getTargetPort(stale.links()[0]), inventory.getTargetPort(path.links()[0]));
+    assertNotEquals(stale.labels()[0], path.labels()[0]);
+  }
+
+  @Test
   void portIsReusedOnlyAfterItsPathsAreRetired() {
     cluster.await(cluster.reserve(1, "r", "c", "b", 100));
     cluster.confirmsIngress = false;

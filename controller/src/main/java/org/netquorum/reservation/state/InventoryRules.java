@@ -43,9 +43,11 @@ final class InventoryRules {
     state.store.setBookings(bookings);
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
       if (isAdded(link)) {
-        // A switch that was removed may still send the labels of its port's previous link.
+        // A switch that was removed may still send the labels of the previous link. It may return
+        // under another index, so the port that receives them counts too.
         for (int previous : findPredecessors(link)) {
           state.store.linkLabels.continueAfter(link, previous);
+          state.store.linkLabels.continueAfter(link ^ 1, previous ^ 1);
         }
       }
     }
