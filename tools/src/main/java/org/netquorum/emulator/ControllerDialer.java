@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.transport.SocketTransport;
@@ -70,7 +71,7 @@ final class ControllerDialer {
     return reachableControllers.get(controllerIndex);
   }
 
-  /** Starts a connection, or returns null if this tick allows no more to that controller. */
+  /** Starts a connection; returns null at this tick's limit for that controller, or at shutdown. */
   @Nullable ControllerConnection dialController(EmulatedSwitch device, int controllerIndex) {
     if (dialCounts[controllerIndex]
         >= (isReachable(controllerIndex) ? MAX_DIALS_PER_CONTROLLER_PER_TICK : 1)) {
@@ -79,6 +80,9 @@ final class ControllerDialer {
     dialCounts[controllerIndex]++;
     // On the event loop, registration completes before register() returns.
     ChannelFuture registration = bootstrap.register();
+    if (registration.cause() instanceof RejectedExecutionException) {
+      return null; // Timers still run while the event loop shuts down, but it accepts no channel.
+    }
     if (!registration.isSuccess()) {
       throw new IllegalStateException(
           "cannot create a socket; each switch needs up to 4 file descriptors, so use more emulator processes or raise ulimit -n",

@@ -1,6 +1,7 @@
 package org.netquorum.emulator;
 
 import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.netquorum.emulator.Messages.*;
 
 import io.netty.buffer.ByteBufUtil;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,8 +32,10 @@ import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
+import org.netquorum.model.Inventory;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
+import org.netquorum.transport.EventLoopScheduler;
 import org.projectfloodlight.openflow.protocol.*;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
@@ -157,6 +161,27 @@ class EmulatorSocketTest {
       switchIndexes.add(readSwitchIndex(acceptSwitch(listeners.get(3))));
     }
     assertEquals(Set.of(0, 1, 2), switchIndexes);
+  }
+
+  @Test
+  void dialDuringShutdownStartsNoConnection() throws Exception {
+    Inventory inventory = NetworkLayout.read(cluster).inventory;
+    EmulatedSwitch device = new EmulatedNetwork(inventory, _ -> true, List.of()).getHostedSwitch(0);
+    ControllerSelector selector =
+        new ControllerSelector(inventory, cluster.controllers(), WanFile.read(null));
+    EventLoopScheduler switchThread = new EventLoopScheduler("switches");
+    ControllerDialer dialer =
+        new ControllerDialer(switchThread.getEventLoop(), cluster.controllers(), selector, null);
+
+    Future<ControllerConnection> connection =
+        switchThread
+            .getEventLoop()
+            .submit(() -> {
+              switchThread.close();
+              return dialer.dialController(device, 0);
+            });
+
+    assertNull(connection.get());
   }
 
   @Test
