@@ -101,7 +101,7 @@ public final class LinkBookings {
    * The ingress feeds one path at a time, so paths of one record share a link at the largest
    * booking.
    */
-  public static long getSharedBookingMbps(int link, List<PathVersion> paths) {
+  private static long getSharedBookingMbps(int link, List<PathVersion> paths) {
     long bookedMbps = 0;
     for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {
       PathVersion path = paths.get(pathIndex);

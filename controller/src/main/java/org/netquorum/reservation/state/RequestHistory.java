@@ -34,9 +34,9 @@ final class RequestHistory {
     return position < 0 ? null : OUTCOMES[outcomes[position]];
   }
 
-  /** Returns whether no outcome with an index above {@code index} has been evicted. */
-  boolean isCompleteAfter(long index) {
-    return horizonIndex <= index;
+  /** Returns whether the request has no outcome, but may have had one that was evicted. */
+  boolean isExpired(long requestId, long indexBeforeRequest) {
+    return horizonIndex > indexBeforeRequest && findOutcome(requestId) == null;
   }
 
   /** Requires that the request has an outcome. */

@@ -18,7 +18,7 @@ final class RequestRules {
       return earlier;
     }
     if (request.hasIndexBeforeRequest()
-        && !history.isCompleteAfter(request.getIndexBeforeRequest())) {
+        && history.isExpired(request.getRequestId(), request.getIndexBeforeRequest())) {
       return Outcome.EXPIRED;
     }
     long key = ReservationKeys.hashId(request.getId());

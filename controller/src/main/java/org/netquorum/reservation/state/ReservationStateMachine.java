@@ -195,6 +195,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.history.getTombstoneIndex(ReservationKeys.hashId(id));
   }
 
+  /** Returns whether a retry would get {@link Outcome#EXPIRED} if it were applied now. */
+  public boolean isRetryExpired(long requestId, long indexBeforeRequest) {
+    return state.history.isExpired(requestId, indexBeforeRequest);
+  }
+
   /** Returns the index at which a request that has just been applied first got its outcome. */
   public long getOutcomeIndex(long requestId) {
     return state.history.getOutcomeIndex(requestId);
