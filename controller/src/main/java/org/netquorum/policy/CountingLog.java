@@ -28,8 +28,7 @@ public final class CountingLog implements ReplicatedLog {
   @Override
   public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
     // A reservation command holds one operation per key; one without keys is housekeeping that
-    // nobody
-    // awaits. An ownership command is one operation, however many switches it moves.
+    // nobody awaits. An ownership command is one operation, however many switches it moves.
     writeCounts[stateClass.ordinal()] += stateClass == StateClass.OWNERSHIP ? 1 : keys.length;
     return log.propose(stateClass, keys, command);
   }

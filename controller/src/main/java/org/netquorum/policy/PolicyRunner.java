@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,9 +57,13 @@ public final class PolicyRunner {
   private final DemandReporter reporter;
   private final QuorumHistory history;
   private final ViewSampler viewSampler = new ViewSampler();
-  private final String localRegion;
+
   private final Map<StateClass, QuorumSize> requestedSizes = new EnumMap<>(StateClass.class);
   private PolicyState state;
+
+  /** From the members of the log, which the configuration file may contradict. */
+  private String localRegion;
+
   private long leaderChangedNanos;
   private long tickCount;
   private int connectedCount;
@@ -171,11 +176,14 @@ public final class PolicyRunner {
 
   private Measurements collectMeasurements() {
     List<Member> members = log.getMembers();
+    Optional<Member> local =
+        members.stream().filter(member -> member.id() == config.id()).findAny();
+    localRegion = local.map(Member::region).orElse(localRegion);
     boolean leading =
         log.getLeaderId() == config.id()
             && log.isReady()
             && scheduler.getNanos() - leaderChangedNanos >= NEW_LEADER_DELAY_NANOS
-            && members.stream().anyMatch(member -> member.id() == config.id());
+            && local.isPresent();
     Map<StateClass, Measurements.StrongClass> strongClasses = new EnumMap<>(StateClass.class);
     if (leading) {
       for (StateClass stateClass : List.of(StateClass.RESERVATION, StateClass.OWNERSHIP)) {

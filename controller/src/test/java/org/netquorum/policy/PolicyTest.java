@@ -36,6 +36,15 @@ class PolicyTest {
   private SimulatedPolicies cluster = new SimulatedPolicies(1, DENVER, 100);
   private long phaseStartMillis;
 
+  @Test
+  void regionOfTheLogOverridesThatOfTheConfiguration() {
+    cluster = new SimulatedPolicies(1, DENVER, 100, "renamed");
+
+    runPhase(7400, 400, 5000);
+
+    assertEquals(NEAREST_PEER, cluster.getSize(OBSERVER_ID, RESERVATION));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3, 4, 5, 6, 7})
   void eachOfTheFivePhasesCausesAtMostOneChangePerClass(int lostRegion) {

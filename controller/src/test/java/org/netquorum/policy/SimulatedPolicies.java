@@ -55,17 +55,29 @@ final class SimulatedPolicies {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Controller[] controllers = new Controller[MEMBER_COUNT + 1];
   private final int writeBudgetMillis;
+  private final List<Member> configuredMembers;
   private double eventCount;
 
   SimulatedPolicies(long seed, int leaderRegion, int writeBudgetMillis) {
+    this(seed, leaderRegion, writeBudgetMillis, "r");
+  }
+
+  /**
+   * The log's region names start with "r", and the configuration's with {@code configuredPrefix}.
+   */
+  SimulatedPolicies(long seed, int leaderRegion, int writeBudgetMillis, String configuredPrefix) {
     this.writeBudgetMillis = writeBudgetMillis;
     random = new Random(seed);
-    List<Member> members =
-        IntStream.rangeClosed(1, MEMBER_COUNT)
-            .mapToObj(id -> new Member(id, "r" + getRegion(id), "localhost", 1, 2, 3))
-            .toList();
+    configuredMembers = createMembers(configuredPrefix);
+    List<Member> members = createMembers("r");
     log = new SimulatedLog(scheduler, members, 6 * leaderRegion + 1);
     members.forEach(member -> controllers[member.id()] = new Controller(member.id()));
+  }
+
+  private static List<Member> createMembers(String regionPrefix) {
+    return IntStream.rangeClosed(1, MEMBER_COUNT)
+        .mapToObj(id -> new Member(id, regionPrefix + getRegion(id), "localhost", 1, 2, 3))
+        .toList();
   }
 
   static int getRegion(int id) {
@@ -156,7 +168,7 @@ final class SimulatedPolicies {
       counter = new CountingLog(log.createReplica(id));
       ControllerConfig config =
           new ControllerConfig(
-              "test", id, Path.of(""), log.members, "", null, null, writeBudgetMillis);
+              "test", id, Path.of(""), configuredMembers, "", null, null, writeBudgetMillis);
       runner =
           new PolicyRunner(
               config,
