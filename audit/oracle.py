@@ -4,6 +4,8 @@ import time
 
 import network
 
+ALTERNATIVE_SPARE_FRACTION = 0.02  # "Races" in docs/architecture.md
+
 
 class PathOracle:
     """The outcome must be exact on every controller, and the delay minimal on the searching replica.
@@ -49,8 +51,11 @@ class PathOracle:
         self.usable = {key: link for key, link in self.probes.directions.items() if key not in failed}
         time.sleep(0.5)  # The age bound of the view.
 
-    def find_fitting_delay(self, reservation_id, request, state):
-        """Returns the delay that `request` gets in `state`. A resize that fits keeps its path."""
+    def find_fitting_delay(self, reservation_id, request, state, spare_fraction=0):
+        """Returns the delay that `request` gets in `state` if it leaves `spare_fraction` of each link free.
+
+        A resize that fits keeps its path.
+        """
         bookings = {}
         for reservation in {each["id"] for each in state} - {reservation_id}:
             # The old and the new path of a reservation share their bandwidth.
@@ -58,7 +63,8 @@ class PathOracle:
             for key in set().union(*versions):
                 bookings[key] = bookings.get(key, 0) + max(version.get(key, 0) for version in versions)
         fitting = {key: link for key, link in self.usable.items()
-                   if bookings.get(key, 0) + request["bandwidth_mbps"] <= link["capacity_mbps"]}
+                   if bookings.get(key, 0) + request["bandwidth_mbps"]
+                   <= link["capacity_mbps"] * (1 - spare_fraction)}
         if "path" in request and all(key in fitting for key in network.list_path_directions(request)):
             return request["delay_us"]
         return network.find_minimum_delay(fitting.values(), request["source"], request["destination"])
@@ -71,9 +77,12 @@ class PathOracle:
                                    "max_delay_us": self.generator.randint(300, 5000)}),
                    "bandwidth_mbps": bandwidth_mbps}
         best_us = network.find_minimum_delay(self.usable.values(), request["source"], request["destination"])
-        replica_delays = [self.find_fitting_delay(reservation_id, request, state)
-                          for state in self.states[self.oldest_state_indexes[url]:]]
+        replica_states = self.states[self.oldest_state_indexes[url]:]
+        replica_delays = [self.find_fitting_delay(reservation_id, request, state) for state in replica_states]
         fitting_us = replica_delays[-1]
+        if min(replica_delays) < fitting_us:  # The replica's best path may be full by now.
+            replica_delays += [self.find_fitting_delay(reservation_id, request, state, ALTERNATIVE_SPARE_FRACTION)
+                               for state in replica_states]
         if not previous and fitting_us < 5000 and self.generator.random() < 0.3:
             request["max_delay_us"] = fitting_us - self.generator.randrange(2)
         expected = (["NO_PATH", None, None] if best_us > request["max_delay_us"]
@@ -83,10 +92,9 @@ class PathOracle:
             "resize" if previous else "reserve", url, reservation_id,
             {"bandwidth_mbps": bandwidth_mbps} if previous else request)
         actual = [event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")]
-        # If the replica may have chosen a path that is full by now, its alternative may be booked.
         if actual[0] == expected[0] == "OK" and fitting_us < actual[2] <= request["max_delay_us"] and (
-                actual[2] in replica_delays or min(replica_delays) < fitting_us):
-            print(f"note: delay_us {actual[2]}, not {fitting_us}; the minima that {url} may have seen: {replica_delays}")
+                actual[2] in replica_delays):
+            print(f"note: delay_us {actual[2]}, not {fitting_us}; the delays that {url} may have found: {replica_delays}")
             expected[2] = actual[2]
         self.probes.expect_equal("the outcome and delay equal the oracle's", actual, expected, [event, replica_delays])
         if event["outcome"] == "OK":

@@ -186,6 +186,7 @@ class Probes:
         """Until it has moved, a reservation on self.link must show the acknowledged delay_us of that link."""
         for event in map_concurrently(
                 lambda url: self.recorder.call_reservation("get", url, reservation_id), self.recorder.urls):
+            self.expect_equal("a read after the change succeeds", event["outcome"], "OK", event)
             if network.get_direction(self.link) in network.list_path_directions(event["reply"]):
                 self.expect_equal("a read shows the raised delay_us", event["reply"]["delay_us"], delay_us, event)
 

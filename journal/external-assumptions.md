@@ -20,6 +20,7 @@ cannot find a wrong belief. This review compared the code with outside sources.
 | A failed link sets `LINK_DOWN` | A failed BFD session only clears `LIVE` | Run | `LIVE` is required once the switch has set it on any port. Requiring it always would disable switches that never set it |
 | Every port counts bytes | An unsupported counter is all ones, which became a load of 0 | Run (other counters) | The port is left out of the load |
 | A meter that no rule uses is our orphan | The listing includes `controller` and `slowpath`, so each takeover deleted an operator's control-plane limit | Run | See (b) |
+| A timer can open a socket on its event loop | Netty 4.2 runs due timers during shutdown, and rejects new channels. The emulator took that for a lack of file descriptors and halted | A test against Netty 4.2.21 | It does not dial then |
 | Replies fit a default gRPC client | The topology of 120,000 links has 8.5 MB; the default limit is 4 MiB | gRPC | The Python example raises it |
 
 ## Assumptions that hold
@@ -36,7 +37,9 @@ cannot find a wrong belief. This review compared the code with outside sources.
 | A burst size of 0 means one second of the rate | OVS |
 | An undefined generation reads as all ones, and an equal one is accepted | OVS |
 | By default, every role gets port changes, and a slave gets no rule removals | OVS |
-| Without `grpc-timeout` Armeria clears its request timeout, so watches outlive the 60 s of HTTP calls | Armeria |
+| A slave may send `SET_ASYNC`. Each message uses the mask of the current role, the four removal reasons are all that OpenFlow 1.3 has, and the role status is not masked | OVS |
+| `onReady` follows once all sent messages are consumed, so a call stream that stopped reading resumes | Armeria |
+| Without `grpc-timeout` Armeria clears its request timeout, so watches and call streams outlive the 60 s of HTTP calls | Armeria |
 | `isReady` turns false within `onNext`, also on another thread, so a watch queues one message | Armeria |
 | Sending to a cancelled call is ignored by the transport | Armeria |
 | No decoded OpenFlow message keeps a slice of Netty's input buffer; unsent output is released on close, and bounded at 4 MiB | Code |

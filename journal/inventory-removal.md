@@ -14,12 +14,15 @@ with it the switch's epoch and the link's label cursor.
 | Where a removed link is excluded from paths | Report it `DOWN` in the view, which needs no other change; or in the inventory | The inventory. The view lags it by a tick, so a request just after the link's return would get a wrong `NO_PATH` |
 | A removed switch that connects | Treat it as unknown, which leaves its rules; or keep it owned | It stays owned. Its expected rules are none, so the ordinary reconciliation deletes them, with no new data-plane code |
 | Reservations that end at it | `DOWN`, released, or refuse | Refuse, and release on request. `DOWN` would keep records that name a switch that does not exist |
-| Its ingress rules, if it never connects | Keep the first hop's label reserved; or continue the label cursor | Continue the cursor, also for another link on the same port. The next hop has no rule for the old labels |
+| Its ingress rules, if it never connects | Keep the first hop's label reserved; or continue the label cursor | Continue the cursor, also for another link on the port at either end. The next hop has no rule for the old labels |
 | A `dpid` under a new id | Rename the index; or a new index | Refused. A new index would restart the epoch below the switch's generation, and a renamed one would confuse watchers |
 | Log command | New fields of the inventory chunk; or a new kind | A new kind with the same chunk. Version 0.1.0 would ignore the fields and diverge; it stops at an unknown kind |
 
 A stale label can be allocated again only on a link whose 524,272 labels have wrapped, and only while the switch is
 back in the inventory and reports its ports. Its owner has fenced it by then, and is deleting the stale rule.
+Until then, its old traffic would follow the new path. A review left this open. Holding the labels needs replicated state that
+only the switch's return frees, which is the leak that removal exists to end. Reporting ports only after the reconciliation
+would delay the view in every failover.
 
 Removal made four statements false that relied on a growing inventory. Each needed a change:
 

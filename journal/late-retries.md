@@ -22,3 +22,7 @@ its cancellation, since the client fails over after 1.75 s. A controller with no
 only be too strict, and the client tries the next one.
 
 The index is a new field of the command, so logs of 0.1.0 replay as before.
+
+A review left two cases open: a retry without `retry_age_ms`, and a first attempt that the network delays past 524,288
+other writes and that is proposed before its cancellation is read. Both are identical, byte for byte, to a new request. Only
+the log index of the fourth option would tell them apart, at a round trip per write for an idle client.

@@ -41,6 +41,13 @@ the probes compared each with the design and the documents.
 | Raised `delay_us` | It demanded a refusal or `DOWN` in the next read, and then waited 10 s for `DOWN` | **Right in kind, not as strict.** Restoration is asynchronous by design, and refusing the change would not shorten the fiber. But it no longer looked at the reads in between, where an old `delay_us` would violate P2 | Every controller must show the raised `delay_us` at once. A second probe demands the best detour. The product passes both |
 | `PUT /v1/reservations/%ff` | The message had to name the value and no longer the field | **It hid a fault.** Errors promise both. The probe was also weaker than it looked: it searched for the substring `id`, which `a%0Ab` passed with "Inval**id** request path" | Whole words. Both messages name `id`. The second cannot quote the value, which the HTTP library withholds |
 
+A second reviewer, who had written none of this, checked the two replacements.
+
+| Replacement | Verdict | Change |
+|---|---|---|
+| Minimum delay | Outcomes were exact, but **the delay was checked less than documented**: once any possible state of the replica had a shorter path, every delay within the bound passed | The delay must be that of the best or the alternative path of one of those states |
+| Raised `delay_us` | **As strict as P2**, since any read that still lists the link must show the new delay. A failed read passed unnoticed | Every read must succeed. The probe injects no fault, so it missed a path that stayed over its bound when a controller died; `RestorationPacingTest` covers that |
+
 An exact search on every controller would need a read barrier before each search, a round trip for every write, to gain
 a path that no promise asks for. It was not built.
 
