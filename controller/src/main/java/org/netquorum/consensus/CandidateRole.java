@@ -138,7 +138,7 @@ final class CandidateRole implements Role {
 
   /** An election is not disturbed while this controller's vote is on its way. */
   @Override
-  public boolean hasWorkingLeader() {
+  public boolean refusesPreVotes() {
     return !replica.log().isVoteDurable() || replica.getNanos() < leaderExpectedUntilNanos;
   }
 
@@ -192,7 +192,7 @@ final class CandidateRole implements Role {
 
   private void startPreVote() {
     postpone(RETRY_NANOS);
-    if (!hasWorkingLeader()
+    if (!refusesPreVotes()
         && canCampaign()
         && getVoters().hasCount(replica.health()::isAlive, QuorumRules::getMajority)) {
       preVoteStartNanos = replica.getNanos();

@@ -120,7 +120,7 @@ final class FollowerRole implements Role {
 
   /** Gives up on the leader a little before a candidate would, whose last contact may be older. */
   @Override
-  public boolean hasWorkingLeader() {
+  public boolean refusesPreVotes() {
     return replica.getNanos() - lastContactNanos < getTimeoutNanos() * 3 / 4;
   }
 

@@ -106,7 +106,7 @@ final class LeaderRole implements Role {
   }
 
   @Override
-  public boolean hasWorkingLeader() {
+  public boolean refusesPreVotes() {
     return true;
   }
 

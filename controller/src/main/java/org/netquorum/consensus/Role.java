@@ -21,7 +21,7 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   int getLeaderId();
 
   /** Returns whether a pre-vote must be refused because a leader works or is being elected. */
-  boolean hasWorkingLeader();
+  boolean refusesPreVotes();
 
   ReplicatedLog.Admission propose(Command command);
 

@@ -107,9 +107,7 @@ final class RoleManager implements Role.Transitions {
   private void answerPreVote(int candidateId, long candidateTerm, VoteRequest request) {
     int logOrder = compareWithLocalLog(request);
     boolean granted =
-        candidateTerm >= replica.log().getCurrentTerm()
-            && logOrder >= 0
-            && !role.hasWorkingLeader();
+        candidateTerm >= replica.log().getCurrentTerm() && logOrder >= 0 && !role.refusesPreVotes();
     if (granted) {
       CandidateRole candidate =
           role instanceof CandidateRole current ? current : becomeCandidate(0);

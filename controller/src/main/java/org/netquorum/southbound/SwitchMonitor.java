@@ -96,7 +96,7 @@ final class SwitchMonitor {
     portsByNumber.clear();
     portsNanos = context.scheduler().getNanos();
     // An owner keeps reporting after a demotion, which makes it a slave.
-    session.send(Request.UNMUTE_SLAVE);
+    session.send(Request.ENABLE_SLAVE_PORT_STATUS);
     portsXid = session.sendNow(Request.PORTS);
   }
 

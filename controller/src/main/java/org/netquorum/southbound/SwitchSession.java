@@ -76,7 +76,7 @@ final class SwitchSession implements SwitchConnection.Handler {
    */
   void becomeStandby() {
     // In a storm, port status for standbys would triple the messages.
-    send(Request.MUTE_SLAVE);
+    send(Request.DISABLE_SLAVE_PORT_STATUS);
     generationQueryXid = sendNow(new RoleRequest(Role.NO_CHANGE, 0));
   }
 

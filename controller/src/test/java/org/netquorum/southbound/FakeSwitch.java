@@ -249,7 +249,8 @@ final class FakeSwitch {
       switch (request) {
         case HELLO -> reply(xid, new SwitchMessage.Hello(true));
         case HELLO_FAILED -> close();
-        case MUTE_SLAVE, UNMUTE_SLAVE -> mutedAsSlave = request == Request.MUTE_SLAVE;
+        case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
+            mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {

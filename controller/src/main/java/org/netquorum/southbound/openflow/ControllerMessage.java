@@ -14,9 +14,9 @@ public sealed interface ControllerMessage {
     RULES,
     METERS,
     /** Asks for no port status while the connection is a slave. */
-    MUTE_SLAVE,
+    DISABLE_SLAVE_PORT_STATUS,
     /** Asks for port status in every role, which is the default. */
-    UNMUTE_SLAVE
+    ENABLE_SLAVE_PORT_STATUS
   }
 
   /** The answer to the switch's own liveness probe. */

@@ -98,12 +98,12 @@ final class MessageEncoder {
         output.writeInt(0); // OFPET_HELLO_FAILED, OFPHFC_INCOMPATIBLE
         yield ERROR;
       }
-      case MUTE_SLAVE, UNMUTE_SLAVE -> {
+      case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS -> {
         // Pairs of masks for a master and a slave: packet-in, port status, flow removed.
         output
             .writeLong(0)
             .writeInt(ALL_PORT_REASONS)
-            .writeInt(request == Request.MUTE_SLAVE ? 0 : ALL_PORT_REASONS);
+            .writeInt(request == Request.DISABLE_SLAVE_PORT_STATUS ? 0 : ALL_PORT_REASONS);
         output.writeInt(ALL_REMOVAL_REASONS).writeInt(0);
         yield SET_ASYNC;
       }
