@@ -7,7 +7,7 @@ Restoring 20,000 reservations over the WAN took 1.10 s at p99, and 0.51 s in an 
 
 The setup is that of [conflict-repair.md](conflict-repair.md), on Clos at 2,000 requests/s. Each build ran three failures of the busiest switch in one
 cluster; the builds did not alternate within a series. Eight controllers install six times as many rules each as 48, so with 20,000 affected the 14 cores are
-saturated. **The WAN run was not repeated, and this setup cannot show whether it meets 1 s.** Latencies are in ms.
+saturated. The WAN has its own section below. Latencies are in ms.
 
 ## Causes
 
@@ -56,6 +56,21 @@ A fixed window by itself, with the repair, 16,000 to 20,000 affected, in one clu
 A fixed 2,048 would need ten round trips of about 170 ms for 20,000, however fast the cluster. So the window adapts: it shrinks only while the latency shows that
 queues exist, that is, while something else is the limit. The initial size was then raised from 4,096 to 8,192, to save a round trip on a cluster with spare CPU. That last step is by
 reasoning: on a saturated cluster, expect the first second to resemble the fixed 8,192.
+
+## The window on separate machines
+
+With 48 controllers on their own machines at 20,900 writes/s, each failure affected 22,000 to 29,000 reservations. A temporary patch changed the sizes between
+failures. In the second series the controllers had other JVM options, and their machines had been running for 15 minutes.
+
+| Initial size, maximum, target latency | Restored p50 / p99 | New requests, worst region's commit p99 |
+|---|---|---|
+| 8,192; 16,384; 300, first series | 1,029 / 2,406; 737 / 1,604; 994 / 2,800 | 283; 259; 238 |
+| The same, second series | 527 / 1,130; 620 / 1,572 | 241; 215 |
+| 16,384; 32,768; 600 | 585 / 1,071; 366 / 813 | 356; 252 |
+| No window | 498 / 689 | 263 |
+
+A round trip takes over 300 during the burst, so the window halved just when it was needed, and new requests gained little. The sizes are now tripled
+while the host has spare CPU. The window stays for saturated hosts, and for failures of more than 24,576 on slow switches.
 
 ## Shared search trees
 

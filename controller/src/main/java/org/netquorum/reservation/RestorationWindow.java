@@ -11,10 +11,13 @@ import org.netquorum.model.Scheduler;
  * (journal/restoration-pacing.md).
  */
 final class RestorationWindow {
-  // Sizes are for the whole cluster. Two round trips from the initial size restore 20,000.
+  // Sizes are for the whole cluster, on hosts that are short of CPU.
   private static final int MIN_SIZE = 2048;
   private static final int INITIAL_SIZE = 8192;
   private static final int MAX_SIZE = 16_384;
+
+  /** Scales the sizes while the host has spare CPU, so that one round trip restores 20,000. */
+  private static final int SPARE_CPU_FACTOR = 3;
 
   /** Two commits and an installation take up to about two thirds of this across a continent. */
   private static final long TARGET_LATENCY_NANOS = 300_000_000L;
@@ -43,7 +46,8 @@ final class RestorationWindow {
 
   /** Returns how many more restorations may be proposed; it can be negative. */
   int getFreeCount() {
-    return Math.ceilDiv((int) clusterSize, controllerCount.getAsInt())
+    int factor = scheduler.getLagNanos() > 0 ? 1 : SPARE_CPU_FACTOR;
+    return Math.ceilDiv(factor * (int) clusterSize, controllerCount.getAsInt())
         - proposed.size()
         - installing.size();
   }

@@ -29,6 +29,7 @@ class RestorationPacingTest {
   @Test
   void unconfirmedRestorationsHalveTheWindowAndThenTimeOut() {
     ScriptedCluster cluster = createLoadedCluster(15_000);
+    cluster.scheduler.setLagNanos(1);
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(500);
@@ -40,8 +41,18 @@ class RestorationPacingTest {
   }
 
   @Test
+  void hostsWithSpareCpuRestore20000WithoutWaitingForRetirements() {
+    ScriptedCluster cluster = createLoadedCluster(20_000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(500);
+    assertEquals(20_000, cluster.getBookedMbps(1));
+  }
+
+  @Test
   void retirementsOpenTheWindow() {
     ScriptedCluster cluster = createLoadedCluster(10_000);
+    cluster.scheduler.setLagNanos(1);
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(200);
     assertEquals(10_000, cluster.getBookedMbps(1));
@@ -91,6 +102,7 @@ class RestorationPacingTest {
   @Test
   void windowDoublesAfterQuickInstallsAndResetsWhenIdle() {
     ManualScheduler scheduler = new ManualScheduler();
+    scheduler.setLagNanos(1);
     RestorationWindow window = new RestorationWindow(scheduler, () -> 8);
     assertEquals(1024, window.getFreeCount());
     for (int slot = 0; slot < 1024; slot++) {

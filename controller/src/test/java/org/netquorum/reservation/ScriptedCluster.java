@@ -41,7 +41,7 @@ final class ScriptedCluster {
   boolean leaderRepairs;
 
   long visibleLimit = Long.MAX_VALUE;
-  private final ManualScheduler scheduler = new ManualScheduler();
+  final ManualScheduler scheduler = new ManualScheduler();
   private final ScriptedLinks linkStates = new ScriptedLinks();
   private long sequence;
   private long lastIndex;
