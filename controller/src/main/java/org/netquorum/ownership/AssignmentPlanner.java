@@ -37,13 +37,19 @@ final class AssignmentPlanner {
   private long nextRebalanceNanos;
   private boolean rebalancing;
 
+  /** The inventory for which the last round tried to rebalance, and moved nothing; otherwise -1. */
+  private long balancedRevision = -1;
+
   AssignmentPlanner(OwnerTable owners) {
     this.owners = owners;
   }
 
-  /** Returns whether a round may have a new result although its inputs are unchanged. */
-  boolean isDue(long nowNanos) {
-    return nowNanos >= nextRebalanceNanos
+  /**
+   * Returns whether a round may have a new result although the statuses and owners are unchanged. A
+   * round delays the leader's commits by tens of milliseconds at 30,000 switches.
+   */
+  boolean isDue(Inventory inventory, long nowNanos) {
+    return (nowNanos >= nextRebalanceNanos && inventory.getRevision() != balancedRevision)
         || !settlingSinceNanos.isEmpty()
         || !orphanedSinceNanos.isEmpty();
   }
@@ -52,11 +58,13 @@ final class AssignmentPlanner {
     var round = new AssignmentRound(inventory, owners, statuses);
     bulkConnections.updateConnections(statuses, inventory.getSwitchCount(), nowNanos);
     replaceOwners(round, inventory.getSwitchCount(), nowNanos);
+    balancedRevision = -1;
     if (nowNanos >= nextRebalanceNanos) {
       nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
       if (round.getChangeCount() == 0) {
         rebalanceOwners(round, inventory.getSwitchCount());
         rebalancing = round.getChangeCount() > 0;
+        balancedRevision = rebalancing ? -1 : inventory.getRevision();
       }
     }
     return round;

@@ -20,6 +20,8 @@ final class BulkConnectionDetector {
   private boolean active;
 
   void updateConnections(List<ControllerStatus> statuses, int switchCount, long nowNanos) {
+    // Calls are rare while nothing changes, so the previous bulk may have ended unobserved.
+    active &= nowNanos - lastGrowthNanos < QUIET_NANOS;
     long previousCount = connectionCount;
     connectionCount =
         statuses.stream()

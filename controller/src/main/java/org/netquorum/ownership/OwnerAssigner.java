@@ -64,7 +64,8 @@ final class OwnerAssigner {
   private void proposeChanges(long nowNanos) {
     List<ControllerStatus> statuses = reports.assessMembers(log.getMembers(), nowNanos);
     if (nowNanos < proposalDeadlineNanos
-        || (statuses.equals(plannedStatuses) && !planner.isDue(nowNanos))) {
+        || (statuses.equals(plannedStatuses)
+            && !planner.isDue(reservations.getInventory(), nowNanos))) {
       return;
     }
     AssignmentRound round = planner.planRound(reservations.getInventory(), statuses, nowNanos);
