@@ -173,7 +173,7 @@ final class EmulatedNetwork {
       return;
     }
     downPorts.set(link, !up);
-    traffic.markPortChange(device.index);
+    traffic.markPortChange(link);
     recorder.recordPort(device, inventory.getSourcePort(link), up, timeMicros);
     for (ControllerConnection connection : device.connections) {
       connection.writePortStatus(link);

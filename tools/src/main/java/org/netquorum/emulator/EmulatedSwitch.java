@@ -106,7 +106,7 @@ final class EmulatedSwitch {
     if (rule.actions.meterId() != 0) {
       meters.get(rule.actions.meterId()).rules.add(rule);
     }
-    network.traffic.updateRule(this, rule);
+    network.traffic.addRule(this, rule);
   }
 
   void removeRule(FlowRule rule) {

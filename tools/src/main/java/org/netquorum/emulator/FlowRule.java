@@ -18,6 +18,10 @@ final class FlowRule {
   /** The traffic that {@link TrafficModel} currently attributes to this rule's output. */
   long rateKbps;
 
+  // The neighbors among the rules that send on the same link, for TrafficModel.
+  @Nullable FlowRule previousOnLink;
+  @Nullable FlowRule nextOnLink;
+
   FlowRule(
       FlowMatch match,
       int priority,

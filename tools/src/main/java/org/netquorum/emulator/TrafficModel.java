@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
 
 /**
@@ -20,12 +21,14 @@ final class TrafficModel {
   private final EmulatedNetwork network;
   private final Inventory inventory;
   private final Long2LongOpenHashMap flowRatesKbps = new Long2LongOpenHashMap();
-  private final BitSet switchesWithPortChanges = new BitSet();
+  private final BitSet changedPorts = new BitSet();
+  private final @Nullable FlowRule[] firstRuleByOutLink;
   private LongArrayList changedFlows = new LongArrayList();
 
   TrafficModel(EmulatedNetwork network, Inventory inventory) {
     this.network = network;
     this.inventory = inventory;
+    firstRuleByOutLink = new FlowRule[inventory.getDirectedLinkCount()];
     counters = new PortCounters(inventory.getDirectedLinkCount());
   }
 
@@ -50,12 +53,33 @@ final class TrafficModel {
     setRuleRate(rule, outLink, rateKbps);
   }
 
-  void removeRule(EmulatedSwitch device, FlowRule rule) {
-    setRuleRate(rule, findOutLink(device, rule), 0);
+  void addRule(EmulatedSwitch device, FlowRule rule) {
+    int outLink = findOutLink(device, rule);
+    if (outLink >= 0) {
+      rule.nextOnLink = firstRuleByOutLink[outLink];
+      if (rule.nextOnLink != null) {
+        rule.nextOnLink.previousOnLink = rule;
+      }
+      firstRuleByOutLink[outLink] = rule;
+      updateRule(device, rule);
+    }
   }
 
-  void markPortChange(int switchIndex) {
-    switchesWithPortChanges.set(switchIndex);
+  void removeRule(EmulatedSwitch device, FlowRule rule) {
+    int outLink = findOutLink(device, rule);
+    setRuleRate(rule, outLink, 0);
+    if (rule.nextOnLink != null) {
+      rule.nextOnLink.previousOnLink = rule.previousOnLink;
+    }
+    if (rule.previousOnLink != null) {
+      rule.previousOnLink.nextOnLink = rule.nextOnLink;
+    } else if (outLink >= 0) {
+      firstRuleByOutLink[outLink] = rule.nextOnLink;
+    }
+  }
+
+  void markPortChange(int directedLink) {
+    changedPorts.set(directedLink);
   }
 
   /** Sets the rate of a flow that a switch of another process sends. */
@@ -65,10 +89,14 @@ final class TrafficModel {
 
   /** Carries the changes downstream; passes each changed flow that leaves the process. */
   void propagateChanges(LongConsumer remoteFlowConsumer) {
-    switchesWithPortChanges.stream()
-        .mapToObj(network::getHostedSwitch)
-        .forEach(device -> device.table.forEachRule(rule -> updateRule(device, rule)));
-    switchesWithPortChanges.clear();
+    for (int link = changedPorts.nextSetBit(0);
+        link >= 0;
+        link = changedPorts.nextSetBit(link + 1)) {
+      for (FlowRule rule = firstRuleByOutLink[link]; rule != null; rule = rule.nextOnLink) {
+        updateRule(network.getHostedSwitch(inventory.getSource(link)), rule);
+      }
+    }
+    changedPorts.clear();
     for (int round = 0; round < MAX_ROUND_COUNT && !changedFlows.isEmpty(); round++) {
       LongArrayList flows = changedFlows;
       changedFlows = new LongArrayList();
