@@ -22,7 +22,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
           "-XX:ThreadPriorityPolicy=1",
           "-XX:-PrintWarnings",
           "-XX:JavaPriority5_To_OSPriority=8",
-          "-XX:CompilerThreadPriority=8",
+          "-XX:CompilerThreadPriority=12",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority10_To_OSPriority=0");
 
@@ -44,14 +44,8 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+UseTransparentHugePages",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
-    // With fewer than two cores per controller, the optimizing compilers take a third of the
-    // machine for minutes, which makes the view stale (journal/one-machine-throughput.md).
     List<String> controllerOptions = new ArrayList<>(common);
-    if (coreCount < 2 * controllerCount) {
-      // The default code cache of this mode is small enough to trigger full collections.
-      controllerOptions.addAll(
-          List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
-    }
+    controllerOptions.addAll(selectCompilerOptions(coreCount, controllerCount, switchCount));
     List<String> smallEmulatorOptions = List.copyOf(controllerOptions);
     controllerOptions.addAll(PRIORITY_OPTIONS);
 
@@ -73,6 +67,33 @@ record JavaOptions(List<String> controller, List<String> emulator) {
             2,
             emulatorHeap,
             overrides));
+  }
+
+  /**
+   * With fewer than two cores per controller, the optimizing compilers would take a third of the
+   * machine for minutes. Less inlining costs a fraction of that and keeps most of the gain
+   * (journal/one-machine-throughput.md).
+   */
+  private static List<String> selectCompilerOptions(
+      int coreCount, int controllerCount, int switchCount) {
+    if (coreCount >= 2 * controllerCount) {
+      return List.of();
+    }
+    if (2 * coreCount < controllerCount || switchCount < SMALL_SWITCH_COUNT) {
+      // The default code cache of this mode is small enough to trigger full collections.
+      return List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m");
+    }
+    return List.of(
+        "-XX:MaxInlineLevel=4",
+        "-XX:FreqInlineSize=70",
+        "-XX:MaxInlineSize=25",
+        "-XX:InlineSmallCode=600",
+        "-XX:LoopOptsCount=5",
+        "-XX:LoopUnrollLimit=0",
+        "-XX:-DoEscapeAnalysis",
+        "-XX:-UseSuperWord",
+        "-XX:Tier3DelayOn=2",
+        "-XX:Tier3DelayOff=1");
   }
 
   /** Returns the command that runs {@code mainClass} from the build of the current process. */
