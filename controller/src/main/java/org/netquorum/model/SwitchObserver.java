@@ -13,6 +13,11 @@ public interface SwitchObserver {
 
   void onPortChanged(int switchIndex, int port, boolean up);
 
+  /** Returns how much later than usual the next probe of a switch should be sent. */
+  default long getProbeExtensionNanos() {
+    return 0;
+  }
+
   /**
    * The switch answered a request sent at {@code requestNanos}; all earlier port changes were
    * delivered.

@@ -26,18 +26,8 @@ import org.netquorum.southbound.openflow.SwitchMessage.Signal;
 final class SwitchMonitor {
   private static final int PROBE_PERIOD_TICKS = 8;
 
-  /** Half a tick short of the period, so that timer jitter does not add a tick to it. */
-  private static final long PROBE_PERIOD_NANOS =
-      PROBE_PERIOD_TICKS * OwnedSwitches.TICK_NANOS - OwnedSwitches.TICK_NANOS / 2;
-
-  /** Lowers the age of the view by 40 ms while the host has CPU to spare. */
-  private static final long SHORT_PROBE_PERIOD_NANOS =
-      PROBE_PERIOD_NANOS - 2 * OwnedSwitches.TICK_NANOS;
-
-  // Probes are the largest fixed cost, so a thread that is short of CPU sends up to 40% fewer.
-  private static final long NORMAL_LAG_NANOS = 700_000;
-  private static final int EXTENSION_PER_LAG = 100;
-  private static final long MAX_PROBE_EXTENSION_NANOS = 100_000_000;
+  /** Half a tick short of 120 ms, so that timer jitter does not add a tick to it. */
+  private static final long PROBE_PERIOD_NANOS = 11 * OwnedSwitches.TICK_NANOS / 2;
 
   private static final int UNREACHABLE_TICKS = 50 + PROBE_PERIOD_TICKS;
   private static final int DISCONNECT_TICKS = 150;
@@ -119,12 +109,7 @@ final class SwitchMonitor {
 
   /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
   void onProbeSent(long nowNanos) {
-    long lagNanos = context.scheduler().getLagNanos();
-    long excessLagNanos = lagNanos - NORMAL_LAG_NANOS;
-    nextProbeNanos =
-        nowNanos
-            + (lagNanos == 0 ? SHORT_PROBE_PERIOD_NANOS : PROBE_PERIOD_NANOS)
-            + Math.clamp(EXTENSION_PER_LAG * excessLagNanos, 0, MAX_PROBE_EXTENSION_NANOS);
+    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
   }
 
   void onProbeAnswered(long requestNanos) {

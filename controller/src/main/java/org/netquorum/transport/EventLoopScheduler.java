@@ -91,6 +91,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     return (long) (lagNanos * HostLoad.getSaturation());
   }
 
+  @Override
+  public double getHostUtilization() {
+    return HostLoad.getUtilization();
+  }
+
   private void sampleLag(long dueNanos) {
     long nowNanos = getNanos();
     long previousNanos = lagNanos;

@@ -11,7 +11,7 @@ final class HostLoad {
   private static final double UNSATURATED_UTILIZATION = 0.7;
   private static final double SATURATED_UTILIZATION = 0.85;
 
-  private static volatile double saturation;
+  private static volatile double utilization;
 
   static {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -19,7 +19,7 @@ final class HostLoad {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("load").daemon().factory())
             .scheduleWithFixedDelay(
-                () -> saturation = computeSaturation(system.getCpuLoad()),
+                () -> utilization = system.getCpuLoad(),
                 SAMPLE_PERIOD_MILLIS,
                 SAMPLE_PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -27,12 +27,13 @@ final class HostLoad {
 
   private HostLoad() {}
 
-  /** Returns 0 while the processors have spare time, rising to 1 as they run out of it. */
-  static double getSaturation() {
-    return saturation;
+  static double getUtilization() {
+    return utilization;
   }
 
-  private static double computeSaturation(double utilization) {
+  /** Returns 0 while the processors have spare time, rising to 1 as they run out of it. */
+  static double getSaturation() {
+
     return Math.clamp(
         (utilization - UNSATURATED_UTILIZATION) / (SATURATED_UTILIZATION - UNSATURATED_UTILIZATION),
         0,

@@ -25,6 +25,7 @@ final class FeedPublisher implements SwitchObserver {
   private final TopologyTable table;
   private final LoadPoller loadPoller;
   private final Runnable changeListener;
+  private final ProbePeriod probePeriod = new ProbePeriod();
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
 
   FeedPublisher(
@@ -122,7 +123,13 @@ final class FeedPublisher implements SwitchObserver {
     }
   }
 
-  void onTick() {
+  @Override
+  public long getProbeExtensionNanos() {
+    return probePeriod.getExtensionNanos();
+  }
+
+  void onTick(double hostUtilization) {
+    probePeriod.onTick(hostUtilization, table.getAgeNanos());
     if (clock.getTick() % DECAY_PERIOD_TICKS == 0) {
       long nowNanos = clock.getNanos();
       for (OwnedSwitch owned : switches.values()) {

@@ -200,7 +200,7 @@ public final class NetworkView implements WeakQuorums {
     clock.advanceTick();
     peers.refreshMembers();
     refreshInventory();
-    publisher.onTick();
+    publisher.onTick(scheduler.getHostUtilization());
     publisher.advanceWatermark();
     store.expireFeeds();
     exchange.sendHeartbeats(FLUSH_SPACING_NANOS);
