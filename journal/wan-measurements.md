@@ -170,3 +170,44 @@ The clocks were set before the run, and after it they were within -3 to +9 ms of
   30,000 switches. P5 and the `NO_PATH` check had no evidence.
 
 The storm, the ceiling, failover, restarts and the variations were not repeated.
+
+## 11. Conflict repair, early installation and the new policy (d5bdc65)
+
+The bench machines now have 4 cores (6 for the one that injects failures), and the emulators 3. No history was kept. All phases ran at about 20,850 writes/s, with the leader in Denver.
+
+| Phase, in order | Commit p50 | Commit p99 | Installed p99 | Age p99 | Visible p99 |
+|---|---|---|---|---|---|
+| 30 s calm, after 45 s of warm-up | 83 to 98 | 150 to 173 | 292 to 306 | 280 to 292 | 90 |
+| Storm, first 5 s | 207 to 290 | 540 to 876 | 1,283 to 1,478 | 410 to 468 | 164 |
+| Storm, next 25 s, with a spine failure | 95 to 115 | 256 to 369 | 585 to 708 | 327 to 388 | 128 |
+| 6 s calm, 90 s after the first row | 63 to 83 | 108 to 139 | 228 to 267 | 278 to 391 | 85 |
+
+- Every write of the first row needed one attempt; the leader repaired 0.7% of them. Resident memory was 0.55 to 0.64 GiB, and peaked at 0.94 in the storm.
+- The leader's log thread was 84% busy, and its host withheld 7% of the time. Applying took 32% of the thread's samples, predicting conflicts 19%, sending 9%, appending 8% and
+  receiving 6%. The other log threads were 45% busy (relays 49 to 63%), the switch threads 34%, and the emulators' threads 29%, of which 42% was sending.
+- Controllers answered 55 topology reads with `STALE_VIEW` during the storm, and more after later failures and repairs of a spine. No collection pause exceeded 55, and
+  nearly every TCP retransmission was spurious, so neither explains them.
+- The spine's reservations were restored with p99 6.2 s in the storm, and 1.6 to 2.8 s without it ([restoration-pacing.md](restoration-pacing.md)).
+
+### Attempts to relieve the leader
+
+The controllers restarted on the same machines with other JVM options, and a temporary patch changed the settings every 5 s. The `bench` processes started up to 5 s apart, so
+neighboring settings overlap.
+
+| Change | Result | Kept |
+|---|---|---|
+| Transparent huge pages on 40 controllers | Log threads no less busy than on the other 8; resident memory peaked at up to 1.37 GiB instead of 0.87 | No |
+| A fixed marking threshold of 75% on 40 | 10 to 20% less pause time, and about 0.1 GiB more | No |
+| No prediction of conflicts | The leader's thread 77% busy instead of 81 to 86; commit p50 and p99 unchanged | No |
+| Applying in slices of 1 instead of 10 | No gain | No |
+| A larger restoration window | Restored p99 0.7 to 1.1 s instead of 1.1 to 1.6 | Yes (84f20ce) |
+
+I had read 84% as saturation. It is not: batches grow with the load, and at 40,132 writes/s the thread was 88% busy, with commit p99 130 to 206. With the unchanged settings this series had commit p50 56 to 81 and p99
+87 to 133, and five spine failures caused no `STALE_VIEW`. The same machines had thus improved with time, whatever the options. I suspect first touches of
+memory (section 1), so the next run touches some before it starts.
+
+### Adaptive quorums
+
+A first attempt was stopped, because setting the pins delayed one `bench` past the common start. The second passed 65 of 69 conditions: reads were 6.4 times faster than with majorities (5.8 against 36.7), and
+`ownership` reads took 1.22 to 1.47 times as long as with the pinned R = 4 in three phases. The longest gap of the `kill` run was 573. The `read-optimized` run started
+4 to 11 s late, so its region was lost during its storm phase, and I discarded the comparison. A run with clients on the controllers' machines also started late and was discarded.
