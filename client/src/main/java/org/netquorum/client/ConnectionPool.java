@@ -34,6 +34,7 @@ final class ConnectionPool {
 
   private final Map<URI, Endpoint> endpoints = new LinkedHashMap<>();
   private final EventLoopGroup eventLoops;
+  private final RetryBudget retryBudget = new RetryBudget();
   private volatile boolean closed;
 
   ConnectionPool(
@@ -100,6 +101,10 @@ final class ConnectionPool {
       selected.add(endpoint);
     }
     return selected;
+  }
+
+  RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   boolean isClosed() {

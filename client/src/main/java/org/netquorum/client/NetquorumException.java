@@ -60,7 +60,21 @@ public final class NetquorumException extends RuntimeException {
         };
     Metadata trailers = new Metadata();
     trailers.put(REASON_KEY, reason.name());
-    return status.withDescription(getMessage()).asRuntimeException(trailers);
+    return new StacklessStatusException(status.withDescription(getMessage()), trailers);
+  }
+
+  /** A stack trace would be most of the cost of a refusal. */
+  private static final class StacklessStatusException extends StatusRuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StacklessStatusException(Status status, Metadata trailers) {
+      super(status, trailers);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
   }
 
   /** Returns whether {@code trailers} come from a controller that gave a reason. */

@@ -26,6 +26,7 @@ final class RetryingCall<Q, R> {
   private static final long MAX_BACKOFF_MILLIS = 500;
   private static final long FAILOVER_BACKOFF_MILLIS = 5;
   private static final long OVERLOAD_BACKOFF_MILLIS = 100;
+  private static final long OVER_BUDGET_BACKOFF_MILLIS = 2_000;
 
   enum Kind {
     READ,
@@ -86,7 +87,14 @@ final class RetryingCall<Q, R> {
     // Quick retries suit a failed controller, but would add to an overload.
     long baseMillis =
         reason == Reason.OVERLOADED ? OVERLOAD_BACKOFF_MILLIS : FAILOVER_BACKOFF_MILLIS;
-    long maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, baseMillis << Math.min(attemptCount, 10));
+    boolean exceedsBudget =
+        reason == Reason.OVERLOADED
+            && !settings.singleAttempt()
+            && !settings.pool().getRetryBudget().tryAcquireRetry();
+    long maxBackoffMillis =
+        exceedsBudget
+            ? OVER_BUDGET_BACKOFF_MILLIS
+            : Math.min(MAX_BACKOFF_MILLIS, baseMillis << Math.min(attemptCount, 10));
     long backoffNanos =
         TimeUnit.MILLISECONDS.toNanos(
             ThreadLocalRandom.current().nextLong(maxBackoffMillis / 2, maxBackoffMillis));
@@ -96,7 +104,9 @@ final class RetryingCall<Q, R> {
             && !(outcomeUnknown && kind == Kind.WRITE)
             && !settings.pool().isClosed()
             && !result.isDone()
-            && deadlineNanos - System.nanoTime() > 2 * backoffNanos;
+            && deadlineNanos - System.nanoTime() > 2 * backoffNanos
+            // Only a retry can settle an unknown outcome, so the budget delays it instead.
+            && (!exceedsBudget || outcomeUnknown);
     if (retry) {
       CompletableFuture.delayedExecutor(backoffNanos, TimeUnit.NANOSECONDS)
           .execute(() -> startAttempt(endpoint));
@@ -172,6 +182,7 @@ final class RetryingCall<Q, R> {
     public void onResponse(R response) {
       endpoint.removeCall(this);
       endpoint.recordActivity();
+      settings.pool().getRetryBudget().recordResponse();
       result.complete(new Reply<>(response, endpoint.getUrl()));
     }
 

@@ -111,6 +111,33 @@ class NetquorumClientTest {
   }
 
   @Test
+  void overloadedCallIsRetriedOnlyWithinTheBudget() {
+    ConnectionPool pool = new ConnectionPool(List.of(first.url), null, null, 1);
+    List<Endpoint> endpoints = pool.getEndpoints(List.of(first.url));
+    var settings =
+        new RetryingCall.Settings(
+            pool,
+            new EndpointSelector(endpoints, endpoints),
+            Duration.ofMinutes(1).toNanos(),
+            false);
+    for (int count = 1; count < RetryBudget.MAX_RETRY_COUNT; count++) {
+      pool.getRetryBudget().tryAcquireRetry();
+    }
+    try (NetquorumClient budgetedClient = new NetquorumClient(settings)) {
+      first.setHandler(RESERVE, (request, observer) -> sendError(observer, Reason.OVERLOADED));
+      assertReason(Reason.OVERLOADED, () -> budgetedClient.reserve(REQUEST));
+      assertEquals(2, first.requests.size());
+
+      first.setHandler(RESERVE, (request, observer) -> sendResponse(observer, RESERVATION));
+      for (int count = 0; count < RetryBudget.RESPONSES_PER_RETRY; count++) {
+        budgetedClient.reserve(REQUEST);
+      }
+      assertTrue(pool.getRetryBudget().tryAcquireRetry());
+      assertFalse(pool.getRetryBudget().tryAcquireRetry());
+    }
+  }
+
+  @Test
   void singleAttemptReportsTheFirstFailure() {
     first.setHandler(RESERVE, (request, observer) -> sendError(observer, Reason.OVERLOADED));
     assertReason(Reason.OVERLOADED, () -> client.withSingleAttempt().reserve(REQUEST));

@@ -45,9 +45,13 @@ final class PendingWrite {
 
   boolean decided;
 
+  private final AdmissionLimiter.Permit permit;
+  private boolean permitTransferred;
+
   PendingWrite(
       WriteRequest request,
       CompletableFuture<Optional<ReservationView>> reply,
+      AdmissionLimiter.Permit permit,
       long arrivalNanos,
       long checkedIndex) {
     this.request = request;
@@ -55,6 +59,18 @@ final class PendingWrite {
     this.reply = reply;
     this.arrivalNanos = arrivalNanos;
     this.checkedIndex = checkedIndex;
+    this.permit = permit;
+    reply.whenComplete((_, _) -> {
+      if (!permitTransferred) {
+        permit.release();
+      }
+    });
+  }
+
+  /** Makes the caller release the permit, instead of the reply, which must not be complete. */
+  AdmissionLimiter.Permit transferPermit() {
+    permitTransferred = true;
+    return permit;
   }
 
   /**

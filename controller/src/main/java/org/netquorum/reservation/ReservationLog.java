@@ -47,6 +47,11 @@ final class ReservationLog {
         "this controller has no quorum; \"netquorum status\" names the controllers awaited");
   }
 
+  static NetquorumException createOverloadError() {
+    return new NetquorumException(
+        Reason.OVERLOADED, MAX_HELD_REPLIES + " replies already wait for a quorum");
+  }
+
   boolean isReady() {
     return log.isReady();
   }
@@ -78,9 +83,7 @@ final class ReservationLog {
    */
   void read(long key, CompletableFuture<?> reply, Runnable action) {
     if (isOverloaded()) {
-      reply.completeExceptionally(
-          new NetquorumException(
-              Reason.OVERLOADED, MAX_HELD_REPLIES + " replies already wait for a quorum"));
+      reply.completeExceptionally(createOverloadError());
       return;
     }
     heldReplyCount++;

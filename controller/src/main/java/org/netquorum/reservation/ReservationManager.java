@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.InstallListener;
@@ -14,7 +15,10 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.routing.PathFinder;
 
-/** Assembles the reservation logic of one controller. Construct and call it on the log thread. */
+/**
+ * Assembles the reservation logic of one controller. Construct and call it on the log thread,
+ * unless a method says otherwise.
+ */
 public final class ReservationManager {
   /**
    * The means of path computation.
@@ -27,6 +31,12 @@ public final class ReservationManager {
       LinkStateTable linkStates,
       Executor searchPool) {}
 
+  private static final int MAX_WRITES_IN_PROGRESS = 4096;
+  private static final int MAX_READS_IN_PROGRESS = 32_768;
+
+  private final Scheduler scheduler;
+  private final AdmissionLimiter writeLimiter;
+  private final AdmissionLimiter readLimiter;
   private final ReservationCounters counters = new ReservationCounters();
   private final WriteCoordinator writes;
   private final ReservationReader reader;
@@ -42,6 +52,15 @@ public final class ReservationManager {
       Executor backgroundPool,
       RandomGenerator random) {
     ReservationLog log = new ReservationLog(replicatedLog, scheduler);
+    this.scheduler = scheduler;
+    IntSupplier memberCount = () -> replicatedLog.getMembers().size();
+    writeLimiter =
+        new AdmissionLimiter(
+            scheduler, memberCount, log::isReady, "writes", MAX_WRITES_IN_PROGRESS);
+    readLimiter =
+        new AdmissionLimiter(scheduler, memberCount, log::isReady, "reads", MAX_READS_IN_PROGRESS);
+    log.addLeaderListener(writeLimiter::onLeaderChanged);
+    log.addLeaderListener(readLimiter::onLeaderChanged);
     PathPlanner planner = new PathPlanner(routing.pathFinders(), routing.linkStates());
     InstallTracker installs = new InstallTracker(log, state, scheduler, routing.linkStates());
     writes =
@@ -73,10 +92,27 @@ public final class ReservationManager {
 
   /**
    * Completes {@code reply} within 5 seconds; its value is present unless the write is a release.
+   * Callable from any thread. Throws {@code OVERLOADED} there, so that an excess write costs the
+   * log thread nothing.
    */
   public void submitWrite(
       WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    writes.submitWrite(request, reply);
+    AdmissionLimiter.Permit permit = writeLimiter.acquirePermit();
+    scheduler.execute(() -> writes.submitWrite(request, reply, permit));
+  }
+
+  /** Reads one reservation. Callable from any thread, and throws like {@link #submitWrite}. */
+  public void submitRead(String id, CompletableFuture<ReservationView> reply) {
+    AdmissionLimiter.Permit permit = readLimiter.acquirePermit();
+    scheduler.execute(() -> {
+      reply.whenComplete((_, _) -> permit.release());
+      reader.getReservation(id, reply);
+    });
+  }
+
+  /** Returns the current limit of writes in progress. Callable from any thread. */
+  public int getWriteLimit() {
+    return writeLimiter.getLimit();
   }
 
   public ReservationCounters getCounters() {

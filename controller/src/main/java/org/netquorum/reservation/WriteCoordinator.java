@@ -9,37 +9,26 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.CommandListener;
-import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Command;
-import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
-import org.netquorum.routing.PathResult;
 
 /**
- * Takes a reserve, resize or release from its arrival to its reply: plans a path, proposes it,
- * plans again after a conflict, and replies once the outcome is visible.
+ * Takes an admitted write to its outcome: proposes each attempt, resends a lost one, and starts
+ * another after a conflict.
  *
  * <p>Refusals go through the log too. That makes them as new as the request, and leaves the
  * tombstone that stops a delayed attempt of the same call.
  */
 final class WriteCoordinator implements CommandListener {
-  private static final int MAX_PENDING_WRITES = 4096;
-  private static final int MAX_PENDING_SEARCHES = 1024;
-
   private static final long TIMEOUT_NANOS = 4_800_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
-  private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
-  private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
 
   /**
    * A tombstone that a request meets this soon after its arrival precedes it or is concurrent with
@@ -47,19 +36,10 @@ final class WriteCoordinator implements CommandListener {
    */
   private static final long RECHECK_NANOS = 1_000_000_000L;
 
-  /** New writes are refused while this many have waited {@link #LATE_NANOS} for the log. */
-  private static final int MAX_LATE_WRITES = 32;
-
-  private static final long LATE_NANOS = 1_000_000_000L;
-
-  /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
-  private static final int CONTENDED_CAPACITY_DIVISOR = 50;
-
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
-  private final Executor searchPool;
-  private final PathPlanner planner;
+  private final AttemptPlanner attempts;
   private final WriteReplier replier;
   private final PauseDetector pauses;
   private final AppliedIndexHistory appliedIndexes;
@@ -67,8 +47,6 @@ final class WriteCoordinator implements CommandListener {
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ProposalProgress progress;
-  private int pendingSearchCount;
-  private int lateWriteCount;
 
   WriteCoordinator(
       ReservationLog log,
@@ -82,8 +60,16 @@ final class WriteCoordinator implements CommandListener {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
-    this.searchPool = searchPool;
-    this.planner = planner;
+    attempts =
+        new AttemptPlanner(
+            log,
+            state,
+            scheduler,
+            searchPool,
+            planner,
+            counters,
+            this::propose,
+            this::startAttempt);
     replier = new WriteReplier(log, state, installs, this::removeWrite);
     pauses = new PauseDetector(scheduler, log::getAppliedIndex);
     appliedIndexes = new AppliedIndexHistory(scheduler, log::getAppliedIndex);
@@ -92,9 +78,12 @@ final class WriteCoordinator implements CommandListener {
     log.addLeaderListener(() -> checkTimeouts(true));
   }
 
-  void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
+  void submitWrite(
+      WriteRequest request,
+      CompletableFuture<Optional<ReservationView>> reply,
+      AdmissionLimiter.Permit permit) {
     PendingWrite write =
-        new PendingWrite(request, reply, scheduler.getNanos(), log.getAppliedIndex());
+        new PendingWrite(request, reply, permit, scheduler.getNanos(), log.getAppliedIndex());
     PendingWrite earlier = writes.get(write.historyKey);
     if (earlier != null && !earlier.reply.isDone()) {
       reply.completeExceptionally(
@@ -105,14 +94,8 @@ final class WriteCoordinator implements CommandListener {
                   + " is in progress; repeat the request"));
       return;
     }
-    if (writes.size() >= MAX_PENDING_WRITES
-        || pendingSearchCount >= MAX_PENDING_SEARCHES
-        || (lateWriteCount >= MAX_LATE_WRITES && log.isReady())
-        || log.isOverloaded()) {
-      reply.completeExceptionally(
-          new NetquorumException(
-              Reason.OVERLOADED,
-              "this controller has " + writes.size() + " writes in progress; retry later"));
+    if (log.isOverloaded()) {
+      reply.completeExceptionally(ReservationLog.createOverloadError());
       return;
     }
     if (pauses.mayHaveBacklog()) {
@@ -153,115 +136,9 @@ final class WriteCoordinator implements CommandListener {
   }
 
   private void startAttempt(PendingWrite write) {
-    WriteRequest request = write.request;
-    if (!isActive(write) || !requireLeader(write, () -> startAttempt(write))) {
-      return;
+    if (isActive(write) && requireLeader(write, () -> startAttempt(write))) {
+      attempts.planAttempt(write);
     }
-    ReservationRecord record = state.findRecord(request.id());
-    try {
-      write.demand =
-          request.endpoints() != null
-              ? request.endpoints().resolve(state.getInventory())
-              : record == null ? null : record.demand();
-      // Every attempt checks, since the inventory may have changed after the previous one.
-      if (request.endpoints() != null && record == null) {
-        request.endpoints().checkEgressPort(state.getInventory());
-      }
-    } catch (NetquorumException invalidEndpoints) {
-      write.fail(invalidEndpoints);
-      return;
-    }
-    Demand demand = write.demand;
-    Request.Builder attempt =
-        Request.newBuilder()
-            .setKind(request.kind())
-            .setId(request.id())
-            .setRequestId(write.historyKey)
-            .setAttempt(++write.attempt)
-            .setCheckedIndex(write.checkedIndex)
-            .setBandwidthMbps(request.bandwidthMbps());
-    if (request.retryAgeMillis() > 0) {
-      attempt.setIndexBeforeRequest(write.indexBeforeRequest);
-    }
-    boolean needsSearch = needsSearch(request, record);
-    if (demand != null && (needsSearch || request.kind() == Request.Kind.RESERVE)) {
-      attempt.setDemand(WireValues.encodeDemand(demand));
-    }
-    if (demand == null || !needsSearch) {
-      propose(write, attempt.build());
-      return;
-    }
-    if (record != null && !record.canAddPath()) {
-      counters.increment(Counter.PATH_LIMIT);
-      scheduler.schedule(5 * RETRY_NANOS, () -> startAttempt(write));
-      return;
-    }
-    LinkBookings bookings = state.getBookings();
-    pendingSearchCount++;
-    searchPool.execute(() -> {
-      PathPlanner.Plan plan =
-          planner.planPath(
-              bookings,
-              demand,
-              request.bandwidthMbps(),
-              record == null ? List.of() : record.paths(),
-              link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR);
-      scheduler.execute(() -> {
-        pendingSearchCount--;
-        boolean hasPath = record != null && record.getCurrentPath() != null;
-        proposePlan(write, attempt, plan, hasPath);
-      });
-    });
-  }
-
-  private boolean needsSearch(WriteRequest request, @Nullable ReservationRecord record) {
-    if (record == null || request.kind() != Request.Kind.RESIZE) {
-      return record == null && request.kind() == Request.Kind.RESERVE;
-    }
-    PathVersion current = record.getCurrentPath();
-    return current == null
-        || !state
-            .getBookings()
-            .hasCapacity(current.links(), request.bandwidthMbps(), record.paths());
-  }
-
-  /**
-   * {@code hasPath} is true for a resize of a reservation that has a path within its delay bound.
-   */
-  private void proposePlan(
-      PendingWrite write, Request.Builder attempt, PathPlanner.Plan plan, boolean hasPath) {
-    switch (plan.result()) {
-      case PathResult.Found _ -> attempt.addAllCandidates(plan.candidates());
-      case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(!hasPath));
-      case PathResult.NoCapacity(int[] fullLinks) -> {
-        // The links prove a refusal that was computed on older state. After a barrier none are
-        // needed.
-        if (write.passedBarrier) {
-          attempt.setRefusal(Refusal.getDefaultInstance());
-        } else if (fullLinks.length <= PathPlanner.MAX_REFUSAL_LINKS) {
-          attempt.setRefusal(PathPlanner.createRefusal(fullLinks));
-        }
-      }
-      case PathResult.StaleView _ -> {
-        if (getAgeNanos(write) < STALE_VIEW_TIMEOUT_NANOS) {
-          counters.increment(Counter.STALE_VIEW);
-          // A search that meets stale links is long, and overload is a common cause of them.
-          scheduler.schedule(
-              STALE_VIEW_RETRY_NANOS + getAgeNanos(write) / 2, () -> startAttempt(write));
-        } else {
-          write.fail(
-              log.isReady()
-                  ? new NetquorumException(
-                      Reason.STALE_VIEW,
-                      "links whose state is older than 500 ms might hold a path for id \""
-                          + write.request.id()
-                          + "\"")
-                  : ReservationLog.createNoQuorumError());
-        }
-        return;
-      }
-    }
-    propose(write, attempt.setInventoryRevision(plan.inventoryRevision()).build());
   }
 
   private void propose(PendingWrite write, Request attempt) {
@@ -368,7 +245,6 @@ final class WriteCoordinator implements CommandListener {
   }
 
   private void checkTimeouts(boolean leaderChanged) {
-    lateWriteCount = 0;
     for (PendingWrite write : List.copyOf(writes.values())) {
       if (getAgeNanos(write) > TIMEOUT_NANOS) {
         write.fail(
@@ -378,12 +254,10 @@ final class WriteCoordinator implements CommandListener {
       }
       if (write.reply.isDone()) {
         removeWrite(write);
-      } else if (write.proposal != null) {
-        lateWriteCount += getAgeNanos(write) > LATE_NANOS ? 1 : 0;
-        if (leaderChanged || progress.isLost(write.proposalNanos, scheduler.getNanos())) {
-          counters.increment(Counter.RESEND);
-          propose(write, write.proposal);
-        }
+      } else if (write.proposal != null
+          && (leaderChanged || progress.isLost(write.proposalNanos, scheduler.getNanos()))) {
+        counters.increment(Counter.RESEND);
+        propose(write, write.proposal);
       }
     }
   }

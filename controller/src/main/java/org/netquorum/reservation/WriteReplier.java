@@ -61,6 +61,10 @@ final class WriteReplier {
           write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
           view -> finishWrite(write).complete(Optional.of(view)));
     } else {
+      // The switches' work is part of the write: otherwise their backlog would have no bound.
+      AdmissionLimiter.Permit permit = write.transferPermit();
+      installs.awaitInstall(
+          record, index, write.arrivalNanos + INSTALL_TIMEOUT_NANOS, _ -> permit.release());
       log.runWhenVisible(
           index,
           () ->

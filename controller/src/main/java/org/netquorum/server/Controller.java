@@ -205,6 +205,14 @@ public final class Controller {
           public void onMembersChanged(List<Member> members) {
             network.setMembers(members);
           }
+
+          @Override
+          public void onLeaderChanged() {
+            // The whole cluster waits for the leader's log thread, and elects another if it is
+            // starved (journal/overload.md).
+            logThread.setPriority(
+                log.getLeaderId() == config.id() ? Thread.MAX_PRIORITY : Thread.NORM_PRIORITY);
+          }
         });
     log.start(reservationState, ownershipState);
     view.start();
@@ -255,7 +263,7 @@ public final class Controller {
         credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
     PrometheusMeterRegistry registry = StatusMetrics.createRegistry(logThread, status);
     StatusMetrics.registerQuorums(registry, policy, view);
-    StatusMetrics.registerCounters(registry, reservations.getCounters());
+    StatusMetrics.registerReservations(registry, reservations);
     new ApiServer(
             config.bindAddress(),
             local.apiPort(),

@@ -16,6 +16,7 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.ReservationCounters;
+import org.netquorum.reservation.ReservationManager;
 import org.netquorum.server.service.StatusReporter;
 import org.netquorum.view.NetworkView;
 
@@ -65,7 +66,9 @@ final class StatusMetrics {
         .register(registry);
   }
 
-  static void registerCounters(PrometheusMeterRegistry registry, ReservationCounters counters) {
+  static void registerReservations(PrometheusMeterRegistry registry, ReservationManager manager) {
+    Gauge.builder("netquorum_write_limit", manager::getWriteLimit).register(registry);
+    ReservationCounters counters = manager.getCounters();
     for (ReservationCounters.Counter counter : ReservationCounters.Counter.values()) {
       FunctionCounter.builder(
               "netquorum_" + counter.metric.name().toLowerCase(Locale.ROOT),

@@ -55,6 +55,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     sampleLag(getNanos());
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // No result depends on the priority, only latency.
+  public void setPriority(int priority) {
+    execute(() -> Thread.currentThread().setPriority(priority));
+  }
+
   public EventLoop getEventLoop() {
     return eventLoop;
   }

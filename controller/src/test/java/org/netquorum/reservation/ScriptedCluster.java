@@ -22,6 +22,7 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
@@ -46,6 +47,31 @@ final class ScriptedCluster {
   private long sequence;
   private long lastIndex;
   private int uncommittedCount;
+  private boolean runsNextTaskInline;
+
+  /** Starts a write within {@code submit}, so that a test controls which events follow it. */
+  private final Scheduler logThread =
+      new Scheduler() {
+        @Override
+        public long getNanos() {
+          return scheduler.getNanos();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+          if (runsNextTaskInline) {
+            runsNextTaskInline = false;
+            task.run();
+          } else {
+            scheduler.execute(task);
+          }
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable task) {
+          scheduler.schedule(delayNanos, task);
+        }
+      };
 
   final class Replica implements ReplicatedLog {
     final int id;
@@ -61,7 +87,7 @@ final class ScriptedCluster {
           new ReservationManager(
               this,
               state,
-              scheduler,
+              logThread,
               linkStates,
               new ReservationManager.Routing(PathFinders::createUnindexed, linkStates, scheduler),
               scheduler,
@@ -231,6 +257,7 @@ final class ScriptedCluster {
       long bandwidthMbps,
       WriteRequest.Endpoints endpoints) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    runsNextTaskInline = true;
     replicas
         .get(controllerId - 1)
         .manager

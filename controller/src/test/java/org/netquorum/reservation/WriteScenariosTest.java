@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -136,6 +139,42 @@ class WriteScenariosTest {
     cluster.advanceMillis(5000);
     assertNull(cluster.getState().findRecord("r"));
     assertEquals(0, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void committedWritesCountTowardTheLimitUntilTheyAreInstalled() {
+    cluster.confirmsIngress = false;
+    cluster.await(submitCommittedWrite(Request.Kind.RESERVE, 1));
+    int limit = cluster.replicas.getFirst().manager.getWriteLimit();
+    var replies =
+        LongStream.rangeClosed(2, limit)
+            .mapToObj(requestId -> submitCommittedWrite(Request.Kind.RESIZE, requestId))
+            .toList();
+    replies.forEach(cluster::await);
+    NetquorumException refusal =
+        assertThrows(
+            NetquorumException.class, () -> submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
+    assertEquals(Reason.OVERLOADED, refusal.getReason());
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(100);
+    cluster.await(submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
+  }
+
+  private CompletableFuture<Optional<ReservationView>> submitCommittedWrite(
+      Request.Kind kind, long requestId) {
+    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    var endpoints =
+        kind == Request.Kind.RESERVE ? new WriteRequest.Endpoints("a", "b", 1000, null) : null;
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .submitWrite(
+            new WriteRequest(
+                kind, "r", requestId, 0, 100 + requestId % 2, endpoints, false, () -> false),
+            reply);
+    return reply;
   }
 
   @Test

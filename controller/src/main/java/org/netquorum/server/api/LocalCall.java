@@ -5,6 +5,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,9 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
         result.complete(response);
       } else {
         result.completeExceptionally(
-            NetquorumException.fromThrowable(status.asRuntimeException(trailers)));
+            new NetquorumException(
+                NetquorumException.parseReason(trailers),
+                Objects.requireNonNullElse(status.getDescription(), status.getCode().name())));
       }
     });
   }

@@ -22,7 +22,8 @@ final class Replies {
     try {
       result = handler.get();
     } catch (NetquorumException error) {
-      result = CompletableFuture.failedFuture(error);
+      sendError(observer, error);
+      return;
     }
     result.whenComplete((value, failure) -> {
       if (failure == null) {

@@ -75,10 +75,9 @@ public final class ReservationGrpcService
     Replies.reply(
         observer,
         () -> {
-          String id = Arguments.checkName("id", request.getId());
-          return Replies.<ReservationView>submit(
-                  logThread, reply -> manager.getReader().getReservation(id, reply))
-              .thenApply(ReservationEncoder::encodeReservation);
+          CompletableFuture<ReservationView> reply = new CompletableFuture<>();
+          manager.submitRead(Arguments.checkName("id", request.getId()), reply);
+          return reply.thenApply(ReservationEncoder::encodeReservation);
         });
   }
 
@@ -105,7 +104,9 @@ public final class ReservationGrpcService
   }
 
   private CompletableFuture<Optional<ReservationView>> submitWrite(WriteRequest write) {
-    return Replies.submit(logThread, reply -> manager.submitWrite(write, reply));
+    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    manager.submitWrite(write, reply);
+    return reply;
   }
 
   private static ListReservationsResponse encodePage(ReservationReader.Page page) {

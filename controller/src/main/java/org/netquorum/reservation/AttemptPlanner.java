@@ -1,0 +1,166 @@
+package org.netquorum.reservation;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.WireValues;
+import org.netquorum.reservation.wire.Refusal;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.routing.PathResult;
+
+/** Builds the next attempt of a write from the local state, with a path search if it needs one. */
+final class AttemptPlanner {
+  private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
+  private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
+  private static final long PATH_LIMIT_RETRY_NANOS = 100_000_000L;
+
+  /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
+  private static final int CONTENDED_CAPACITY_DIVISOR = 50;
+
+  private final ReservationLog log;
+  private final ReservationStateMachine state;
+  private final Scheduler scheduler;
+  private final Executor searchPool;
+  private final PathPlanner planner;
+  private final ReservationCounters counters;
+  private final BiConsumer<PendingWrite, Request> proposer;
+  private final Consumer<PendingWrite> retry;
+
+  AttemptPlanner(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      Executor searchPool,
+      PathPlanner planner,
+      ReservationCounters counters,
+      BiConsumer<PendingWrite, Request> proposer,
+      Consumer<PendingWrite> retry) {
+    this.log = log;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.searchPool = searchPool;
+    this.planner = planner;
+    this.counters = counters;
+    this.proposer = proposer;
+    this.retry = retry;
+  }
+
+  /** Passes {@code write} to {@code proposer} or, after a delay, to {@code retry}, or fails it. */
+  void planAttempt(PendingWrite write) {
+    WriteRequest request = write.request;
+    ReservationRecord record = state.findRecord(request.id());
+    try {
+      write.demand =
+          request.endpoints() != null
+              ? request.endpoints().resolve(state.getInventory())
+              : record == null ? null : record.demand();
+      // Every attempt checks, since the inventory may have changed after the previous one.
+      if (request.endpoints() != null && record == null) {
+        request.endpoints().checkEgressPort(state.getInventory());
+      }
+    } catch (NetquorumException invalidEndpoints) {
+      write.fail(invalidEndpoints);
+      return;
+    }
+    Demand demand = write.demand;
+    Request.Builder attempt =
+        Request.newBuilder()
+            .setKind(request.kind())
+            .setId(request.id())
+            .setRequestId(write.historyKey)
+            .setAttempt(++write.attempt)
+            .setCheckedIndex(write.checkedIndex)
+            .setBandwidthMbps(request.bandwidthMbps());
+    if (request.retryAgeMillis() > 0) {
+      attempt.setIndexBeforeRequest(write.indexBeforeRequest);
+    }
+    boolean needsSearch = needsSearch(request, record);
+    if (demand != null && (needsSearch || request.kind() == Request.Kind.RESERVE)) {
+      attempt.setDemand(WireValues.encodeDemand(demand));
+    }
+    if (demand == null || !needsSearch) {
+      proposer.accept(write, attempt.build());
+      return;
+    }
+    if (record != null && !record.canAddPath()) {
+      counters.increment(Counter.PATH_LIMIT);
+      scheduler.schedule(PATH_LIMIT_RETRY_NANOS, () -> retry.accept(write));
+      return;
+    }
+    LinkBookings bookings = state.getBookings();
+    searchPool.execute(() -> {
+      PathPlanner.Plan plan =
+          planner.planPath(
+              bookings,
+              demand,
+              request.bandwidthMbps(),
+              record == null ? List.of() : record.paths(),
+              link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR);
+      scheduler.execute(() -> {
+        boolean hasPath = record != null && record.getCurrentPath() != null;
+        proposePlan(write, attempt, plan, hasPath);
+      });
+    });
+  }
+
+  private boolean needsSearch(WriteRequest request, @Nullable ReservationRecord record) {
+    if (record == null || request.kind() != Request.Kind.RESIZE) {
+      return record == null && request.kind() == Request.Kind.RESERVE;
+    }
+    PathVersion current = record.getCurrentPath();
+    return current == null
+        || !state
+            .getBookings()
+            .hasCapacity(current.links(), request.bandwidthMbps(), record.paths());
+  }
+
+  /**
+   * {@code hasPath} is true for a resize of a reservation that has a path within its delay bound.
+   */
+  private void proposePlan(
+      PendingWrite write, Request.Builder attempt, PathPlanner.Plan plan, boolean hasPath) {
+    switch (plan.result()) {
+      case PathResult.Found _ -> attempt.addAllCandidates(plan.candidates());
+      case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(!hasPath));
+      case PathResult.NoCapacity(int[] fullLinks) -> {
+        // The links prove a refusal that was computed on older state. After a barrier none are
+        // needed.
+        if (write.passedBarrier) {
+          attempt.setRefusal(Refusal.getDefaultInstance());
+        } else if (fullLinks.length <= PathPlanner.MAX_REFUSAL_LINKS) {
+          attempt.setRefusal(PathPlanner.createRefusal(fullLinks));
+        }
+      }
+      case PathResult.StaleView _ -> {
+        long ageNanos = scheduler.getNanos() - write.arrivalNanos;
+        if (ageNanos < STALE_VIEW_TIMEOUT_NANOS) {
+          counters.increment(Counter.STALE_VIEW);
+          // A search that meets stale links is long, and overload is a common cause of them.
+          scheduler.schedule(STALE_VIEW_RETRY_NANOS + ageNanos / 2, () -> retry.accept(write));
+        } else {
+          write.fail(
+              log.isReady()
+                  ? new NetquorumException(
+                      Reason.STALE_VIEW,
+                      "links whose state is older than 500 ms might hold a path for id \""
+                          + write.request.id()
+                          + "\"")
+                  : ReservationLog.createNoQuorumError());
+        }
+        return;
+      }
+    }
+    proposer.accept(write, attempt.setInventoryRevision(plan.inventoryRevision()).build());
+  }
+}
