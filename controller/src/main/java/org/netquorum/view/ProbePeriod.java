@@ -17,6 +17,10 @@ final class ProbePeriod {
   private static final long DECREASE_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
   private static final long INCREASE_NANOS = DECREASE_NANOS / 40;
 
+  /** About 3,000 events/s. A storm delays the feeds sooner than their age could show it. */
+  private static final long STORM_EVENTS_PER_TICK = 50;
+
+  private long portEventCount;
   private long limitNanos = MAX_EXTENSION_NANOS;
   private long extensionNanos;
 
@@ -24,8 +28,13 @@ final class ProbePeriod {
     return extensionNanos;
   }
 
-  void onTick(double hostUtilization, long viewAgeNanos) {
-    long stepNanos = viewAgeNanos > LATE_AGE_NANOS ? -DECREASE_NANOS : INCREASE_NANOS;
+  void onTick(double hostUtilization, long viewAgeNanos, long totalPortEventCount) {
+    boolean isStorm = totalPortEventCount - portEventCount >= STORM_EVENTS_PER_TICK;
+    portEventCount = totalPortEventCount;
+    long stepNanos =
+        isStorm
+            ? -MAX_EXTENSION_NANOS
+            : viewAgeNanos > LATE_AGE_NANOS ? -DECREASE_NANOS : INCREASE_NANOS;
     limitNanos = Math.clamp(limitNanos + stepNanos, MIN_LIMIT_NANOS, MAX_EXTENSION_NANOS);
     double shortage = (hostUtilization - LOW_UTILIZATION) / (HIGH_UTILIZATION - LOW_UTILIZATION);
     extensionNanos = Math.clamp((long) (shortage * MAX_EXTENSION_NANOS), 0, limitNanos);

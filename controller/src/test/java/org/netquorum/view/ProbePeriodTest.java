@@ -9,9 +9,17 @@ class ProbePeriodTest {
 
   private long runTicks(int count, double utilization, long ageMillis) {
     for (int tick = 0; tick < count; tick++) {
-      period.onTick(utilization, ageMillis * ViewClock.MILLISECOND_NANOS);
+      period.onTick(utilization, ageMillis * ViewClock.MILLISECOND_NANOS, 0);
     }
     return period.getExtensionNanos() / ViewClock.MILLISECOND_NANOS;
+  }
+
+  @Test
+  void stormShortensThePeriodAtOnce() {
+    period.onTick(0.9, 0, 10);
+    assertEquals(150_000_000, period.getExtensionNanos());
+    period.onTick(0.9, 0, 600);
+    assertEquals(40_000_000, period.getExtensionNanos());
   }
 
   @Test
