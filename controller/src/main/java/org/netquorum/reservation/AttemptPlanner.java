@@ -13,6 +13,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
@@ -59,6 +60,12 @@ final class AttemptPlanner {
   /** Passes {@code write} to {@code proposer} or, after a delay, to {@code retry}, or fails it. */
   void planAttempt(PendingWrite write) {
     WriteRequest request = write.request;
+    // Version 0.1.0 would apply an expired retry, and so diverge during a rolling upgrade.
+    if (request.retryAgeMillis() > 0
+        && state.isRetryExpired(write.historyKey, write.indexBeforeRequest)) {
+      write.reply.completeExceptionally(write.createRefusal(Outcome.EXPIRED, state));
+      return;
+    }
     ReservationRecord record = state.findRecord(request.id());
     try {
       write.demand =

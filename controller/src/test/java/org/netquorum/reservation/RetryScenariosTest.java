@@ -77,6 +77,7 @@ class RetryScenariosTest {
     cluster.await(cluster.resize("r", 300));
     evictRequestHistory();
     cluster.advanceMillis(5000);
+    long lastIndex = cluster.getState().getLastIndex();
 
     NetquorumException error =
         cluster.assertRefused(
@@ -87,6 +88,7 @@ class RetryScenariosTest {
     cluster.pauseMillis(20_000);
     cluster.assertRefused(
         Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESIZE, "r", 11, 5200, 200, null));
+    assertEquals(lastIndex, cluster.getState().getLastIndex());
     assertEquals(300, cluster.getState().findRecord("r").bandwidthMbps());
   }
 
