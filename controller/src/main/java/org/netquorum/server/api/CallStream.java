@@ -61,6 +61,9 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
         CallServiceGrpc.getMultiplexCallsMethod(),
         (stream, headers) -> {
           stream.sendHeaders(new Metadata());
+          // The library holds headers until a message follows, and they tell the client that calls
+          // may have run.
+          stream.sendMessage(ResultBatch.getDefaultInstance());
           stream.request(1);
           return new CallStream(
               stream,
