@@ -169,6 +169,7 @@ class CallStreamTest {
             .addCalls(createCall(7, "hang"))
             .addCalls(createCall(7, "r1"))
             .build());
+    assertEquals(ResultBatch.getDefaultInstance(), stream.read());
     assertTrue(
         assertThrows(StatusException.class, stream::read).getMessage().contains("call_id 7"));
     awaitCancellation(services.hangingCalls.take());
