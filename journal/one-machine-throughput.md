@@ -52,7 +52,7 @@ requests/s of the default mix for 20 s:
 | G1 with a 40 MB young generation, C2 | Collapse in warm-up; pauses up to 320 ms |
 | **C1 only, serial collector, 40 MB young generation, tenuring after 1** | p99 202, 332 and 665 ms at 3,000, 5,000 and 7,000/s, no failure, no warm-up |
 
-The last row is the default of `local up` when controllers outnumber cores. Warm C2 has the higher ceiling, about 8,000/s, but
+The last row became the default of `local up` in 0.1.0. Warm C2 has the higher ceiling, about 8,000/s, but
 reaching it takes minutes of gentle load. `NETQUORUM_JAVA_OPTIONS=-XX:TieredStopAtLevel=4` selects it.
 
 Young collections still pause for 35 to 120 ms; 48 processes make about 25 of them per second, so they set the p99.
@@ -76,8 +76,51 @@ the clients' retries together exceed the machine.
 After about 6 minutes of the peer comparison, trials below rates that had just worked failed, and an old generation was 99% full. The serial
 collector's full collections are the likely cause. G1 with the fast compiler was not tried.
 
+## After 0.1.0
+
+Other jobs used 5 to 18 cores during these runs. "Half size" is 24 controllers, 15,000 switches and 100,000 reservations on 14 cores.
+[Flat records](flat-records.md) and [call multiplexing](call-multiplexing.md) have their own entries.
+
+An idle cluster took 20 cores at a probe period of 120 ms: 245,000 echoes/s at about 70 us each, half of it in the kernel.
+The kernel of this machine also leaves about 15% of the processors idle under any load, so the capacity is about 27 cores.
+
+| Change | Result |
+|---|---|
+| Skip a switch's ticks until its probe is due | The tick loop apart from sending fell from about 5% to 2.5% of a controller |
+| No port status for standbys | A third of the messages per port event; not timed |
+| A feed's reports in a log, not a linked hash map | Their share in a storm did not change measurably |
+| Every thread at nice 8, except the switch thread, the collector and the emulators (half size, 3,500/s) | From 2,153 writes/s with 13,732 timeouts to 3,444 with none; preload 76 to 33 s |
+| The same at full size, C1 | No failure up to 10,000/s, but p99 382 ms at 5,000/s and 576 ms at 7,500/s |
+| Equal priorities again, or the switch thread below the log thread (7,500/s) | The view went stale within 20 s, and stayed so |
+| Probe period from host utilization | Needed because the switch thread's own lag no longer shows a shortage |
+| C2 at nice 19 | Preload 98 s, and still 3 cores of compilation after 3 minutes; p99 519 ms at 7,500/s |
+| **C2 with little inlining, no loop unrolling and no escape analysis** | 410 core-seconds of compilation instead of about 2,000; preload 62 s; p99 207 ms at 5,000/s after a minute, then 204 to 278 ms at 7,700/s |
+| Then, at 7,700/s: batches capped at 8 ms instead of 20; hop confirmations or rule hand-offs delayed by 3 ms; nice 4; probes 30 ms rarer | All within that range, so none was kept |
+| No ownership round while nothing changes | Found in a profile: about 3% of the leader, in one task per second. Not timed by itself |
+
+Priorities had shown no gain before. I now think that the compilers' collapse hid it. Their effect is to end a feedback loop: once
+requests starve the switch thread, the view goes stale, and the failed searches and retries keep it stale.
+
+### The storm again
+
+Full size, 1,000 requests/s, 40,000 events/s and a spine failure. Refusals are `STALE_VIEW` replies to topology reads.
+
+| Attempt | Refusals | Restoration p99 |
+|---|---|---|
+| The changes above | 1,768 | 26 s |
+| The emulator updates only the rules of a changed port (its traffic model had taken 31% of its thread); the probe period shrinks when the view is late | 192, all in the first 10 s | 12.7 s |
+| A second storm on those processes | 0 | 3.3 s |
+| New cluster with a history and one controller per region; the period shrinks at a storm's first tick | 2,148; 2,619 | 32 s; 28 s |
+| Switch threads at nice 4, the others at 14 and 17 | 1,287 | 26 s |
+| Compiler and search threads in `SCHED_IDLE` | 1,820; safepoints took up to 690 ms to reach | 26 s |
+
+The first storm runs code that nothing has compiled, and the compilers then take 9 cores of a machine that is already full. Lower
+priorities do not give those cores to the switch threads, because a starved thread delays every safepoint. The fourth row changed three
+things at once, so I do not know whether the shorter period helps or harms there.
+
 ## Not built
 
-- A streaming call for the Java client, to avoid the per-call HTTP/2 code.
-- Reservation records and the log cache off the heap, which would leave little to promote.
+- Holding restoration back while the view is late.
+- The fast compiler alone in a storm, after the changes above.
+- `io_uring` for the switch connections.
 - One cache line per link for bookings and labels together.
