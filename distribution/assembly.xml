@@ -21,6 +21,7 @@
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>README.md</include>
         <include>bin/find-jdk.sh</include>
         <include>docs/**</include>

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
@@ -54,25 +55,26 @@ final class CallMultiplexer {
     this.eventLoop = eventLoop;
   }
 
-  /** Returns the call for {@code request}, or null if it needs a unary call. */
-  static Call.@Nullable Builder createCall(Object request) {
-    Call.Builder call =
-        switch (request) {
-          case ReserveRequest reserve -> Call.newBuilder().setReserve(reserve);
-          case ResizeRequest resize -> Call.newBuilder().setResize(resize);
-          case ReleaseRequest release -> Call.newBuilder().setRelease(release);
-          case GetReservationRequest get -> Call.newBuilder().setGetReservation(get);
-          default -> null;
-        };
-    return call != null && ((Message) request).getSerializedSize() <= MAX_REQUEST_BYTES
-        ? call
-        : null;
+  /** Returns false if {@code request} needs a unary call. */
+  static boolean canCarry(Object request) {
+    return createCall(request).getActionCase() != Call.ActionCase.ACTION_NOT_SET
+        && ((Message) request).getSerializedSize() <= MAX_REQUEST_BYTES;
   }
 
-  /** Starts {@code call}, whose response must have the type {@code R}. */
+  private static Call.Builder createCall(Object request) {
+    return switch (request) {
+      case ReserveRequest reserve -> Call.newBuilder().setReserve(reserve);
+      case ResizeRequest resize -> Call.newBuilder().setResize(resize);
+      case ReleaseRequest release -> Call.newBuilder().setRelease(release);
+      case GetReservationRequest get -> Call.newBuilder().setGetReservation(get);
+      default -> Call.newBuilder();
+    };
+  }
+
+  /** Starts a call whose response has the type {@code R}; {@code request} runs when it is sent. */
   <R> Transmission startCall(
-      Call.Builder call, long timeoutNanos, Transmission.Listener<R> listener) {
-    PendingCall<R> pending = new PendingCall<>(call, listener);
+      Supplier<?> request, long timeoutNanos, Transmission.Listener<R> listener) {
+    PendingCall<R> pending = new PendingCall<>(request, listener);
     eventLoop.execute(() -> {
       pending.timer =
           eventLoop.schedule(
@@ -88,8 +90,8 @@ final class CallMultiplexer {
   private void abandonCall(PendingCall<?> pending, Status status) {
     if (queuedCalls.remove(pending)) {
       pending.fail(status, new Metadata());
-    } else if (transmittedCalls.remove(pending.call.getCallId(), pending)) {
-      cancelledIds.add(pending.call.getCallId());
+    } else if (transmittedCalls.remove(pending.callId, pending)) {
+      cancelledIds.add(pending.callId);
       scheduleFlush();
       pending.fail(status, new Metadata());
     }
@@ -123,7 +125,8 @@ final class CallMultiplexer {
         calls.remove();
         pending.transmitted = true;
         transmittedCalls.put(++lastCallId, pending);
-        batch.addCalls(pending.call.setCallId(lastCallId));
+        pending.callId = lastCallId;
+        batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId));
       }
       stream.sendMessage(batch.build());
     }
@@ -166,13 +169,14 @@ final class CallMultiplexer {
   }
 
   private final class PendingCall<R> implements Transmission {
-    final Call.Builder call;
+    final Supplier<?> request;
     final Transmission.Listener<R> listener;
     @Nullable Future<?> timer;
+    long callId;
     volatile boolean transmitted;
 
-    PendingCall(Call.Builder call, Transmission.Listener<R> listener) {
-      this.call = call;
+    PendingCall(Supplier<?> request, Transmission.Listener<R> listener) {
+      this.request = request;
       this.listener = listener;
     }
 
@@ -195,7 +199,7 @@ final class CallMultiplexer {
                 result.getFailure().getReason(), result.getFailure().getMessage()));
       } else {
         listener.onResponse(
-            (R) (call.hasRelease() ? result.getReleased() : result.getReservation()));
+            (R) (result.hasReleased() ? result.getReleased() : result.getReservation()));
       }
     }
 

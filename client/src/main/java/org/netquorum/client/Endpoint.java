@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.netquorum.api.Call;
+import java.util.function.Supplier;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.GetStatusRequest;
@@ -63,19 +63,23 @@ final class Endpoint {
     return authenticatedChannel;
   }
 
+  /**
+   * {@code request} is evaluated again when a queued call is sent, so that its age includes the
+   * wait.
+   */
   <Q, R> Transmission startCall(
       MethodDescriptor<Q, R> method,
-      Q request,
+      Supplier<Q> request,
       long timeoutNanos,
       Transmission.Listener<R> listener) {
-    Call.Builder call =
-        callCount.incrementAndGet() > UNARY_CALL_COUNT && !channel.isShutdown()
-            ? CallMultiplexer.createCall(request)
-            : null;
-    return call == null
-        ? new UnaryTransmission<>(authenticatedChannel, method, timeoutNanos, listener)
-            .start(request)
-        : multiplexer.startCall(call, timeoutNanos, listener);
+    boolean isMultiplexed =
+        callCount.incrementAndGet() > UNARY_CALL_COUNT
+            && !channel.isShutdown()
+            && CallMultiplexer.canCarry(request.get());
+    return isMultiplexed
+        ? multiplexer.startCall(request, timeoutNanos, listener)
+        : new UnaryTransmission<>(authenticatedChannel, method, timeoutNanos, listener)
+            .start(request.get());
   }
 
   boolean isSuspended() {

@@ -10,6 +10,7 @@ import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 
@@ -163,7 +164,10 @@ final class RetryingCall<Q, R> {
 
     void send(long timeoutNanos) {
       endpoint.addCall(this);
-      Q sent = outcomeUnknown ? addRetryAge(request, System.nanoTime() - startNanos) : request;
+      Supplier<Q> sent =
+          outcomeUnknown
+              ? () -> addRetryAge(request, System.nanoTime() - startNanos)
+              : () -> request;
       transmission = endpoint.startCall(method, sent, timeoutNanos, this);
     }
 

@@ -58,6 +58,11 @@ final class ScriptedCluster {
         }
 
         @Override
+        public long getLagNanos() {
+          return scheduler.getLagNanos();
+        }
+
+        @Override
         public void execute(Runnable task) {
           if (runsNextTaskInline) {
             runsNextTaskInline = false;
