@@ -211,3 +211,27 @@ memory (section 1), so the next run touches some before it starts.
 A first attempt was stopped, because setting the pins delayed one `bench` past the common start. The second passed 65 of 69 conditions: reads were 6.4 times faster than with majorities (5.8 against 36.7), and
 `ownership` reads took 1.22 to 1.47 times as long as with the pinned R = 4 in three phases. The longest gap of the `kill` run was 573. The `read-optimized` run started
 4 to 11 s late, so its region was lost during its storm phase, and I discarded the comparison. A run with clients on the controllers' machines also started late and was discarded.
+
+## 12. The final commit (ca11099)
+
+New machines, each of which first touched 3 to 6 GiB; the emulators pre-touched a heap of 1.5 GiB. Since section 11, the leader skips ownership rounds while nothing changes, the emulator updates only the rules of a changed
+port, and calls have an admission limit. The manual has the figures. In order: two steady runs; a third that led into the storm and six spine failures; the
+rule limit; failovers and restarts; the ladder; the partition; reads beside a controller; the adaptive benchmark; the mesh. Nothing was repeated or discarded.
+
+- `bench` needed 14 to 17 s to start, and up to 30 with a history, where I had allowed 11 to 13. The processes of a run therefore started up to 8 s apart. Two regions' third steady run
+  ended with 1.3 to 1.7 s of the storm (commit p99 275 and 335), and a restoration's effect on new requests appears in neighboring phases.
+- By 500 ms interval and region, the median p99 of commits was 115 before the storm, 267 in its first 7 s (1,303 at most) and 115 after 8 s. That of installations was 234, 717 and 225; of ages 274, 283 and 244.
+  `STALE_VIEW` replies in the storm fell from 55 to 1, and in the six later spine failures to none. The restored p99 in the storm fell from 6.2 to 1.7 s, with a maximum of 13.9.
+- The tripled window gave restored p99 808 to 1,785 at 20,850 writes/s, against 1,604 to 2,800 at the same point of section 11. At 5,000 writes/s it was still 831 to 1,252, so the
+  load of new requests is not the only limit. Each failure at 20,850 caused 1,400 to 2,900 `OVERLOADED` replies, all retried with success.
+- With the rule limit, 85 topology reads got `STALE_VIEW`, presumably because probes wait behind rule changes. I did not find out why 2 sampled reservations stayed unrestored; the final audit after the repair passed.
+- The ladder had a last step of 80,000/s. It shows 50,375 successes/s, but includes the writes that finished after the load fell, so it is not a throughput. During the steps of 70,000 and 80,000 the leader's
+  resident memory rose from 0.97 to 1.58 GiB, and had not fallen 8 s later. The ceiling is below the 60,000/s of section 8, which had no TLS, no prediction of conflicts and no admission limit; I did not separate these.
+- Failover times are from the signal to the last `Took over` line that names a failed owner. New owners were proposed after 0.20 to 0.37 s (killed) and 0.74 to 0.79 s (paused).
+  After each death of the leader, its successor led after 0.3 s, and the policy later moved the leadership back to the restarted controller.
+- In the partition, the new leader assigned 3,770 switches at once, but fencing waited 1.1 s for the lowering of the `ownership` W from 43. The other 8,500 were assigned to controllers that they were connected to only after 9 s.
+  The `topology` W differed between controllers, and changed several times in the 8 s after healing.
+- The adaptive benchmark ran its three settings with aligned starts, and passed 60 of 69 conditions; the `kill` report is that of section 11. The four failures on `topology` and `load` after the loss of the
+  region did not occur in section 11. A first evaluation, from six of the eight `policy` reports, gave reads 6.6 times faster instead of 6.0. Its 18 restarts, six at a time at 8,000 requests/s, took 4.5 to 11.7 s.
+- The mesh had no timeout in 812,000 requests, and only 16 of 625,728 calm writes needed a second attempt. Its restoration is the slowest: the leader skipped 10,653 repairs for lack of search budget, 8,281 restorations
+  conflicted and 8,242 were outdated, on JVMs that were one minute old. The larger window probably adds to those conflicts; I did not measure the mesh with the smaller one.
