@@ -1,5 +1,44 @@
 # Comparison with the tag `baseline`
 
+## Commit `3881318`
+
+`baseline` (`a58db24`) and `3881318` ran alternately, three times each, with the commands and the machine type of the
+[earlier comparison](#commit-a71b0e4), a new cluster for each run, and seeds 4 to 6. Every command exited with status 0.
+
+| Commit | Seed | Successful writes/s | Install p50, ms | Install p99, ms | Commit p99, ms | `OUTCOME_UNKNOWN` | `STALE_VIEW` | `NOT_FOUND` | `NO_CAPACITY` | `local up`, s | Preload, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `baseline` | 4 | 2,211 | 559 | 9,495 | 9,404 | 3,593 | 1,433 | 1,902 | 0 | 40 | 99 |
+| `baseline` | 5 | 2,634 | 299 | 8,061 | 7,799 | 33 | 19 | 1,067 | 32 | 29 | 76 |
+| `baseline` | 6 | 2,695 | 164 | 4,313 | 4,047 | 0 | 0 | 471 | 31 | 27 | 72 |
+| `3881318` | 4 | 2,695 | 132 | 331 | 180 | 0 | 0 | 140 | 56 | 27 | 62 |
+| `3881318` | 5 | 2,673 | 105 | 245 | 137 | 0 | 0 | 126 | 98 | 25 | 56 |
+| `3881318` | 6 | 2,715 | 100 | 226 | 121 | 0 | 0 | 125 | 36 | 22 | 57 |
+
+The median install p99 fell from 8,061 to 245 ms, and the failures (`OUTCOME_UNKNOWN` and `STALE_VIEW`) from between 0 and
+5,026 of about 60,000 requests to none. The median CPU time of a whole run fell from 4,238 to 3,330 s.
+
+Every run of `3881318` had higher latency than every run of `a71b0e4` below, although the baseline's medians were lower this
+time. The two commits ran on different virtual machines with different seeds, so this suggests a regression but does not
+establish one. The cause was not investigated.
+
+| Median | `a71b0e4` | `3881318` |
+|---|---|---|
+| Install p50, ms | 68 | 105 |
+| Install p99, ms | 176 | 245 |
+| Commit p99, ms | 69 | 137 |
+| `local up`, s | 21 | 25 |
+| Preload, s | 51 | 57 |
+| CPU time of a run, s | 3,107 | 3,330 |
+
+Limits of this comparison:
+
+- As below, the offered load bounds the rates, the percentiles cover successful writes only, and the histories were not checked.
+- The baseline's first run was disturbed: its virtual CPUs waited 148 s in total for the host, against 10 s in the first run
+  of `3881318` and 1 to 2 s in the others. Its other two runs had 52 and 0 failures.
+- The baseline's preloads ended 2 to 80 reservations short of 200,000.
+
+## Commit `a71b0e4`
+
 `baseline` (`a58db24`) and `a71b0e4` ran alternately, three times each, on one otherwise idle virtual machine: 32 AMD EPYC
 cores, 125 GiB, Linux 6.18, JDK 25. Each run had a new cluster of 48 controllers, 30,000 switches, 120,000 links and 200,000
 preloaded reservations, with fsync on, no WAN delay, and each commit's own defaults, JVM options included.
