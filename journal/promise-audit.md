@@ -141,3 +141,65 @@ Full runs with 5 controllers passed on 52e3540 (seed 2) and fddbe9a (seed 3). On
 and failed 7 final comparisons through a defect of the audit: after `restart_all`, its grpcio channels did not reconnect, since
 no thread polled them. HTTP was unaffected. The passing runs may thus have had few gRPC calls after that scenario. In 25 s of
 repeated full restarts, 1 gRPC call succeeded before the fix and 388 after it. No expectation was changed.
+
+## Repetition on 3881318
+
+New seeds, on virtual machines, each run once. P1 to P6 held in every run. **The upgrade from 0.1.0 leaves unused meters.**
+
+- **Separate machines, seed 9301.** 7 controllers with TLS on 4-core machines in 3 sites (round trips of 24, 44 and 66 ms,
+  jitter, 0.2% loss on one pair), 30 emulated switches, and the audit's clients and recording switches for 245 s, with quorum
+  changes and link failures throughout. Faults: a 3/4 partition with the leader on the minority side, a pause of 2, a power loss
+  of 3, a power loss and old disks on 2, a 3/2/2 partition, a power loss of all 7, a power loss and empty disks on 3, a one-way
+  3/4 partition, and a 3/4 partition with a power loss of 2 on the majority side. Every restart counted as a `rollback`.
+- **A second cluster on the same machines, seed 9304,** had the same faults, 900 switches and `bench` at 1,500 requests/s,
+  since the audit calls no `MultiplexCalls` and sends no `retry_age_ms`. `check` found no violation in 376,293 calls and
+  423,308 packet traces; P5 had 3,114 writes of evidence. The longest gap in writes was 18.7 s.
+- **One machine, seeds 9302 (5 controllers) and 9303 (7).** `audit/run` with all 14 scenarios, on 8 cores.
+- **Consensus simulator.** 10,000 seeds each from 32,300,000 and 32,400,000 passed, with 11.8 million operations checked.
+
+| Evidence count | 9301 | 9302 | 9303 |
+|---|---:|---:|---:|
+| P1 acknowledged reservations survive | 511,197 | 178,796 | 299,848 |
+| P1 a write waits for the syncs | none | 14 | 20 |
+| P2 linearizable | 40,393 | 22,862 | 30,644 |
+| P2 revisions and `INSTALLED` | 2,888 | 1,912 | 2,502 |
+| P2 capacity | 323,214 | 72,902 | 116,885 |
+| P3 one owner per epoch | 9,085 | 5,488 | 6,226 |
+| P3 fencing | 2,125 | 1,567 | 1,540 |
+| P4 age label | 6,305 | 5,345 | 5,648 |
+| P4 link states match the age | 7,632 | 2,783 | 4,002 |
+| P4 sessions | 13,896 | 8,119 | 9,519 |
+| P5 minority writes | 1,083 | 832 | 643 |
+| P5 minority owners | 405 | 303 | 274 |
+| P6 catch-up | 50,163 | 17,865 | 22,445 |
+| Resumed watches have no gap | 4,120 | 2,978 | 2,878 |
+| Probes and final state | 25 | 632 | 646 |
+| **Violations, of all 23 checks** | 0 | 0 | 0 |
+
+### Rolling upgrade from 0.1.0
+
+3 controllers with TLS on one 8-core machine were drained and restarted in turn, from c706fd0 to 3881318. The last two rows are
+a shorter repetition and its control, run after the failure to locate it.
+
+| Load | Reservations, equal on all 3 | Result |
+|---|---:|---|
+| The audit's clients, 30 switches, seed 9305 | 1,222 | No violation. The audit does not count meters |
+| `bench` of 0.1.0 at 4,000 requests/s for 290 s, 900 switches, seed 9306 | 5,962 | **`final no orphan rule` failed on 158 switches.** The other checks passed on 1,130,190 calls. Longest gap in writes 258 ms |
+| The same for 70 s | 5,953 | **The same check failed on 131 switches** |
+| The same for 70 s, restarting 3881318 without an upgrade | 5,954 | No violation |
+
+`check` prints 5 violations per run. All 10 had the expected rules and 1 to 3 extra meters. The probable cause, from the code
+and the control: 0.1.0 allocates meter ids from 1, and reconciliation now keeps unused meters below 101
+([meter-ids.md](meter-ids.md)). A meter that has no rule when its switch moves from a 0.1.0 owner to an upgraded one is therefore
+never deleted. That needs no failure, only a drain under load. The ids of the extra meters were not read.
+
+After each run, the busiest link and an endpoint switch were removed without load. No path used them afterwards, exactly the
+endpoint's reservations were released, the bookings equaled the paths, and all controllers agreed.
+
+### Promises without an independent check
+
+- Removal of links and switches under load or faults.
+- A retry that is older than the request history, also during an upgrade.
+- Overload, the repair of a rule that another writer changed, and the meters of other writers.
+- Topology watches, backup and restore, full disks, clock rates, real switches, and more than 8 controllers.
+- On separate machines: membership changes, slow or corrupt disks, and clock steps.
