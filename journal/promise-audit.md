@@ -148,7 +148,7 @@ New seeds, on virtual machines, each run once. P1 to P6 held in every run. **The
 
 - **Separate machines, seed 9301.** 7 controllers with TLS on 4-core machines in 3 sites (round trips of 24, 44 and 66 ms,
   jitter, 0.2% loss on one pair), 30 emulated switches, and the audit's clients and recording switches for 245 s, with quorum
-  changes and link failures throughout. Faults: a 3/4 partition with the leader on the minority side, a pause of 2, a power loss
+  changes and link failures throughout. Faults: a 3/4 partition, a pause of 2, a power loss
   of 3, a power loss and old disks on 2, a 3/2/2 partition, a power loss of all 7, a power loss and empty disks on 3, a one-way
   3/4 partition, and a 3/4 partition with a power loss of 2 on the majority side. Every restart counted as a `rollback`.
 - **A second cluster on the same machines, seed 9304,** had the same faults, 900 switches and `bench` at 1,500 requests/s,
