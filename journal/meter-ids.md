@@ -13,3 +13,6 @@ orphan, and `ovs-ofctl add-meter br0 meter=1,kbps,band=type=drop,rate=10000` cre
 
 A meter that 0.1.0 created below 101 is recognized by its rule, and deleted with it. If the owner fails between those two
 deletions it stays, which can happen to at most 100 meters of a switch, once.
+
+The [upgrade audit](promise-audit.md) showed that a drain under load is enough to leave such meters: 158 of 900 switches had extra meters or rules, and the
+10 cases that were read had 1 to 3 extra meters. It is not fixed; the changelog names it.

@@ -118,6 +118,14 @@ The first storm runs code that nothing has compiled, and the compilers then take
 priorities do not give those cores to the switch threads, because a starved thread delays every safepoint. The fourth row changed three
 things at once, so I do not know whether the shorter period helps or harms there.
 
+### The comparison at 3881318
+
+On an otherwise idle machine, just after the test suite, the preload took 96 s instead of 41 to 62. The trials had p99 799 and 726 ms at 2,500/s
+and 422 ms at 1,250/s, and I stopped the search. Four things differ from the runs at 7,700/s: a history was recorded, the probe period
+follows the view's age, calls pass an admission limit, and the machine's own speed may have changed. The age p50 was 260 ms instead of 327, so probes were
+more frequent, and I suspected them. Without the rule for the age, the preload took 119 s and I stopped the run before it reported, so I kept the rule. The cause is not
+established; alternating runs of 911b152 and its parent, with and without a history, would be the next step.
+
 ## Not built
 
 - Holding restoration back while the view is late.
