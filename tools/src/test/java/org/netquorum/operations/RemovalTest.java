@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +45,11 @@ class RemovalTest {
       String output = cluster.runCommand("topology", "remove-switch", "e").assertSuccess();
       assertTrue(output.contains("4 switches and 4 links"), output);
       assertEquals(0, getRetiringMbps(cluster));
-      cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+      // The removed link's port still exists on its other switch.
+      waitUntil(
+          () -> listProblems(cluster),
+          List.of("switch \"d\" has ports that no inventory link and no reservation match names: 3")
+              ::equals);
       cluster.runCommand("owner", "e").assertFailure("NOT_FOUND");
       assertEquals(4, cluster.client.getTopology(ViewRequest.getDefaultInstance()).getLinksCount());
 
@@ -87,6 +93,14 @@ class RemovalTest {
                         .toList()
                         .equals(List.of(switches)));
     TestCluster.waitUntilDelivered(cluster.directory, List.of(reservation));
+  }
+
+  private static List<String> listProblems(TestCluster cluster) throws IOException {
+    List<String> problems = new ArrayList<>();
+    for (String id : TestCluster.CONTROLLERS) {
+      problems.addAll(cluster.connect(id).getStatus().getProblemsList());
+    }
+    return problems;
   }
 
   private static Reservation getTransit(TestCluster cluster) {
