@@ -8,7 +8,7 @@ cannot find a wrong belief. This review compared the code with outside sources.
 | Run | Open vSwitch 3.1.0, driven by `ovs-ofctl` and `ofproto/trace`, or by `OpenVSwitchTest` |
 | OVS | Its source (`ofproto/connmgr.c`, `lib/dpif-netdev.c`; not the 3.1 tag) and `ovs-actions(7)` |
 | Spec | The OpenFlow 1.3 constants as published in `openflow.h` and openflowj. The PDF was not available |
-| Armeria | The 1.35.0 source: `FramedGrpcService`, `StreamingServerCall`, `UnaryServerCall` |
+| Armeria | The 1.35.0 source: `FramedGrpcService`, `StreamingServerCall`, `UnaryServerCall`, `AbstractServerCall`, `Http2RequestDecoder`, `InboundTrafficController` |
 | gRPC | `GRPC_DEFAULT_MAX_RECV_MESSAGE_LENGTH` in gRPC core |
 | Code | Only this project's code and tests |
 
@@ -22,6 +22,8 @@ cannot find a wrong belief. This review compared the code with outside sources.
 | A meter that no rule uses is our orphan | The listing includes `controller` and `slowpath`, so each takeover deleted an operator's control-plane limit | Run | See (b) |
 | A timer can open a socket on its event loop | Netty 4.2 runs due timers during shutdown, and rejects new channels. The emulator took that for a lack of file descriptors and halted | A test against Netty 4.2.21 | It does not dial then |
 | Replies fit a default gRPC client | The topology of 120,000 links has 8.5 MB; the default limit is 4 MiB | gRPC | The Python example raises it |
+| A call stream that stops reading delays only itself | The connection's flow control window defaults to that of one stream, 1 MiB. The unread batches used it up, and a unary call on the connection timed out. The client's status probe is such a call | Armeria, `CallStreamLimitsTest` | The connection's window is 4 MiB |
+| An oversized message is a request without effect | On a call stream it ends the stream, with the unary reason `INVALID_ARGUMENT`, while earlier calls may take effect | `CallStreamLimitsTest` | The reason is `OUTCOME_UNKNOWN` |
 
 ## Assumptions that hold
 
@@ -41,6 +43,9 @@ cannot find a wrong belief. This review compared the code with outside sources.
 | `onReady` follows once all sent messages are consumed, so a call stream that stopped reading resumes | Armeria |
 | Without `grpc-timeout` Armeria clears its request timeout, so watches and call streams outlive the 60 s of HTTP calls | Armeria |
 | `isReady` turns false within `onNext`, also on another thread, so a watch queues one message | Armeria |
+| A reset or an unparsable message reaches a call stream as `onCancel`, which cancels its calls | Armeria |
+| A `maxRequestLength` of 0 lifts the limit on a stream's total. Its unread bytes stay bounded, since they return to the window only when consumed | Armeria, `CallStreamLimitsTest` |
+| A switch that refuses `SET_ASYNC` or an audit's listing keeps its connection, since the error's xid belongs to no command | Code |
 | Sending to a cancelled call is ignored by the transport | Armeria |
 | No decoded OpenFlow message keeps a slice of Netty's input buffer; unsent output is released on close, and bounded at 4 MiB | Code |
 
@@ -71,8 +76,8 @@ handed over. Values turn stale at 475 ms, which leaves 25 ms for it.
 **(f) Capture by another reservation's rule.** Binding labels and link labels are disjoint ranges,
 labelled packets match no IPv4 rule, equal matches are refused, and overlapping matches have distinct
 priorities. One case was wrong: an `egress_port` on a link sent plain IPv4 over unbooked capacity, where
-an ingress rule of the next switch could select it. It is refused when the reservation is created;
-loading a link onto a port that is already an egress is not checked.
+an ingress rule of the next switch could select it. It is refused when the reservation is created,
+and so is loading a link onto a port that is already an egress.
 
 ## Remaining differences
 
@@ -80,3 +85,5 @@ loading a link onto a port that is already an egress is not checked.
   egress pops to IPv4, which is right only for the second order.
 - A port that the spanning tree of Open vSwitch blocks shows no `BLOCKED` bit over OpenFlow 1.3 and stays
   `LIVE` (Run, in the listening state). Links must not run a spanning tree.
+- A takeover allows a switch 2 s more of silence while it lists its rules; `RuleAudit` sends the same request and allows
+  none. A switch that answers no echo for 1.2 s while it builds the listing would be `UNREACHABLE` at every audit (Code; not measured).

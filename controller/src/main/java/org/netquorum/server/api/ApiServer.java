@@ -59,6 +59,12 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(60);
   static final int MAX_CALLS_PER_CONNECTION = 16_384;
 
+  /**
+   * Four stream windows, so that a call stream that is not being read leaves room for the other
+   * calls on its connection.
+   */
+  private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
+
   private final String address;
   private final int port;
   private final Server server;
@@ -97,6 +103,7 @@ public final class ApiServer implements AutoCloseable {
             // Pings find watchers that vanished without closing their connection.
             .idleTimeout(Duration.ofMinutes(5), true)
             .pingInterval(Duration.ofSeconds(30))
+            .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
             .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
             // A client that fails over cancels all its calls at once.
             .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1);
@@ -140,6 +147,10 @@ public final class ApiServer implements AutoCloseable {
         descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
             ? MAX_TOPOLOGY_BYTES
             : isCallStream ? CallStream.MAX_BATCH_BYTES : MAX_REQUEST_BYTES;
+    NetquorumException sizeError =
+        isCallStream
+            ? CallStream.createStreamError("a batch exceeds the limit of " + maxBytes + " bytes")
+            : HttpErrors.createSizeError(maxBytes);
     GrpcService service =
         GrpcService.builder()
             .addService(
@@ -152,7 +163,7 @@ public final class ApiServer implements AutoCloseable {
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(maxBytes)
             .exceptionHandler((context, status, cause, trailers) ->
-                convertGrpcFailure(status, cause, trailers, maxBytes))
+                convertGrpcFailure(status, cause, trailers, sizeError))
             .build();
     builder
         .route()
@@ -177,7 +188,7 @@ public final class ApiServer implements AutoCloseable {
 
   /** Gives a reason to a request that was too large to reach its service. */
   private static @Nullable Status convertGrpcFailure(
-      Status status, Throwable cause, Metadata trailers, int maxBytes) {
+      Status status, Throwable cause, Metadata trailers, NetquorumException sizeError) {
     if (NetquorumException.hasReason(trailers)) {
       return status;
     }
@@ -185,7 +196,7 @@ public final class ApiServer implements AutoCloseable {
         && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
       return null;
     }
-    StatusRuntimeException refusal = HttpErrors.createSizeError(maxBytes).toStatusException();
+    StatusRuntimeException refusal = sizeError.toStatusException();
     trailers.merge(Objects.requireNonNull(refusal.getTrailers()));
     return refusal.getStatus();
   }

@@ -7,8 +7,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,23 +73,30 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
         });
   }
 
+  /** Returns an error that ends a stream, whose calls in progress may still take effect. */
+  static NetquorumException createStreamError(String cause) {
+    return new NetquorumException(
+        Reason.OUTCOME_UNKNOWN, cause + "; the stream's calls are cancelled");
+  }
+
   @Override
   public void onMessage(CallBatch batch) {
     batchRequested = false;
-    // A call whose cancellation is in the same batch must not start.
-    LongOpenHashSet cancelledIds = new LongOpenHashSet(0);
-    for (Call call : batch.getCallsList()) {
-      if (call.hasCancel()) {
-        cancelledIds.add(call.getCallId());
+    // A call whose cancellation follows in the same batch must not start.
+    Long2IntOpenHashMap cancelIndexById = new Long2IntOpenHashMap(0);
+    for (int index = 0; index < batch.getCallsCount(); index++) {
+      if (batch.getCalls(index).hasCancel()) {
+        cancelIndexById.put(batch.getCalls(index).getCallId(), index);
       }
     }
-    for (Call call : batch.getCallsList()) {
+    for (int index = 0; index < batch.getCallsCount(); index++) {
+      Call call = batch.getCalls(index);
       if (call.hasCancel()) {
         LocalCall<?, ?> running = callsById.get(call.getCallId());
         if (running != null) {
           running.cancel();
         }
-      } else if (!closed && !cancelledIds.contains(call.getCallId())) {
+      } else if (!closed && cancelIndexById.getOrDefault(call.getCallId(), -1) < index) {
         startCall(call);
       }
     }
@@ -130,11 +137,8 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
       onCancel();
       CallTracker.closeCall(
           stream,
-          new NetquorumException(
-              Reason.OUTCOME_UNKNOWN,
-              "call_id "
-                  + Long.toUnsignedString(callId)
-                  + " is already in progress; the stream's calls are cancelled"));
+          createStreamError(
+              "call_id " + Long.toUnsignedString(callId) + " is already in progress"));
       return;
     }
     try {

@@ -1,0 +1,113 @@
+package org.netquorum.server.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.grpc.Context;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.Call;
+import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ResultBatch;
+import org.netquorum.client.NetquorumException;
+
+/** A call stream at its limits, driven by a plain gRPC client. */
+@Timeout(120)
+class CallStreamLimitsTest {
+  private final EchoServices services = new EchoServices();
+  private ApiServer server;
+  private ManagedChannel channel;
+  private BlockingClientCall<CallBatch, ResultBatch> stream;
+
+  @BeforeEach
+  void openStream() throws Exception {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    server = new ApiServer("127.0.0.1", 0, null, services.createServices(), registry, () -> true);
+    server.start();
+    channel =
+        Grpc.newChannelBuilderForAddress(
+                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+            .build();
+    stream = CallServiceGrpc.newBlockingV2Stub(channel).multiplexCalls();
+    assertEquals(ResultBatch.getDefaultInstance(), stream.read());
+  }
+
+  @AfterEach
+  void stopServer() {
+    channel.shutdownNow();
+    server.close();
+  }
+
+  @Test
+  void streamThatIsNotReadDoesNotBlockItsConnection() throws Exception {
+    CallBatch.Builder batch = CallBatch.newBuilder();
+    for (int callId = 1; callId <= ApiServer.MAX_CALLS_PER_CONNECTION; callId++) {
+      batch.addCalls(createCall(callId, "hang"));
+    }
+    stream.write(batch.build());
+    for (int count = 0; count < batch.getCallsCount(); count++) {
+      services.hangingCalls.take();
+    }
+    CallBatch unread = CallBatch.newBuilder().addCalls(createCall(0, "x".repeat(60_000))).build();
+    assertThrows(
+        TimeoutException.class,
+        () -> {
+          for (int count = 0; count < 100; count++) {
+            stream.write(unread, 1, TimeUnit.SECONDS);
+          }
+        });
+
+    var unary =
+        ReservationServiceGrpc.newBlockingV2Stub(channel).withDeadlineAfter(30, TimeUnit.SECONDS);
+    assertEquals("r", unary.getReservation(createCall(0, "r").getGetReservation()).getId());
+  }
+
+  @Test
+  void oversizedBatchLeavesTheOutcomeOfRunningCallsUnknown() throws Exception {
+    stream.write(CallBatch.newBuilder().addCalls(createCall(1, "hang")).build());
+    Context context = services.hangingCalls.take();
+    stream.write(
+        CallBatch.newBuilder()
+            .addCalls(createCall(2, "x".repeat(CallStream.MAX_BATCH_BYTES)))
+            .build());
+
+    StatusException failure = assertThrows(StatusException.class, stream::read);
+    assertEquals(Reason.OUTCOME_UNKNOWN, NetquorumException.fromThrowable(failure).getReason());
+    CountDownLatch cancelled = new CountDownLatch(1);
+    context.addListener(_ -> cancelled.countDown(), Runnable::run);
+    cancelled.await();
+  }
+
+  @Test
+  void cancellationDoesNotAffectALaterCallWithTheSameId() throws Exception {
+    stream.write(
+        CallBatch.newBuilder()
+            .addCalls(Call.newBuilder().setCallId(1).setCancel(true))
+            .addCalls(createCall(1, "r"))
+            .build());
+    stream.halfClose();
+    assertEquals("r", stream.read().getResults(0).getReservation().getId());
+  }
+
+  private static Call.Builder createCall(long callId, String id) {
+    return Call.newBuilder()
+        .setCallId(callId)
+        .setGetReservation(GetReservationRequest.newBuilder().setId(id));
+  }
+}
