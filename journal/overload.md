@@ -57,6 +57,10 @@ I sampled each controller's counters and the CPU time of its threads every 4 s, 
 - The Java client has a retry budget. It is large, since a burst beyond the limit must still succeed through retries.
 - The leader's log thread has the switch thread's priority. This has an effect only where the JVM may set priorities, as under `local up` as root.
 
+At first that permit also waited, without a timeout, until the retirement was visible. While W was out of reach, such permits
+stayed taken, and a controller without a quorum answered `OVERLOADED` instead of `NO_QUORUM`. It now waits for the reply and the
+applied retirement, which both time out. The results below precede that change.
+
 The first four were added together, so their separate gains are unknown.
 
 ## Result

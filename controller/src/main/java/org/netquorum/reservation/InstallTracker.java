@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.LinkState;
@@ -16,21 +15,22 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
- * Holds the replies to writes until the log has the retirement of their revision. A direct notice
- * from the ingress owner would save that commit, but a later read could then contradict it.
+ * Reports when the log has the retirement of a write's revision. A direct notice from the ingress
+ * owner would save that commit, but a later read could then contradict it.
  */
 final class InstallTracker implements ReservationTable.Listener {
+  interface Callback {
+    /** {@code view} may be sent once {@code dependencyIndex} is visible. */
+    void onComplete(ReservationView view, long dependencyIndex);
+  }
+
   private static final class Waiter {
     ReservationRecord record;
     long dependencyIndex;
     final long deadlineNanos;
-    final Consumer<ReservationView> callback;
+    final Callback callback;
 
-    Waiter(
-        ReservationRecord record,
-        long dependencyIndex,
-        long deadlineNanos,
-        Consumer<ReservationView> callback) {
+    Waiter(ReservationRecord record, long dependencyIndex, long deadlineNanos, Callback callback) {
       this.record = record;
       this.dependencyIndex = dependencyIndex;
       this.deadlineNanos = deadlineNanos;
@@ -38,18 +38,12 @@ final class InstallTracker implements ReservationTable.Listener {
     }
   }
 
-  private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final LinkStateTable linkStates;
   private final Int2ObjectOpenHashMap<List<Waiter>> waitersBySlot = new Int2ObjectOpenHashMap<>();
 
-  InstallTracker(
-      ReservationLog log,
-      ReservationStateMachine state,
-      Scheduler scheduler,
-      LinkStateTable linkStates) {
-    this.log = log;
+  InstallTracker(ReservationStateMachine state, Scheduler scheduler, LinkStateTable linkStates) {
     this.state = state;
     this.scheduler = scheduler;
     this.linkStates = linkStates;
@@ -58,16 +52,13 @@ final class InstallTracker implements ReservationTable.Listener {
 
   /**
    * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed, down
-   * or past the deadline, and {@code dependencyIndex} is visible.
+   * or past the deadline.
    */
   void awaitInstall(
-      ReservationRecord record,
-      long dependencyIndex,
-      long deadlineNanos,
-      Consumer<ReservationView> callback) {
+      ReservationRecord record, long dependencyIndex, long deadlineNanos, Callback callback) {
     Waiter waiter = new Waiter(record, dependencyIndex, deadlineNanos, callback);
     if (record.isSettled() || record.phase() == Phase.DOWN) {
-      complete(waiter, true);
+      completeWaiter(waiter, true);
     } else {
       waitersBySlot.computeIfAbsent(record.slot(), _ -> new ArrayList<>(1)).add(waiter);
     }
@@ -77,26 +68,29 @@ final class InstallTracker implements ReservationTable.Listener {
   public void onRecordChanged(
       @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
     if (before != null && waitersBySlot.containsKey(before.slot())) {
-      removeWaiters(before.slot(), waiter -> advance(waiter, after));
+      removeWaiters(before.slot(), waiter -> updateWaiter(waiter, after));
     }
   }
 
   /** Returns whether the change completed the waiter. */
-  private boolean advance(Waiter waiter, @Nullable ReservationRecord after) {
+  private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after) {
     waiter.dependencyIndex = Math.max(waiter.dependencyIndex, state.getLastIndex());
     if (after == null || after.phase() == Phase.RELEASED) {
-      return (after == null || waiter.record.phase() != Phase.RELEASED) && complete(waiter, false);
+      return (after == null || waiter.record.phase() != Phase.RELEASED)
+          && completeWaiter(waiter, false);
     }
     if (after.bandwidthMbps() == waiter.record.bandwidthMbps()) {
       waiter.record = after;
     }
     boolean installed = after.retiredRevision() >= waiter.record.revision();
-    return (installed || after.phase() == Phase.DOWN) && complete(waiter, installed);
+    return (installed || after.phase() == Phase.DOWN) && completeWaiter(waiter, installed);
   }
 
   @Override
   public void onSnapshotLoaded() {
-    waitersBySlot.values().forEach(waiters -> waiters.forEach(waiter -> complete(waiter, false)));
+    waitersBySlot
+        .values()
+        .forEach(waiters -> waiters.forEach(waiter -> completeWaiter(waiter, false)));
     waitersBySlot.clear();
   }
 
@@ -107,7 +101,7 @@ final class InstallTracker implements ReservationTable.Listener {
           slot,
           waiter ->
               (nowNanos >= waiter.deadlineNanos || isReleaseBlocked(waiter.record))
-                  && complete(waiter, false));
+                  && completeWaiter(waiter, false));
     }
   }
 
@@ -127,9 +121,9 @@ final class InstallTracker implements ReservationTable.Listener {
   }
 
   /** Returns true, for use in the predicates of {@link #removeWaiters}. */
-  private boolean complete(Waiter waiter, boolean installed) {
+  private boolean completeWaiter(Waiter waiter, boolean installed) {
     ReservationView view = new ReservationView(waiter.record, state.getInventory(), installed);
-    log.runWhenVisible(waiter.dependencyIndex, () -> waiter.callback.accept(view));
+    waiter.callback.onComplete(view, waiter.dependencyIndex);
     return true;
   }
 }

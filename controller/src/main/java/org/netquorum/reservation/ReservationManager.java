@@ -62,7 +62,7 @@ public final class ReservationManager {
     log.addLeaderListener(writeLimiter::onLeaderChanged);
     log.addLeaderListener(readLimiter::onLeaderChanged);
     PathPlanner planner = new PathPlanner(routing.pathFinders(), routing.linkStates());
-    InstallTracker installs = new InstallTracker(log, state, scheduler, routing.linkStates());
+    InstallTracker installs = new InstallTracker(state, scheduler, routing.linkStates());
     writes =
         new WriteCoordinator(
             log, state, scheduler, routing.searchPool(), planner, installs, counters);

@@ -59,12 +59,17 @@ final class WriteReplier {
           record,
           index,
           write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
-          view -> finishWrite(write).complete(Optional.of(view)));
+          (view, dependencyIndex) ->
+              log.runWhenVisible(
+                  dependencyIndex, () -> finishWrite(write).complete(Optional.of(view))));
     } else {
       // The switches' work is part of the write: otherwise their backlog would have no bound.
       AdmissionLimiter.Permit permit = write.transferPermit();
       installs.awaitInstall(
-          record, index, write.arrivalNanos + INSTALL_TIMEOUT_NANOS, _ -> permit.release());
+          record,
+          index,
+          write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
+          (_, _) -> write.reply.whenComplete((_, _) -> permit.release()));
       log.runWhenVisible(
           index,
           () ->

@@ -161,6 +161,25 @@ class WriteScenariosTest {
     cluster.await(submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
   }
 
+  @Test
+  void committedWritesThatNeverBecomeVisibleCountOnlyUntilTheyTimeOut() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.visibleLimit = cluster.getState().getLastIndex();
+    int limit = cluster.replicas.getFirst().manager.getWriteLimit();
+    var replies =
+        LongStream.rangeClosed(1, limit)
+            .mapToObj(requestId -> submitCommittedWrite(Request.Kind.RESIZE, requestId))
+            .toList();
+    cluster.advanceMillis(100);
+    assertTrue(cluster.getState().findRecord("r").isSettled());
+    assertThrows(
+        NetquorumException.class, () -> submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
+
+    cluster.replicas.getFirst().ready = false;
+    replies.forEach(reply -> cluster.assertRefused(Reason.OUTCOME_UNKNOWN, reply));
+    cluster.assertRefused(Reason.NO_QUORUM, submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
+  }
+
   private CompletableFuture<Optional<ReservationView>> submitCommittedWrite(
       Request.Kind kind, long requestId) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
