@@ -32,3 +32,14 @@ Removal made four statements false that relied on a growing inventory. Each need
 - An owner read trusted the local mapping from id to index. Inventory changes now count as touching every ownership key, and
   a removal is acknowledged once both classes' write quorums hold it.
 - The page token of `ListLinks` is an offset, so it counts removed links.
+
+A later review found two more, each with a failing test:
+
+- Endpoints that were valid once stay valid. The retry of a reserve that had taken effect got `INVALID_ARGUMENT` after the removal of
+  its switch, which denies that effect (P1). It now gets `OUTCOME_UNKNOWN`, as after any other release.
+- "No such switch" depends on no log entry. It revealed a removal that the write quorum did not hold yet, so a later read with a
+  small R could show the switch again. Reserves and `ListLinks` now hold that refusal until the removal is visible.
+
+`RemovalTest` expected no problem in `status` after a removal, which held only until the next port check. The manual promises that
+problem, so the test was wrong. The review found its replacement as strict: it demands exactly that problem on exactly one
+controller, and a controller that is not ready always adds another.

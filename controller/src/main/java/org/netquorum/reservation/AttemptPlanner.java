@@ -77,7 +77,9 @@ final class AttemptPlanner {
         request.endpoints().checkEgressPort(state.getInventory());
       }
     } catch (NetquorumException invalidEndpoints) {
-      write.fail(invalidEndpoints);
+      // An earlier attempt may have taken effect before the inventory changed.
+      write.decided = state.wasApplied(write.historyKey);
+      log.runWhenVisible(state.getInventory().getRevision(), () -> write.fail(invalidEndpoints));
       return;
     }
     Demand demand = write.demand;

@@ -43,6 +43,7 @@ final class PendingWrite {
   /** The request may be much older than {@code arrivalNanos}. */
   boolean mayBeDelayed;
 
+  /** The log has the final outcome of the request. */
   boolean decided;
 
   private final AdmissionLimiter.Permit permit;

@@ -90,7 +90,7 @@ public final class ReservationReader {
             T result = query.apply(state.getBookings());
             log.runWhenVisible(log.getAppliedIndex(), () -> reply.complete(result));
           } catch (NetquorumException error) {
-            reply.completeExceptionally(error);
+            log.runWhenVisible(log.getAppliedIndex(), () -> reply.completeExceptionally(error));
           }
         });
   }

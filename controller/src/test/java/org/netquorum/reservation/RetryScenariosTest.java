@@ -113,6 +113,16 @@ class RetryScenariosTest {
   }
 
   @Test
+  void retryOfAnAppliedReserveIsNotRefusedAfterItsSwitchIsRemoved() {
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    cluster.await(cluster.removeSwitch("b"));
+    cluster.assertRefused(
+        Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    cluster.assertRefused(
+        Reason.INVALID_ARGUMENT, cluster.submit(2, Request.Kind.RESERVE, "r", 12, 100, A_TO_B));
+  }
+
+  @Test
   void retryDoesNotReturnALaterReservationWithTheSameId() {
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.await(cluster.release("r"));

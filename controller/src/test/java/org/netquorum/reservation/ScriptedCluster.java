@@ -216,6 +216,13 @@ final class ScriptedCluster {
     return reply;
   }
 
+  /** Removes the switch and releases its reservations. */
+  CompletableFuture<Inventory> removeSwitch(String id) {
+    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+    replicas.getFirst().manager.getInventoryLoader().removeSwitch(id, true, reply);
+    return reply;
+  }
+
   void commit(ByteString command) {
     lastIndex++;
     replicas.forEach(replica -> replica.state.apply(lastIndex, command));

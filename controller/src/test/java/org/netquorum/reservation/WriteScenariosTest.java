@@ -180,6 +180,26 @@ class WriteScenariosTest {
     cluster.assertRefused(Reason.NO_QUORUM, submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
   }
 
+  @Test
+  void refusalsThatRevealARemovalWaitUntilItIsVisible() {
+    cluster.visibleLimit = cluster.getState().getLastIndex();
+    var removal = cluster.removeSwitch("b");
+    cluster.advanceMillis(100);
+    assertEquals(-1, cluster.getState().getInventory().findSwitch("b"));
+
+    var write = cluster.reserve(2, "r", "a", "b", 100);
+    CompletableFuture<Integer> read = new CompletableFuture<>();
+    ReservationReader reader = cluster.replicas.getLast().manager.getReader();
+    reader.readClass(bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
+    cluster.advanceMillis(100);
+    assertEquals(List.of(false, false), List.of(write.isDone(), read.isDone()));
+
+    cluster.visibleLimit = Long.MAX_VALUE;
+    cluster.await(removal);
+    cluster.assertRefused(Reason.INVALID_ARGUMENT, write);
+    cluster.assertRefused(Reason.NOT_FOUND, read);
+  }
+
   private CompletableFuture<Optional<ReservationView>> submitCommittedWrite(
       Request.Kind kind, long requestId) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();

@@ -200,6 +200,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.history.isExpired(requestId, indexBeforeRequest);
   }
 
+  /** Returns whether the request history holds {@link Outcome#APPLIED} for the request. */
+  public boolean wasApplied(long requestId) {
+    return state.history.findOutcome(requestId) == Outcome.APPLIED;
+  }
+
   /** Returns the index at which a request that has just been applied first got its outcome. */
   public long getOutcomeIndex(long requestId) {
     return state.history.getOutcomeIndex(requestId);
