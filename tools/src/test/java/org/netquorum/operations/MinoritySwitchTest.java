@@ -1,7 +1,6 @@
 package org.netquorum.operations;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
@@ -40,10 +39,13 @@ class MinoritySwitchTest {
           () -> majority.reserve(TestCluster.createRequest("r").build()).getState(),
           ReservationState.INSTALLED::equals);
 
-      // The minority still reports the switch that it owned.
+      // The minority still reports the switch that it owned. One read can be stale after a pause;
+      // a lost connection would keep all reads stale, since a minority cannot fence another.
       ViewRequest scope = ViewRequest.newBuilder().setSwitch("a").setPartial(true).build();
-      var view = oldOwner.getTopology(scope);
-      assertFalse(view.getStaleSwitchesList().contains("a"), view.toString());
+      var view =
+          waitUntil(
+              () -> oldOwner.getTopology(scope),
+              reply -> !reply.getStaleSwitchesList().contains("a"));
       view.getLinksList().forEach(link -> assertEquals(LinkStatus.State.UP, link.getState()));
     } finally {
       LocalCluster.stop(directory);

@@ -51,7 +51,12 @@ class RemovalTest {
           List.of("switch \"d\" has ports that no inventory link and no reservation match names: 3")
               ::equals);
       cluster.runCommand("owner", "e").assertFailure("NOT_FOUND");
-      assertEquals(4, cluster.client.getTopology(ViewRequest.getDefaultInstance()).getLinksCount());
+      for (String id : TestCluster.CONTROLLERS) {
+        // A topology read is not linearizable; the inventory read waits for the removal.
+        assertEquals(4, cluster.connect(id).getInventory().getLinksCount());
+        assertEquals(
+            4, cluster.connect(id).getTopology(ViewRequest.getDefaultInstance()).getLinksCount());
+      }
 
       // A switch that is still connected loses its rules.
       cluster.runCommand("topology", "remove-switch", "b").assertFailure("\"from-b\"");
