@@ -123,7 +123,6 @@ final class CallMultiplexer {
           batch.getCallsCount() < MAX_BATCH_SIZE && calls.hasNext(); ) {
         PendingCall<?> pending = calls.next();
         calls.remove();
-        pending.transmitted = true;
         transmittedCalls.put(++lastCallId, pending);
         pending.callId = lastCallId;
         batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId));
@@ -172,8 +171,9 @@ final class CallMultiplexer {
     final Supplier<?> request;
     final Transmission.Listener<R> listener;
     @Nullable Future<?> timer;
-    long callId;
-    volatile boolean transmitted;
+
+    /** 0 until the call is transmitted. */
+    volatile long callId;
 
     PendingCall(Supplier<?> request, Transmission.Listener<R> listener) {
       this.request = request;
@@ -182,7 +182,7 @@ final class CallMultiplexer {
 
     @Override
     public boolean isTransmitted() {
-      return transmitted;
+      return callId != 0;
     }
 
     @Override
@@ -205,7 +205,7 @@ final class CallMultiplexer {
 
     void fail(Status status, Metadata trailers) {
       Objects.requireNonNull(timer).cancel(false);
-      listener.onClose(status, trailers, transmitted);
+      listener.onClose(status, trailers, isTransmitted());
     }
   }
 }
