@@ -188,12 +188,14 @@ public final class RecordCodec {
         data[offset + 6]);
   }
 
-  private static void writeLong(int[] data, int offset, long value) {
+  /** Writes {@code value} to the two ints from {@code offset}. */
+  public static void writeLong(int[] data, int offset, long value) {
     data[offset] = (int) (value >> Integer.SIZE);
     data[offset + 1] = (int) value;
   }
 
-  private static long readLong(int[] data, int offset) {
+  /** Reads the value that {@link #writeLong} wrote at {@code offset}. */
+  public static long readLong(int[] data, int offset) {
     return (long) data[offset] << Integer.SIZE | Integer.toUnsignedLong(data[offset + 1]);
   }
 }

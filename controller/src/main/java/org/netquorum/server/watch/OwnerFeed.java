@@ -10,6 +10,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
@@ -22,12 +23,13 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
     }
 
     int[] encode() {
-      return new int[] {switchIndex, controllerId, (int) (epoch >> Integer.SIZE), (int) epoch};
+      int[] data = {switchIndex, controllerId, 0, 0};
+      RecordCodec.writeLong(data, 2, epoch);
+      return data;
     }
 
     static Change decode(int[] data) {
-      return new Change(
-          data[0], data[1], (long) data[2] << Integer.SIZE | Integer.toUnsignedLong(data[3]));
+      return new Change(data[0], data[1], RecordCodec.readLong(data, 2));
     }
   }
 
