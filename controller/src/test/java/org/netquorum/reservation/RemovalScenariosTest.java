@@ -97,22 +97,12 @@ class RemovalScenariosTest {
 
   @Test
   void switchThatReturnsWithOtherLinksGetsNoLabelOfItsStaleRules() {
-    PathVersion stale =
-        cluster
-            .await(cluster.reserve(1, "r", "c", "b", 100))
-            .orElseThrow()
-            .record()
-            .getCurrentPath();
+    PathVersion stale = reservePath("c", "b");
     int switchIndex = cluster.getState().getInventory().findSwitch("c");
     cluster.await(removeSwitch("c", true));
     Inventory inventory = cluster.await(cluster.loadTopology(createLinkOnPort3("c d 1000 1")));
     assertEquals(switchIndex, inventory.findSwitch("c"));
-    PathVersion path =
-        cluster
-            .await(cluster.reserve(1, "r", "c", "d", 100))
-            .orElseThrow()
-            .record()
-            .getCurrentPath();
+    PathVersion path = reservePath("c", "d");
     assertEquals(
         inventory.getSourcePort(stale.links()[0]), inventory.getSourcePort(path.links()[0]));
     assertNotEquals(stale.labels()[0], path.labels()[0]);
@@ -120,23 +110,13 @@ class RemovalScenariosTest {
 
   @Test
   void switchThatReturnsWithAnotherDpidGetsNoLabelOfItsStaleRules() {
-    PathVersion stale =
-        cluster
-            .await(cluster.reserve(1, "r", "c", "b", 100))
-            .orElseThrow()
-            .record()
-            .getCurrentPath();
+    PathVersion stale = reservePath("c", "b");
     cluster.await(removeSwitch("c", true));
     Topology.Builder topology = ScriptedCluster.createTopology(LINKS).toBuilder();
     topology.getNodesBuilder(2).setDpid(7);
     Inventory inventory = cluster.await(cluster.loadTopology(topology.build()));
 
-    PathVersion path =
-        cluster
-            .await(cluster.reserve(1, "r", "c", "b", 100))
-            .orElseThrow()
-            .record()
-            .getCurrentPath();
+    PathVersion path = reservePath("c", "b");
 
     assertEquals(
         inventory.getTargetPort(stale.links()[0]), inventory.getTargetPort(path.links()[0]));
@@ -217,6 +197,11 @@ class RemovalScenariosTest {
     Topology.Builder topology = ScriptedCluster.createTopology(link).toBuilder();
     topology.getLinksBuilder(0).setSourcePort(3).setTargetPort(3);
     return topology.build();
+  }
+
+  private PathVersion reservePath(String source, String destination) {
+    var reply = cluster.reserve(1, "r", source, destination, 100);
+    return cluster.await(reply).orElseThrow().record().getCurrentPath();
   }
 
   private List<Long> listBookings() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.server.api.EchoServices.awaitCancellation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -89,12 +89,6 @@ class ApiServerTest {
     assertEquals(status, response.statusCode(), response.body());
     assertEquals(reason.name(), parseBody(response).get("reason").asText());
     assertTrue(parseBody(response).get("message").asText().contains(text), response.body());
-  }
-
-  private static void awaitCancellation(Context context) throws InterruptedException {
-    CountDownLatch cancelled = new CountDownLatch(1);
-    context.addListener(ignored -> cancelled.countDown(), Runnable::run);
-    cancelled.await();
   }
 
   @Test

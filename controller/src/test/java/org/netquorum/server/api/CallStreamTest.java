@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.server.api.EchoServices.awaitCancellation;
 
 import io.grpc.Context;
 import io.grpc.Grpc;
@@ -20,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,11 +185,5 @@ class CallStreamTest {
 
   private static GetReservationRequest createGet(String id) {
     return GetReservationRequest.newBuilder().setId(id).build();
-  }
-
-  private static void awaitCancellation(Context context) throws InterruptedException {
-    CountDownLatch cancelled = new CountDownLatch(1);
-    context.addListener(ignored -> cancelled.countDown(), Runnable::run);
-    cancelled.await();
   }
 }

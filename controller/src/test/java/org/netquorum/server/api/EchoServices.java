@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.InventoryServiceGrpc;
@@ -81,5 +82,11 @@ final class EchoServices {
           observer,
           LoadTopologyResponse.newBuilder().setSwitchCount(request.getNodesCount()).build());
     }
+  }
+
+  static void awaitCancellation(Context context) throws InterruptedException {
+    CountDownLatch cancelled = new CountDownLatch(1);
+    context.addListener(ignored -> cancelled.countDown(), Runnable::run);
+    cancelled.await();
   }
 }
