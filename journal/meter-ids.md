@@ -11,8 +11,40 @@ orphan, and `ovs-ofctl add-meter br0 meter=1,kbps,band=type=drop,rate=10000` cre
 | Take ids from `max_meters` downwards | One more request in each takeover, and still no boundary between ours and theirs |
 | **Leave 1 to 100 to other writers** | Chosen. It covers the ids that people pick, and costs a small switch 100 meters |
 
-A meter that 0.1.0 created below 101 is recognized by its rule, and deleted with it. If the owner fails between those two
-deletions it stays, which can happen to at most 100 meters of a switch, once.
+## The upgrade from 0.1.0
 
-The [upgrade audit](promise-audit.md) showed that a drain under load is enough to leave such meters: 158 of 900 switches had extra meters or rules, and the
-10 cases that were read had 1 to 3 extra meters. It is not fixed; the changelog names it.
+**Problem.** 0.1.0 allocates from 1. A meter is added before its rule and deleted up to one probe interval after it, so a drain
+under load leaves unused meters, and those below 101 were never deleted. The [upgrade audit](promise-audit.md) found orphans
+on 158 of 900 switches.
+
+0.1.0 deleted every unused meter of our format at each reconciliation. Continuing that on the switches that it has owned
+loses nothing relative to the release. The question is how an owner recognizes such a switch.
+
+| Option | Result |
+|---|---|
+| A. One of our rules uses a low id | Misses a switch whose only low meter has no rule |
+| B. The previous owner ran 0.1.0 | Misses an owner in between that never reconciled, such as an interim owner after a full stop. Also misses a move between two upgraded owners just after the release of a 0.1.0 rule |
+| C. This process has seen any 0.1.0 owner of the switch | Covers both, and new to old to new. A controller that starts from a later snapshot has seen none |
+| C, and give each 0.1.0 rule a new meter at takeover, so that later owners need no evidence | Built first. No orphans, but it rewrites valid ingress rules, which F3 forbids: `check` reported 256 violations. The unit tests had passed |
+| A flag in the replicated owner record | Not built. It changes the snapshot, and needs a log entry per switch to clear it, or else other writers never get their ids |
+| **A or C** | Chosen |
+
+Incarnations of 0.1.0 are random and positive, so new ones are negative. The sign has no false positives, unlike a tag in random
+bits. 0.1.0 stores incarnations as `fixed64` and compares them only for equality, so no format changes.
+
+3 controllers, 90 switches and the `bench` of 0.1.0 ran on 2 shared cores, once per cell. The numbers are the switches that failed
+`final no orphan rule`; no other check failed.
+
+| Upgrade from c706fd0 | To c41f882 | To A or C |
+|---|---:|---:|
+| Rolling, 250 requests/s for 130 s, seed 2 | 8 | 0 |
+| Rolling, 500 requests/s for 70 s, seed 1; the cores were overloaded, and the load ended around the last restart | 18 | 0 |
+| All killed under that load, then restarted | Not run | 0 |
+
+**What remains.**
+
+- A meter still leaks if both kinds of evidence are missing: the last 0.1.0 rule of a switch is deleted or replaced within one probe
+  interval before a move, and the new owner started from a snapshot without a 0.1.0 owner of that switch. A later owner that has
+  seen one deletes it. The same holds for a switch without such a rule that stays disconnected until no process has that
+  evidence, and after the restore of a 0.1.0 backup, which has no owners.
+- Another writer that points one of our rules at its own low meter triggers A.

@@ -28,7 +28,8 @@ record Replica(
       PeerHealth health,
       LogStorage storage,
       RandomGenerator random) {
-    long incarnation = random.nextLong(1, Long.MAX_VALUE);
+    // Negative, which distinguishes this process from one of release 0.1.0 (journal/meter-ids.md).
+    long incarnation = -random.nextLong(1, Long.MAX_VALUE);
     var configurations = new ConfigurationHistory();
     var keys = new KeyIndex(options.limits().keyBucketCount());
     var confirmation = new Confirmation(options.localId(), incarnation, scheduler, storage);

@@ -19,11 +19,18 @@ final class MeterTable {
   private final BitSet usedIds = new BitSet(0);
 
   /**
-   * Returns whether this controller could have written {@code meter}. Meters have no cookie, so the
-   * id, the format and a rate in whole Mbit/s are the only evidence.
+   * Returns whether an owner of the switch could have written {@code meter}. Meters have no cookie,
+   * so the id, the format and a rate in whole Mbit/s are the only evidence.
    */
-  static boolean hasOwnFormat(SwitchMessage.Meter meter) {
-    return isAllocatable(meter.meterId()) && meter.rateKbps() > 0 && meter.rateKbps() % 1000 == 0;
+  static boolean hasOwnFormat(SwitchMessage.Meter meter, boolean hadLegacyOwner) {
+    return (isAllocatable(meter.meterId()) || (hadLegacyOwner && isLegacyId(meter.meterId())))
+        && meter.rateKbps() > 0
+        && meter.rateKbps() % 1000 == 0;
+  }
+
+  /** Returns whether only release 0.1.0 allocates {@code meterId}. */
+  static boolean isLegacyId(int meterId) {
+    return meterId > 0 && meterId < FIRST_ID;
   }
 
   private static boolean isAllocatable(int meterId) {

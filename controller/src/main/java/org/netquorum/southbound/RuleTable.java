@@ -31,8 +31,12 @@ final class RuleTable {
   private MeterTable meters = new MeterTable();
   private @Nullable CommandWriter writer;
 
-  RuleTable(SwitchContext context) {
+  /** Whether the log or the meter id of a rule shows that release 0.1.0 has owned the switch. */
+  private boolean hadLegacyOwner;
+
+  RuleTable(SwitchContext context, boolean hadLegacyOwner) {
     this.context = context;
+    this.hadLegacyOwner = hadLegacyOwner;
   }
 
   /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
@@ -141,13 +145,15 @@ final class RuleTable {
       } else {
         getIngressEntry(match).setInstalled(rule);
         usedMeterIds.add(rule.meterId());
+        hadLegacyOwner |= MeterTable.isLegacyId(rule.meterId());
       }
     }
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
     for (SwitchMessage.Meter meter : actual.meters) {
-      if (!usedMeterIds.contains(meter.meterId()) && MeterTable.hasOwnFormat(meter)) {
+      if (!usedMeterIds.contains(meter.meterId())
+          && MeterTable.hasOwnFormat(meter, hadLegacyOwner)) {
         releaseMeter(meter.meterId());
       }
     }

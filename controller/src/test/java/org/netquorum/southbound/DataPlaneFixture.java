@@ -29,7 +29,7 @@ final class DataPlaneFixture {
   static final int SWITCH_COUNT = 5;
   static final int CONTROLLER_COUNT = 3;
   static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
-  static final long INCARNATION = 77;
+  static final long INCARNATION = -77;
 
   /** The path that the controllers expect of an appended entry. */
   record AppendedPath(long index, long term, PathForecast.Path path) {}

@@ -18,6 +18,9 @@ import org.netquorum.southbound.openflow.FlowRule;
 class InstallationTest {
   private static final TrafficMatch MATCH = new TrafficMatch(9, 7, 0, 0, 0x0a010000, 16, 10);
 
+  /** An incarnation of release 0.1.0. */
+  private static final long LEGACY_INCARNATION = 77;
+
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeSwitch source = fixture.getSwitch(0);
 
@@ -206,11 +209,39 @@ class InstallationTest {
     source.rules.replaceAll((match, rule) ->
         new FlowRule(match, rule.createdIndex(), 1, rule.outLabel(), rule.outPort()));
     source.meterRates.put(1, source.meterRates.remove(MeterTable.FIRST_ID));
+    source.meterRates.put(2, 7000L); // Unused; only the rule shows that 0.1.0 owned the switch.
     fixture.assignOwner(0, 2);
     awaitConvergence();
     assertEquals(Map.of(1, 100_000L), source.meterRates);
     fixture.deactivate(slot, Phase.RELEASED);
     awaitConvergence();
+    assertEquals(Map.of(), source.meterRates);
+  }
+
+  @Test
+  void unusedLegacyMetersAreDeletedOnlyOnASwitchThatHadALegacyOwner() {
+    fixture.assignOwner(0, 2, LEGACY_INCARNATION);
+    fixture.events.runFor(100);
+    source.meterRates.putAll(Map.of(1, 7000L, 2, 1500L, 3, 7000L, 100, 7000L));
+    source.foreignMeterIds.add(3);
+    fixture.getSwitch(1).meterRates.put(1, 7000L);
+    fixture.assignOwner(0, 1);
+    fixture.assignOwner(1, 1);
+    fixture.events.runFor(1000);
+    assertEquals(Map.of(2, 1500L, 3, 7000L), source.meterRates);
+    assertEquals(Map.of(1, 7000L), fixture.getSwitch(1).meterRates);
+  }
+
+  @Test
+  void unusedLegacyMeterIsDeletedAfterAnOwnerThatNeverReconciled() {
+    fixture.assignOwner(0, 1, LEGACY_INCARNATION);
+    source.meterRates.put(1, 7000L);
+    fixture.getController(2).partitioned = true;
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(1000);
+    assertEquals(Map.of(1, 7000L), source.meterRates);
+    fixture.assignOwner(0, 3);
+    fixture.events.runFor(1000);
     assertEquals(Map.of(), source.meterRates);
   }
 
