@@ -35,6 +35,9 @@ final class FailureScanner implements ReservationTable.Listener {
    */
   private static final int SCAN_SHARE_DIVISOR = 10;
 
+  /** Reduces that share while the host is short of CPU. */
+  private static final int CPU_SHORTAGE_FACTOR = 10;
+
   private static final long SCAN_BURST_NANOS = 30_000_000L;
   private static final int SLOTS_PER_TASK = 4096;
 
@@ -302,7 +305,9 @@ final class FailureScanner implements ReservationTable.Listener {
         }
       }
     }
-    scanBudget.charge(scheduler.getNanos() - startNanos);
+    scanBudget.charge(
+        (scheduler.getNanos() - startNanos)
+            * (scheduler.getLagNanos() > 0 ? CPU_SHORTAGE_FACTOR : 1));
     if (endSlot < state.getSlotLimit()) {
       scheduler.schedule(1, () -> scan(endSlot, stride, onFound));
     } else {

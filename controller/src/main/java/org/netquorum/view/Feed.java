@@ -1,7 +1,7 @@
 package org.netquorum.view;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.List;
 import org.netquorum.model.Member;
 import org.netquorum.view.wire.FeedCursor;
 import org.netquorum.view.wire.FeedDelta;
@@ -38,7 +38,7 @@ final class Feed {
   int topologyWriteQuorum = 1;
   int loadWriteQuorum = 1;
 
-  final ReportLog reports = new ReportLog();
+  ReportLog reports = new ReportLog();
 
   private final long[] peerSequences = new long[Member.MAX_ID + 1];
 
@@ -69,15 +69,18 @@ final class Feed {
     return FeedCursor.newBuilder().setStream(stream).setSequence(sequence).build();
   }
 
-  FeedDelta createDelta(long fromSequence, long nowNanos) {
-    return FeedDelta.newBuilder()
-        .setStream(stream)
-        .setFromSequence(Math.min(fromSequence, sequence))
-        .setToSequence(sequence)
-        .addAllReports(fromSequence < sequence ? reports.getReportsAfter(fromSequence) : List.of())
-        .setAgeMicros(ViewClock.encodeAgeMicros(nowNanos, vouchedNanos))
-        .setTopologyWriteQuorum(topologyWriteQuorum)
-        .setLoadWriteQuorum(loadWriteQuorum)
-        .build();
+  /** Returns an encoded {@link FeedDelta}. */
+  ByteString createDelta(long fromSequence, long nowNanos) {
+    ByteString header =
+        FeedDelta.newBuilder()
+            .setStream(stream)
+            .setFromSequence(Math.min(fromSequence, sequence))
+            .setToSequence(sequence)
+            .setAgeMicros(ViewClock.encodeAgeMicros(nowNanos, vouchedNanos))
+            .setTopologyWriteQuorum(topologyWriteQuorum)
+            .setLoadWriteQuorum(loadWriteQuorum)
+            .build()
+            .toByteString();
+    return fromSequence < sequence ? header.concat(reports.getReportsAfter(fromSequence)) : header;
   }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.view;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.netquorum.view.wire.FeedCursor;
-import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.Subscription;
 import org.netquorum.view.wire.ViewMessage;
 
@@ -58,9 +58,10 @@ final class FeedExchange {
   void receiveFeeds(int senderId, ViewMessage message, long echoNanos) throws IOException {
     selector.clearSuspicion(senderId);
     List<FeedCursor> gaps = new ArrayList<>();
-    for (FeedDelta delta : message.getDeltasList()) {
+    for (ByteString encoded : message.getDeltasList()) {
+      Delta delta = new Delta(encoded);
       if (!store.applyDelta(senderId, delta, echoNanos)) {
-        gaps.add(Objects.requireNonNull(store.findFeed(delta.getStream())).createCursor());
+        gaps.add(Objects.requireNonNull(store.findFeed(delta.stream)).createCursor());
       }
     }
     message.getCursorsList().forEach(cursor -> store.applyCursor(senderId, cursor));

@@ -117,7 +117,7 @@ final class FeedPublisher implements SwitchObserver {
 
   void publishAddedLinks() {
     for (OwnedSwitch owned : switches.values()) {
-      if (owned.hasUnreportedLinks(table.getInventory())) {
+      if (owned.hasUnreportedLinks(table)) {
         publishReport(owned);
       }
     }
@@ -198,7 +198,7 @@ final class FeedPublisher implements SwitchObserver {
   }
 
   private void publishReport(OwnedSwitch owned) {
-    store.publishReport(owned.createReport(table.getInventory()));
+    store.publishReport(owned.createReport(table));
     changeListener.run();
   }
 }

@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.view.wire.FeedCursor;
-import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 import org.netquorum.view.wire.ViewMessage;
 
 /** The feeds of all owner processes, this one included. Keeps the topology table up to date. */
 final class FeedStore {
-  private static final int MAX_SWITCH_INDEX = 1 << 22;
   private static final long FORWARDED_AGE_NANOS = 2 * ViewClock.MAX_AGE_NANOS;
   private static final long RETENTION_TICKS = 20 * ViewClock.MAX_AGE_TICKS;
 
@@ -46,7 +44,7 @@ final class FeedStore {
 
   /** Publishes a report of this controller under the next sequence. */
   void publishReport(SwitchReport.Builder report) {
-    applyReport(localFeed, report.setSequence(advanceLocalSequence()).build());
+    applyReport(localFeed, Report.encode(report.setSequence(advanceLocalSequence()).build()));
   }
 
   long advanceLocalSequence() {
@@ -65,32 +63,31 @@ final class FeedStore {
   }
 
   /** Returns false, and applies nothing, if there is a gap before {@code delta}. */
-  boolean applyDelta(int senderId, FeedDelta delta, long echoNanos) throws IOException {
-    if (delta.getStream() == localFeed.stream) {
+  boolean applyDelta(int senderId, Delta delta, long echoNanos) throws IOException {
+    if (delta.stream == localFeed.stream) {
       return true;
     }
-    Feed known = feedsByStream.get(delta.getStream());
+    Feed known = feedsByStream.get(delta.stream);
     if (known == null && feeds.size() == TopologyTable.MAX_FEED_COUNT) {
       throw new IOException("the feed count exceeds " + TopologyTable.MAX_FEED_COUNT);
     }
-    Feed feed = known == null ? addFeed(delta.getStream()) : known;
-    if (delta.getFromSequence() > feed.sequence) {
+    Feed feed = known == null ? addFeed(delta.stream) : known;
+    if (delta.fromSequence > feed.sequence) {
       return false;
     }
-    if (delta.getToSequence() > feed.sequence) {
-      validateReports(delta);
-      for (SwitchReport report : delta.getReportsList()) {
-        if (report.getSequence() > feed.sequence) {
+    if (delta.toSequence > feed.sequence) {
+      delta.readReports(report -> {
+        if (report.sequence > feed.sequence) {
           applyReport(feed, report);
         }
-      }
-      feed.sequence = delta.getToSequence();
+      });
+      feed.sequence = delta.toSequence;
       feed.changedTick = clock.getTick();
-      feed.topologyWriteQuorum = Math.max(1, delta.getTopologyWriteQuorum());
-      feed.loadWriteQuorum = Math.max(1, delta.getLoadWriteQuorum());
+      feed.topologyWriteQuorum = Math.max(1, delta.topologyWriteQuorum);
+      feed.loadWriteQuorum = Math.max(1, delta.loadWriteQuorum);
     }
-    feed.advancePeerSequence(senderId, delta.getToSequence());
-    advanceWatermark(feed, ViewClock.decodeVouchedNanos(echoNanos, delta.getAgeMicros()));
+    feed.advancePeerSequence(senderId, delta.toSequence);
+    advanceWatermark(feed, ViewClock.decodeVouchedNanos(echoNanos, delta.ageMicros));
     return true;
   }
 
@@ -149,7 +146,7 @@ final class FeedStore {
         iterator.remove();
         feedsByStream.remove(feed.stream);
         table.removeFeed(feed);
-        feed.reports.clear();
+        feed.reports = new ReportLog();
       }
     }
     table.completeExpiry(oldestNanos);
@@ -162,16 +159,7 @@ final class FeedStore {
         && filter.test(controllerId);
   }
 
-  private static void validateReports(FeedDelta delta) throws IOException {
-    for (SwitchReport report : delta.getReportsList()) {
-      if (report.getSwitchIndex() < 0 || report.getSwitchIndex() > MAX_SWITCH_INDEX) {
-        throw new IOException(
-            "switch_index " + report.getSwitchIndex() + " is not in 0.." + MAX_SWITCH_INDEX);
-      }
-    }
-  }
-
-  private void applyReport(Feed feed, SwitchReport report) {
+  private void applyReport(Feed feed, Report report) {
     reportCount++;
     feed.reports.add(report);
     table.applyReport(feed, report);

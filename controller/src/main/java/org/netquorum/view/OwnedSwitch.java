@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import org.netquorum.model.Inventory;
 import org.netquorum.view.wire.SwitchReport;
@@ -67,12 +66,13 @@ final class OwnedSwitch {
     return changed;
   }
 
-  boolean hasUnreportedLinks(Inventory inventory) {
-    return getLinks(inventory).length != reportedLinkCount;
+  boolean hasUnreportedLinks(TopologyTable table) {
+    return table.getLinks(index).length != reportedLinkCount;
   }
 
-  SwitchReport.Builder createReport(Inventory inventory) {
-    int[] links = getLinks(inventory);
+  SwitchReport.Builder createReport(TopologyTable table) {
+    Inventory inventory = table.getInventory();
+    int[] links = table.getLinks(index);
     reportedLinkCount = links.length;
     byte[] flags = new byte[links.length];
     for (int position = 0; position < links.length; position++) {
@@ -84,12 +84,6 @@ final class OwnedSwitch {
         .setPorts(ByteString.copyFrom(flags))
         .setExcluded(excluded)
         .setOverlapping(overlapping);
-  }
-
-  private int[] getLinks(Inventory inventory) {
-    return index < inventory.getSwitchCount()
-        ? inventory.getAllOutgoingLinks(index)
-        : IntArrays.EMPTY_ARRAY;
   }
 
   private byte getFlags(int port) {

@@ -1,59 +1,91 @@
 package org.netquorum.view;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.List;
-import org.netquorum.view.wire.SwitchReport;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
 
 /**
- * The reports of one feed, in ascending order of sequence. It has the newest report of each switch,
- * and at most as many superseded ones, since appending is much cheaper than a keyed update.
+ * The reports of one feed in ascending order of sequence, encoded as the {@code reports} field of a
+ * delta. It has the newest report of each switch, and at most as many superseded ones, since
+ * appending is much cheaper than a keyed update.
  */
 final class ReportLog {
-  private static final int MIN_COMPACTED_SIZE = 16;
+  private static final int MIN_COMPACTED_COUNT = 16;
 
-  private final List<SwitchReport> reports = new ArrayList<>();
+  /** A tag and a length. */
+  private static final int MAX_PREFIX_BYTES = 6;
 
-  /** Parallel to {@link #reports}, so that a compaction need not read the reports. */
-  private final IntArrayList switchIndexes = new IntArrayList();
+  private byte[] bytes = ByteArrays.EMPTY_ARRAY;
+  private long[] sequences = LongArrays.EMPTY_ARRAY;
+  private int[] switchIndexes = IntArrays.EMPTY_ARRAY;
 
-  private int compactedSize = MIN_COMPACTED_SIZE;
+  /** The start of each report in {@link #bytes}, and the end of the last. */
+  private int[] offsets = {0};
 
-  void add(SwitchReport report) {
-    reports.add(report);
-    switchIndexes.add(report.getSwitchIndex());
-    if (reports.size() >= 2 * compactedSize) {
+  private int reportCount;
+  private int compactedCount = MIN_COMPACTED_COUNT;
+
+  void add(Report report) {
+    int offset = offsets[reportCount];
+    int maxEnd = offset + MAX_PREFIX_BYTES + report.length;
+    if (reportCount == sequences.length || maxEnd > bytes.length) {
+      bytes = ByteArrays.grow(bytes, maxEnd);
+      sequences = LongArrays.grow(sequences, reportCount + 1);
+      switchIndexes = IntArrays.ensureCapacity(switchIndexes, sequences.length);
+      offsets = IntArrays.ensureCapacity(offsets, sequences.length + 1);
+    }
+    bytes[offset++] = Delta.REPORT_TAG;
+    int lengthBits = report.length;
+    for (; lengthBits > 0x7f; lengthBits >>>= 7) {
+      bytes[offset++] = (byte) (lengthBits | 0x80);
+    }
+    bytes[offset++] = (byte) lengthBits;
+    System.arraycopy(report.bytes, report.offset, bytes, offset, report.length);
+    sequences[reportCount] = report.sequence;
+    switchIndexes[reportCount] = report.switchIndex;
+    offsets[++reportCount] = offset + report.length;
+    if (reportCount >= 2 * compactedCount) {
       removeSuperseded();
     }
   }
 
-  /** Returns the reports after {@code sequence}; the list is valid until the next change. */
-  List<SwitchReport> getReportsAfter(long sequence) {
-    int start = reports.size();
-    while (start > 0 && reports.get(start - 1).getSequence() > sequence) {
+  /** Returns an encoded delta that has only the reports after {@code sequence}. */
+  ByteString getReportsAfter(long sequence) {
+    int start = reportCount;
+    while (start > 0 && sequences[start - 1] > sequence) {
       start--;
     }
-    return reports.subList(start, reports.size());
+    return ByteString.copyFrom(bytes, offsets[start], offsets[reportCount] - offsets[start]);
   }
 
-  void clear() {
-    reports.clear();
-    switchIndexes.clear();
+  BitSet getSwitchIndexes() {
+    BitSet indexes = new BitSet();
+    for (int position = 0; position < reportCount; position++) {
+      indexes.set(switchIndexes[position]);
+    }
+    return indexes;
   }
 
   private void removeSuperseded() {
-    IntSet seen = new IntOpenHashSet(compactedSize);
-    int start = reports.size();
-    for (int position = reports.size() - 1; position >= 0; position--) {
-      if (seen.add(switchIndexes.getInt(position))) {
-        reports.set(--start, reports.get(position));
-        switchIndexes.set(start, switchIndexes.getInt(position));
+    BitSet seenSwitches = new BitSet();
+    boolean[] superseded = new boolean[reportCount];
+    for (int position = reportCount - 1; position >= 0; position--) {
+      superseded[position] = seenSwitches.get(switchIndexes[position]);
+      seenSwitches.set(switchIndexes[position]);
+    }
+    reportCount = 0;
+    for (int position = 0; position < superseded.length; position++) {
+      if (!superseded[position]) {
+        int length = offsets[position + 1] - offsets[position];
+        System.arraycopy(bytes, offsets[position], bytes, offsets[reportCount], length);
+        sequences[reportCount] = sequences[position];
+        switchIndexes[reportCount] = switchIndexes[position];
+        offsets[reportCount + 1] = offsets[reportCount] + length;
+        reportCount++;
       }
     }
-    reports.subList(0, start).clear();
-    switchIndexes.removeElements(0, start);
-    compactedSize = Math.max(MIN_COMPACTED_SIZE, reports.size());
+    compactedCount = Math.max(MIN_COMPACTED_COUNT, reportCount);
   }
 }

@@ -1,6 +1,7 @@
 package org.netquorum.view;
 
-import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
-import org.netquorum.view.wire.SwitchReport;
 
 /**
  * The report of the highest epoch for each switch, and the link states that follow from them.
@@ -26,28 +26,31 @@ final class TopologyTable implements LinkStateTable {
   /** The effective report of one switch. */
   static final class Entry {
     Feed feed;
-    SwitchReport report;
+    private long epoch;
+    private long sequence;
+    private boolean excluded;
+    private boolean overlapping;
+    private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVouchedNanos = ViewClock.NEVER;
 
     private boolean excludedFresh;
 
-    private Entry(Feed feed, SwitchReport report) {
+    private Entry(Feed feed) {
       this.feed = feed;
-      this.report = report;
     }
 
     boolean isFresh() {
-      return report.getExcluded() ? excludedFresh : feed.fresh;
+      return excluded ? excludedFresh : feed.fresh;
     }
 
     boolean isUnreachable() {
-      return !report.getPorts().isEmpty() && report.getPorts().byteAt(0) == PortFlags.UNREACHABLE;
+      return ports.length > 0 && ports[0] == PortFlags.UNREACHABLE;
     }
 
     long getVouchedNanos() {
-      return report.getExcluded() ? excludedVouchedNanos : feed.vouchedNanos;
+      return excluded ? excludedVouchedNanos : feed.vouchedNanos;
     }
   }
 
@@ -170,44 +173,50 @@ final class TopologyTable implements LinkStateTable {
   }
 
   /** Must precede the watermark that arrives with {@code report}. */
-  void applyReport(Feed feed, SwitchReport report) {
-    int switchIndex = report.getSwitchIndex();
+  void applyReport(Feed feed, Report report) {
+    int switchIndex = report.switchIndex;
     if (switchIndex >= entries.length) {
       entries = Arrays.copyOf(entries, Math.max(switchIndex + 1, 2 * entries.length));
     }
     Entry entry = entries[switchIndex];
     if (entry == null) {
-      entry = new Entry(feed, report);
+      entry = new Entry(feed);
       entries[switchIndex] = entry;
-    } else if (report.getEpoch() > entry.report.getEpoch()) {
-      recordSupersession(entry.feed, entry.report);
+    } else if (report.epoch > entry.epoch) {
+      recordSupersession(entry.feed, entry.overlapping);
       entry.excludedVouchedNanos = ViewClock.NEVER;
-    } else if (report.getEpoch() == entry.report.getEpoch()
-        && report.getSequence() >= entry.report.getSequence()) {
+    } else if (report.epoch == entry.epoch && report.sequence >= entry.sequence) {
       // A watermark that covered an unreachable switch says nothing about its ports.
       entry.excludedVouchedNanos =
           entry.isUnreachable() ? ViewClock.NEVER : entry.getVouchedNanos();
     } else {
-      recordSupersession(feed, report);
+      recordSupersession(feed, report.overlapping);
       return;
     }
-    // In a storm nearly every report changes one port; the other links need not be touched.
-    boolean isSameSource =
+    boolean changesOnlyPorts =
         entry.feed.equals(feed)
-            && !entry.report.getExcluded()
-            && !report.getExcluded()
-            && entry.report.getSequence() < report.getSequence();
-    ByteString appliedPorts = isSameSource ? entry.report.getPorts() : ByteString.EMPTY;
+            && !entry.excluded
+            && !report.excluded
+            && entry.sequence < report.sequence
+            && entry.ports.length == report.portCount;
+    entry.epoch = report.epoch;
+    entry.sequence = report.sequence;
+    entry.overlapping = report.overlapping;
+    if (changesOnlyPorts) {
+      applyPortChanges(entry, report);
+      return;
+    }
     entry.feed = feed;
-    entry.report = report;
-    entry.excludedFresh = report.getExcluded() && clock.isFresh(entry.excludedVouchedNanos);
+    entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
+    entry.excluded = report.excluded;
+    entry.excludedFresh = report.excluded && clock.isFresh(entry.excludedVouchedNanos);
     if (entry.excludedFresh) {
       freshExcludedSwitches.add(switchIndex);
       oldestVouchedNanos = Math.min(oldestVouchedNanos, entry.excludedVouchedNanos);
     } else {
       freshExcludedSwitches.remove(switchIndex);
     }
-    updateLinks(switchIndex, appliedPorts);
+    updateLinks(switchIndex);
   }
 
   void setFeedFresh(Feed feed, boolean fresh) {
@@ -230,7 +239,7 @@ final class TopologyTable implements LinkStateTable {
   void removeFeed(Feed feed) {
     usedSlots.clear(feed.slot);
     feed.slot = 0;
-    feed.reports.getReportsAfter(0).forEach(report -> updateLinks(report.getSwitchIndex()));
+    feed.reports.getSwitchIndexes().stream().forEach(this::updateLinks);
   }
 
   /** Expires excluded switches; {@code oldestWatermarkNanos} is that of the fresh feeds. */
@@ -250,56 +259,60 @@ final class TopologyTable implements LinkStateTable {
     oldestVouchedNanos = oldestNanos;
   }
 
-  private void recordSupersession(Feed feed, SwitchReport report) {
-    if (report.getOverlapping()) {
+  private void recordSupersession(Feed feed, boolean overlapping) {
+    if (overlapping) {
       feed.supersededTick = clock.getTick();
     }
   }
 
-  private void updateLinks(int switchIndex) {
-    updateLinks(switchIndex, ByteString.EMPTY);
-  }
-
-  /** Skips the links whose flags equal {@code appliedPorts}, which the table already has. */
-  private void updateLinks(int switchIndex, ByteString appliedPorts) {
-    if (switchIndex >= inventory.getSwitchCount()) {
-      return;
-    }
-    Entry entry = findEntry(switchIndex);
-    int slot = entry == null || entry.report.getExcluded() ? 0 : entry.feed.slot;
-    ByteString ports =
-        entry != null && (slot != 0 || entry.isFresh())
-            ? entry.report.getPorts()
-            : ByteString.EMPTY;
-    int[] links = inventory.getAllOutgoingLinks(switchIndex);
-    char[] current = ends;
-    int comparableCount = Math.min(ports.size(), appliedPorts.size());
-    boolean changed = false;
-    for (int position = 0; position < links.length; position++) {
-      if (position < comparableCount && ports.byteAt(position) == appliedPorts.byteAt(position)) {
-        continue;
-      }
-      if (position < comparableCount) {
-        portEventCount += (ports.byteAt(position) ^ appliedPorts.byteAt(position)) & PortFlags.DOWN;
-      }
-      int link = links[position];
-      char previous = current[link];
-      char end =
-          (char)
-              (position < ports.size()
-                  ? slot << FLAG_BITS | (ports.byteAt(position) & FLAG_MASK)
-                  : PortFlags.STALE);
-      if (end != previous) {
-        current[link] = end;
-        changed = true;
-        if ((end & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
-          recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
-          failureCount.incrementAndGet();
+  /** In a storm nearly every report changes one port; the other links are not touched. */
+  private void applyPortChanges(Entry entry, Report report) {
+    int[] links = getLinks(report.switchIndex);
+    for (int position = 0; position < report.portCount; position++) {
+      byte flags = report.bytes[report.portsOffset + position];
+      if (flags != entry.ports[position]) {
+        portEventCount += (flags ^ entry.ports[position]) & PortFlags.DOWN;
+        entry.ports[position] = flags;
+        if (position < links.length) {
+          updateEnd(links[position], entry.feed.slot, flags);
         }
       }
     }
-    if (changed) {
+  }
+
+  private void updateLinks(int switchIndex) {
+    Entry entry = findEntry(switchIndex);
+    int slot = entry == null || entry.excluded ? 0 : entry.feed.slot;
+    byte[] ports =
+        entry != null && (slot != 0 || entry.isFresh()) ? entry.ports : ByteArrays.EMPTY_ARRAY;
+    int[] links = getLinks(switchIndex);
+    for (int position = 0; position < links.length; position++) {
+      if (position < ports.length) {
+        updateEnd(links[position], slot, ports[position]);
+      } else {
+        updateEnd(links[position], 0, PortFlags.STALE);
+      }
+    }
+  }
+
+  private void updateEnd(int link, int slot, byte flags) {
+    char[] current = ends;
+    char previous = current[link];
+    char end = (char) (slot << FLAG_BITS | (flags & FLAG_MASK));
+    if (end != previous) {
+      current[link] = end;
+      if ((end & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
+        recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
+        failureCount.incrementAndGet();
+      }
       changeCount.incrementAndGet();
     }
+  }
+
+  /** Returns the links that a report describes; none if the inventory lacks the switch. */
+  int[] getLinks(int switchIndex) {
+    return switchIndex < inventory.getSwitchCount()
+        ? inventory.getAllOutgoingLinks(switchIndex)
+        : IntArrays.EMPTY_ARRAY;
   }
 }

@@ -2,10 +2,13 @@ package org.netquorum.view;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.model.MessageFuzzer;
+import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.ViewMessage;
 
 /**
@@ -22,6 +25,16 @@ class ViewFuzzTest {
     assertTrue(rejectedCount > 100, "only " + rejectedCount + " messages were rejected");
   }
 
+  private static byte[] damageMessage(
+      MessageFuzzer fuzzer, RandomGenerator random, ViewMessage message) throws IOException {
+    if (message.getDeltasCount() == 0 || random.nextBoolean()) {
+      return fuzzer.damageMessage(message);
+    }
+    int index = random.nextInt(message.getDeltasCount());
+    byte[] delta = fuzzer.damageMessage(FeedDelta.parseFrom(message.getDeltas(index)));
+    return message.toBuilder().setDeltas(index, ByteString.copyFrom(delta)).build().toByteArray();
+  }
+
   private void runSeed(int seed) {
     SimulatedViews views = new SimulatedViews(seed, 2, 2, 3);
     SimulatedNetwork network = views.network;
@@ -32,7 +45,8 @@ class ViewFuzzTest {
           if (network.random.nextInt(10) == 0) {
             try {
               receiver.receive(
-                  sender.member.id(), fuzzer.damageMessage(ViewMessage.parseFrom(message)));
+                  sender.member.id(),
+                  damageMessage(fuzzer, network.random, ViewMessage.parseFrom(message)));
             } catch (IOException _) {
               rejectedCount++;
             }

@@ -1,0 +1,52 @@
+package org.netquorum.view;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.netquorum.view.wire.FeedDelta;
+
+/** A received {@link FeedDelta}, whose reports stay encoded. */
+final class Delta {
+  static final int REPORT_TAG =
+      (FeedDelta.REPORTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+  long stream;
+  long fromSequence;
+  long toSequence;
+  int ageMicros;
+  int topologyWriteQuorum;
+  int loadWriteQuorum;
+  private final Report report;
+
+  /** Validates the reports too, so that a malformed delta is never applied in part. */
+  Delta(ByteString encoded) throws IOException {
+    report = new Report(encoded.toByteArray());
+    readReports(_ -> {});
+  }
+
+  /** The argument of {@code action} is valid only during that call. */
+  void readReports(Consumer<Report> action) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(report.bytes);
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case (FeedDelta.STREAM_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_FIXED64 ->
+            stream = input.readFixed64();
+        case FeedDelta.FROM_SEQUENCE_FIELD_NUMBER << 3 -> fromSequence = input.readUInt64();
+        case FeedDelta.TO_SEQUENCE_FIELD_NUMBER << 3 -> toSequence = input.readUInt64();
+        case FeedDelta.AGE_MICROS_FIELD_NUMBER << 3 -> ageMicros = input.readUInt32();
+        case FeedDelta.TOPOLOGY_WRITE_QUORUM_FIELD_NUMBER << 3 ->
+            topologyWriteQuorum = input.readUInt32();
+        case FeedDelta.LOAD_WRITE_QUORUM_FIELD_NUMBER << 3 -> loadWriteQuorum = input.readUInt32();
+        case REPORT_TAG -> {
+          int outerLimit = input.pushLimit(input.readUInt32());
+          report.readFields(input);
+          input.popLimit(outerLimit);
+          action.accept(report);
+        }
+        default -> input.skipField(tag);
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.netquorum.view;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.netquorum.view.wire.SwitchReport;
+
+/**
+ * A reusable view of one encoded {@link SwitchReport}. Every controller applies every report of a
+ * storm, so message objects would dominate its allocation (journal/encoded-reports.md).
+ */
+final class Report {
+  private static final int MAX_SWITCH_INDEX = 1 << 22;
+
+  final byte[] bytes;
+  int offset;
+  int length;
+  int switchIndex;
+  long epoch;
+  long sequence;
+  int portsOffset;
+  int portCount;
+  boolean excluded;
+  boolean overlapping;
+
+  Report(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  static Report encode(SwitchReport message) {
+    Report report = new Report(message.toByteArray());
+    try {
+      report.readFields(CodedInputStream.newInstance(report.bytes));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return report;
+  }
+
+  /** Reads up to the limit of {@code input}, which must have begun at the start of the bytes. */
+  void readFields(CodedInputStream input) throws IOException {
+    offset = input.getTotalBytesRead();
+    switchIndex = portsOffset = portCount = 0;
+    epoch = sequence = 0;
+    excluded = overlapping = false;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case SwitchReport.SWITCH_INDEX_FIELD_NUMBER << 3 -> switchIndex = input.readUInt32();
+        case SwitchReport.EPOCH_FIELD_NUMBER << 3 -> epoch = input.readUInt64();
+        case SwitchReport.SEQUENCE_FIELD_NUMBER << 3 -> sequence = input.readUInt64();
+        case SwitchReport.EXCLUDED_FIELD_NUMBER << 3 -> excluded = input.readBool();
+        case SwitchReport.OVERLAPPING_FIELD_NUMBER << 3 -> overlapping = input.readBool();
+        case (SwitchReport.PORTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
+          portCount = input.readUInt32();
+          portsOffset = input.getTotalBytesRead();
+          input.skipRawBytes(portCount);
+        }
+        default -> input.skipField(tag);
+      }
+    }
+    length = input.getTotalBytesRead() - offset;
+    if (switchIndex < 0 || switchIndex > MAX_SWITCH_INDEX) {
+      throw new IOException("switch_index " + switchIndex + " is not in 0.." + MAX_SWITCH_INDEX);
+    }
+  }
+}
