@@ -21,7 +21,6 @@ record JavaOptions(List<String> controller, List<String> emulator) {
       List.of(
           "-XX:ThreadPriorityPolicy=1",
           "-XX:-PrintWarnings",
-          "-XX:JavaPriority5_To_OSPriority=8",
           "-XX:CompilerThreadPriority=12",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority10_To_OSPriority=0");
@@ -44,10 +43,9 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-XX:+UseTransparentHugePages",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
-    List<String> controllerOptions = new ArrayList<>(common);
-    controllerOptions.addAll(selectCompilerOptions(coreCount, controllerCount, switchCount));
-    List<String> smallEmulatorOptions = List.copyOf(controllerOptions);
-    controllerOptions.addAll(PRIORITY_OPTIONS);
+    common.addAll(selectCompilerOptions(coreCount, controllerCount, switchCount));
+common.addAll(PRIORITY_OPTIONS);
+List<String> controllerOptions = new ArrayList<>(common); controllerOptions.add("-XX:JavaPriority5_To_OSPriority=8");
 
     // A maximum heap costs only address space until it is used. The initial heap avoids full
     // collections while the state grows, and the young generation's size bounds the pauses.
@@ -63,7 +61,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
             new Heap(false, controllerMebibytes),
             overrides),
         combineOptions(
-            switchCount < SMALL_SWITCH_COUNT ? smallEmulatorOptions : common,
+            common,
             2,
             emulatorHeap,
             overrides));
@@ -122,7 +120,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
       options.addAll(
           heap.concurrent
               ? List.of("-XX:SoftMaxHeapSize=" + heap.mebibytes + "m")
-              : List.of("-Xms" + heap.mebibytes + "m", "-Xmn40m", "-XX:MaxTenuringThreshold=1"));
+              : List.of("-Xms" + heap.mebibytes + "m", "-Xmn160m", "-XX:MaxTenuringThreshold=1"));
     }
     options.addAll(overrides);
     return options;
