@@ -11,6 +11,14 @@ public interface Scheduler extends Executor {
   long getNanos();
 
   /**
+   * Returns a time that never steps but may stop, so its differences are lower bounds of elapsed
+   * time.
+   */
+  default long getMonotonicNanos() {
+    return 0;
+  }
+
+  /**
    * Runs {@code task} on this thread after the current batch of events. Callable from any thread.
    */
   @Override

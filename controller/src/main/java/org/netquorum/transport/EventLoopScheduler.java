@@ -70,6 +70,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public void execute(Runnable task) {
     try {
       eventLoop.execute(() -> runGuarded(task));

@@ -70,13 +70,13 @@ final class Feed {
   }
 
   /** Returns an encoded {@link FeedDelta}. */
-  ByteString createDelta(long fromSequence, long nowNanos) {
+  ByteString createDelta(long fromSequence, long ageReferenceNanos) {
     ByteString header =
         FeedDelta.newBuilder()
             .setStream(stream)
             .setFromSequence(Math.min(fromSequence, sequence))
             .setToSequence(sequence)
-            .setAgeMicros(ViewClock.encodeAgeMicros(nowNanos, vouchedNanos))
+            .setAgeMicros(ViewClock.encodeAgeMicros(ageReferenceNanos, vouchedNanos))
             .setTopologyWriteQuorum(topologyWriteQuorum)
             .setLoadWriteQuorum(loadWriteQuorum)
             .build()

@@ -129,7 +129,7 @@ final class FeedPublisher implements SwitchObserver {
   }
 
   void onTick(double hostUtilization) {
-    probePeriod.onTick(hostUtilization, table.getAgeNanos(), table.getPortEventCount());
+    probePeriod.onTick(hostUtilization);
     if (clock.getTick() % DECAY_PERIOD_TICKS == 0) {
       long nowNanos = clock.getNanos();
       for (OwnedSwitch owned : switches.values()) {

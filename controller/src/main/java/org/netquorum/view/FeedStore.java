@@ -16,6 +16,7 @@ final class FeedStore {
   private static final long FORWARDED_AGE_NANOS = 2 * ViewClock.MAX_AGE_NANOS;
   private static final long RETENTION_TICKS = 20 * ViewClock.MAX_AGE_TICKS;
 
+  private final Peers peers;
   private final ViewClock clock;
   private final TopologyTable table;
   private final Feed localFeed;
@@ -23,10 +24,11 @@ final class FeedStore {
   private final List<Feed> feeds = new ArrayList<>();
   private long reportCount;
 
-  FeedStore(long localStream, ViewClock clock, TopologyTable table) {
+  FeedStore(Peers peers, ViewClock clock, TopologyTable table) {
+    this.peers = peers;
     this.clock = clock;
     this.table = table;
-    localFeed = addFeed(localStream);
+    localFeed = addFeed(peers.getLocalStream());
   }
 
   Feed getLocalFeed() {
@@ -123,9 +125,10 @@ final class FeedStore {
   /** Adds the watermark, and what the peer lacks, of each feed that passes {@code filter}. */
   void addDeltas(ViewMessage.Builder message, int peerId, IntPredicate filter) {
     long nowNanos = clock.getNanos();
+    long ageReferenceNanos = peers.getAgeReferenceNanos(peerId);
     for (Feed feed : feeds) {
       if (isForwarded(feed, peerId, filter, nowNanos)) {
-        message.addDeltas(feed.createDelta(feed.getPeerSequence(peerId), nowNanos));
+        message.addDeltas(feed.createDelta(feed.getPeerSequence(peerId), ageReferenceNanos));
         feed.advancePeerSequence(peerId, feed.sequence);
       }
     }

@@ -20,6 +20,7 @@ import org.netquorum.model.QuorumSize;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.view.TopologyReader.RetryMode;
 import org.netquorum.view.wire.LoadReply;
 import org.netquorum.view.wire.LoadRequest;
 import org.netquorum.view.wire.ViewMessage;
@@ -32,7 +33,7 @@ public final class NetworkView implements WeakQuorums {
   /** The first change is sent at once, and later ones at most this often. */
   private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
 
-  private static final int MAX_PENDING_READS = 1024;
+  static final int MAX_PENDING_READS = 1024;
 
   private final Scheduler scheduler;
   private final Supplier<Inventory> inventorySupplier;
@@ -71,7 +72,7 @@ public final class NetworkView implements WeakQuorums {
     clock = new ViewClock(scheduler);
     peers = new Peers(localMember, members, health, channel, clock, random);
     table = new TopologyTable(clock);
-    store = new FeedStore(peers.getLocalStream(), clock, table);
+    store = new FeedStore(peers, clock, table);
     LoadPoller poller = new LoadPoller(clock, statisticsRequester);
     publisher = new FeedPublisher(clock, store, table, poller, this::requestFlush);
     exchange = new FeedExchange(peers, clock, store);
@@ -133,12 +134,17 @@ public final class NetworkView implements WeakQuorums {
 
   /** Reads R replicas. The future completes on the switch thread, so encode the reply elsewhere. */
   public CompletableFuture<TopologySnapshot> readTopology(ViewRequest request) {
-    return startRead(request, read -> topologyReader.readTopology(read, topologyReadQuorum));
+    return startRead(
+        request,
+        read ->
+            topologyReader.readTopology(
+                read, topologyReadQuorum, RetryMode.CONSULT_OWNERS_AND_WAIT));
   }
 
-  /** As {@link #readTopology}, with R = 1; for watches. */
+  /** As {@link #readTopology}, with R = 1 and no wait for late switches; for watches. */
   public CompletableFuture<TopologySnapshot> readLocalTopology(ViewRequest request) {
-    return startRead(request, read -> topologyReader.readTopology(read, 1));
+    return startRead(
+        request, read -> topologyReader.readTopology(read, 1, RetryMode.CONSULT_OWNERS));
   }
 
   /** The future completes on the switch thread, so encode the reply elsewhere. */
@@ -207,6 +213,7 @@ public final class NetworkView implements WeakQuorums {
     quorumWriter.onTick();
     quorumReader.onTick();
     gate.releaseWaiters();
+    topologyReader.onTick();
     loadReplica.onTick();
     loadReader.onTick();
     portEventCount = table.getPortEventCount();

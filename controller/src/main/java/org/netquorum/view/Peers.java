@@ -24,6 +24,7 @@ final class Peers {
   private final ViewClock clock;
   private final long[] echoStreams = new long[Member.MAX_ID + 1];
   private final long[] echoNanos = new long[Member.MAX_ID + 1];
+  private final long[] receivedMonotonicNanos = new long[Member.MAX_ID + 1];
   private final long[] receivedTicks = new long[Member.MAX_ID + 1];
   private final @Nullable String[] regions = new String[Member.MAX_ID + 1];
   private List<Member> members = List.of();
@@ -136,6 +137,16 @@ final class Peers {
         .toList();
   }
 
+  /**
+   * Returns the time at which to measure the ages of feeds for a peer. The peer counts them from
+   * its echoed timestamp, so the time since the receipt of that timestamp would count twice.
+   */
+  long getAgeReferenceNanos(int controllerId) {
+    // Measured first, so that a pause between the two clocks increases the ages.
+    long heldNanos = clock.getMinimumElapsedNanos(receivedMonotonicNanos[controllerId]);
+    return clock.getNanos() - heldNanos;
+  }
+
   /** Sends {@code message}, whose ages must have been measured in the current task. */
   void send(int controllerId, ViewMessage.Builder message) {
     message
@@ -151,6 +162,7 @@ final class Peers {
     echoStreams[senderId] = message.getStream();
     echoNanos[senderId] = message.getSentNanos();
     receivedTicks[senderId] = clock.getTick();
+    receivedMonotonicNanos[senderId] = clock.getMonotonicNanos();
     return message.getEchoStream() == localStream
         ? Math.clamp(message.getEchoNanos(), ViewClock.NEVER, clock.getNanos())
         : ViewClock.NEVER;

@@ -75,7 +75,7 @@ final class QuorumWriter {
             id,
             ViewMessage.newBuilder()
                 .setWrite(true)
-                .addDeltas(feed.createDelta(heldSequences[id], nowNanos)));
+                .addDeltas(feed.createDelta(heldSequences[id], peers.getAgeReferenceNanos(id))));
       }
     }
   }

@@ -10,12 +10,20 @@ import org.netquorum.model.LinkState;
 final class TopologyReader {
   private static final int MAX_CONSULTED_OWNERS = 12;
 
+  /** What a read may still do if its scope is late. */
+  enum RetryMode {
+    CONSULT_OWNERS_AND_WAIT,
+    CONSULT_OWNERS,
+    NONE
+  }
+
   private final Peers peers;
   private final ViewClock clock;
   private final FeedStore store;
   private final TopologyTable table;
   private final SessionGate gate;
   private final QuorumReader quorumReader;
+  private final FreshnessGate freshnessGate;
 
   TopologyReader(
       Peers peers,
@@ -30,15 +38,21 @@ final class TopologyReader {
     this.table = table;
     this.gate = gate;
     this.quorumReader = quorumReader;
+    freshnessGate = new FreshnessGate(peers, clock, table);
   }
 
-  void readTopology(ViewRead<TopologySnapshot> read, int readQuorum) {
+  void onTick() {
+    freshnessGate.onTick();
+  }
+
+  void readTopology(ViewRead<TopologySnapshot> read, int readQuorum, RetryMode retryMode) {
     quorumReader.consultPeers(
         peers.findNearestPeers(readQuorum - 1),
-        replicaCount -> completeRead(read, replicaCount, true));
+        replicaCount -> completeRead(read, replicaCount, retryMode));
   }
 
-  private void completeRead(ViewRead<TopologySnapshot> read, int replicaCount, boolean mayWiden) {
+  private void completeRead(
+      ViewRead<TopologySnapshot> read, int replicaCount, RetryMode retryMode) {
     store.expireFeeds();
     ViewScope scope = read.scope();
     int[] links = scope.links();
@@ -55,19 +69,39 @@ final class TopologyReader {
         complete &= !sourceStale && scope.borderLinks().get(position);
       }
     }
-    if (complete || read.partial()) {
-      read.result()
-          .complete(
-              new TopologySnapshot(scope, flags, createLabel(read, staleSwitches, replicaCount)));
+    long vouchedNanos = findOldestVouchNanos(scope);
+    boolean mayWait = retryMode == RetryMode.CONSULT_OWNERS_AND_WAIT;
+    boolean isLate =
+        !complete || (mayWait && clock.getNanos() - vouchedNanos > FreshnessGate.RECENT_AGE_NANOS);
+    if (isLate && !read.partial() && retryMode != RetryMode.NONE) {
+      // An owner can change meanwhile, so the token is checked again.
+      Runnable retry =
+          () ->
+              gate.runWhenSatisfied(
+                  read.token(), () -> completeRead(read, replicaCount, RetryMode.NONE));
+      int[] awaitedSwitches = mayWait ? scope.endSwitches() : new int[0];
+      quorumReader.consultPeers(
+          complete ? Set.of() : findLateOwners(staleSwitches),
+          _ -> freshnessGate.runWhenRecent(awaitedSwitches, retry));
       return;
     }
-    Set<Integer> ownerIds = mayWiden ? findLateOwners(staleSwitches) : Set.of();
-    if (ownerIds.isEmpty()) {
-      read.result()
-          .completeExceptionally(createLabel(read, staleSwitches, replicaCount).createStaleError());
+    ReplyLabel label = createLabel(read, vouchedNanos, staleSwitches, replicaCount);
+    if (complete || read.partial()) {
+      read.result().complete(new TopologySnapshot(scope, flags, label));
     } else {
-      quorumReader.consultPeers(ownerIds, _ -> completeRead(read, replicaCount, false));
+      read.result().completeExceptionally(label.createStaleError());
     }
+  }
+
+  private long findOldestVouchNanos(ViewScope scope) {
+    long vouchedNanos = clock.getNanos();
+    for (int switchIndex : scope.endSwitches()) {
+      TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
+      if (entry != null) {
+        vouchedNanos = Math.min(vouchedNanos, entry.getVouchedNanos());
+      }
+    }
+    return vouchedNanos;
   }
 
   private boolean markStaleEnd(int directedLink, BitSet staleSwitches) {
@@ -91,17 +125,13 @@ final class TopologyReader {
     return ownerIds;
   }
 
-  private ReplyLabel createLabel(ViewRead<?> read, BitSet staleSwitches, int replicaCount) {
-    long vouchedNanos = clock.getNanos();
+  private ReplyLabel createLabel(
+      ViewRead<?> read, long vouchedNanos, BitSet staleSwitches, int replicaCount) {
     boolean quorumsIntersect = true;
     LongOpenHashSet sourceStreams = new LongOpenHashSet();
     for (int switchIndex : read.scope().endSwitches()) {
       TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
-      if (entry == null) {
-        continue;
-      }
-      vouchedNanos = Math.min(vouchedNanos, entry.getVouchedNanos());
-      if (sourceStreams.add(entry.feed.stream)) {
+      if (entry != null && sourceStreams.add(entry.feed.stream)) {
         read.token().recordTopology(entry.feed);
         quorumsIntersect &= entry.feed.topologyWriteQuorum + replicaCount > peers.getMemberCount();
       }

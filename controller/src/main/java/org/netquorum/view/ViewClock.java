@@ -35,6 +35,16 @@ final class ViewClock {
     return scheduler.getNanos();
   }
 
+  long getMonotonicNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
+  /** Returns a time that, even after {@link #addDrift}, is no more than has really elapsed. */
+  long getMinimumElapsedNanos(long earlierMonotonicNanos) {
+    long elapsedNanos = getMonotonicNanos() - earlierMonotonicNanos;
+    return elapsedNanos - 3 * (elapsedNanos / DRIFT_DIVISOR);
+  }
+
   long getTick() {
     return tick;
   }
@@ -66,7 +76,7 @@ final class ViewClock {
    * stale for every receiver: a clock step or a pause can produce any age.
    */
   static int encodeAgeMicros(long nowNanos, long vouchedNanos) {
-    return (int) Math.min(Math.ceilDiv(nowNanos - vouchedNanos, 1000), Integer.MAX_VALUE);
+    return Math.clamp(Math.ceilDiv(nowNanos - vouchedNanos, 1000), 0, Integer.MAX_VALUE);
   }
 
   /**

@@ -57,7 +57,12 @@ public final class SimulatedNetwork {
 
     @Override
     public long getNanos() {
-      return clockOffsetNanos + (long) (getTrueNanos() * clockRate);
+      return clockOffsetNanos + getMonotonicNanos();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      return (long) (getTrueNanos() * clockRate);
     }
 
     @Override

@@ -60,6 +60,38 @@ class TopologyViewTest {
   }
 
   @Test
+  void readWaitsForAPausedOwnerButNotForADeadOne() {
+    network.getNode(1).pause(1000 * MILLISECOND);
+    network.runMillis(600);
+    assertEquals(LinkState.STALE, cluster.getState(4, 1));
+    TopologyView view = cluster.readTopology(4, createRequest().setSwitch("s1"));
+    assertEquals(2, view.getLinksCount());
+    assertTrue(view.getAgeMs() < 450, view.toString());
+
+    network.getNode(1).kill();
+    network.runMillis(1000);
+    long startNanos = network.getTrueNanos();
+    assertRefused(
+        Reason.STALE_VIEW, () -> cluster.readTopology(4, createRequest().setSwitch("s1")));
+    assertEquals(MILLISECOND, network.getTrueNanos() - startNanos);
+  }
+
+  @Test
+  void readsOfASilentSwitchTimeOutAndLeavePermitsForOtherScopes() {
+    cluster.silenceSwitch(1);
+    network.runMillis(600);
+    long startNanos = network.getTrueNanos();
+    var first = cluster.getView(4).readTopology(createRequest().setSwitch("s1").build());
+    for (int count = 0; count < 1100; count++) {
+      cluster.getView(4).readTopology(createRequest().setSwitch("s1").build());
+      network.runMillis(1);
+    }
+    assertEquals(2, cluster.readTopology(4, createRequest().setSwitch("s20")).getLinksCount());
+    assertRefused(Reason.STALE_VIEW, () -> cluster.awaitResult(first));
+    assertEquals(1500, (network.getTrueNanos() - startNanos) / 1e6, 40);
+  }
+
+  @Test
   void deathOfARelayMakesOnlyItsOwnSwitchesStale() {
     network.repeatEvent(5 * MILLISECOND, () -> cluster.toggleLink(network.random.nextInt(36)));
     network.getNode(3).kill();

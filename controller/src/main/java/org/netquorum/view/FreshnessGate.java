@@ -1,0 +1,68 @@
+package org.netquorum.view;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds a read while a switch of its scope is late and that switch's owner is alive, since such a
+ * delay is usually a short pause. A read never waits for a failed or partitioned owner.
+ */
+final class FreshnessGate {
+  /** Leaves time to encode a reply. The limit rises to the stale age during the wait. */
+  static final long RECENT_AGE_NANOS = 400 * ViewClock.MILLISECOND_NANOS;
+
+  private static final long TIMEOUT_TICKS =
+      1500 * ViewClock.MILLISECOND_NANOS / ViewClock.TICK_NANOS;
+
+  /** Leaves half of the read permits to scopes that are fresh. */
+  private static final int MAX_WAITER_COUNT = NetworkView.MAX_PENDING_READS / 2;
+
+  /** The check resumes at {@code position}, the switch that was late in the previous one. */
+  private record Waiter(int[] switches, int position, long arrivalTick, Runnable action) {}
+
+  private final Peers peers;
+  private final ViewClock clock;
+  private final TopologyTable table;
+  private List<Waiter> waiters = new ArrayList<>();
+
+  FreshnessGate(Peers peers, ViewClock clock, TopologyTable table) {
+    this.peers = peers;
+    this.clock = clock;
+    this.table = table;
+  }
+
+  /** Runs {@code action} when none of {@code switches} is worth waiting for, or at the timeout. */
+  void runWhenRecent(int[] switches, Runnable action) {
+    admitWaiter(new Waiter(switches, 0, clock.getTick(), action));
+  }
+
+  void onTick() {
+    if (!waiters.isEmpty()) {
+      List<Waiter> previous = waiters;
+      waiters = new ArrayList<>();
+      previous.forEach(this::admitWaiter);
+    }
+  }
+
+  private void admitWaiter(Waiter waiter) {
+    long elapsedTicks = clock.getTicksSince(waiter.arrivalTick());
+    if (elapsedTicks < TIMEOUT_TICKS && waiters.size() < MAX_WAITER_COUNT) {
+      long oldestNanos =
+          clock.getNanos()
+              - RECENT_AGE_NANOS
+              - (ViewClock.STALE_AGE_NANOS - RECENT_AGE_NANOS) * elapsedTicks / TIMEOUT_TICKS;
+      int[] switches = waiter.switches();
+      for (int step = 0; step < switches.length; step++) {
+        int position = (waiter.position() + step) % switches.length;
+        TopologyTable.Entry entry = table.findEntry(switches[position]);
+        if (entry != null
+            && entry.getVouchedNanos() < oldestNanos
+            && peers.isAlive(Peers.getControllerId(entry.feed.stream))) {
+          waiters.add(new Waiter(switches, position, waiter.arrivalTick(), waiter.action()));
+          return;
+        }
+      }
+    }
+    waiter.action().run();
+  }
+}
