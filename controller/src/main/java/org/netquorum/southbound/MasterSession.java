@@ -114,6 +114,7 @@ final class MasterSession {
     if (audit != null && ruleAudit != null) {
       audit.tick(elapsedTicks);
       ruleAudit.tick(elapsedTicks);
+      commandCount += ruleAudit.isListing() ? TABLE_READ_COMMAND_COUNT : 0;
     }
     long nextProbeNanos =
         monitor.tick(nowNanos, elapsedTicks, commandCount, state != State.REQUESTING_ROLE);

@@ -26,6 +26,10 @@ final class RuleAudit {
     remainingTicks = PERIOD_TICKS / 2 + 7 * switchIndex % (PERIOD_TICKS / 2);
   }
 
+  boolean isListing() {
+    return requestXid != SwitchSession.NO_XID;
+  }
+
   void tick(int elapsedTicks) {
     remainingTicks -= elapsedTicks;
     if (remainingTicks <= 0) {
