@@ -16,15 +16,19 @@ final class LatencyModel {
 
   private static final double WRITE_SERVICE_MILLIS = 3;
 
+  /** A read waits for its slowest peer, and wide rounds are further apart. */
+  private static final double READ_MILLIS_PER_PEER = 0.25;
+
   /** A region with demand. Element k of each array is the network time with a quorum of k + 1. */
-  private record Origin(
-      OperationCounts demand, double millisPerPeer, double[] readMillis, double[] writeMillis) {
+  private record Origin(OperationCounts demand, double[] readMillis, double[] writeMillis) {
     double getNetworkReadMillis(QuorumSize size) {
       return readMillis[Math.min(size.read(), readMillis.length) - 1];
     }
 
     double getReadMillis(QuorumSize size) {
-      return READ_SERVICE_MILLIS + millisPerPeer * (size.read() - 1) + getNetworkReadMillis(size);
+      return READ_SERVICE_MILLIS
+          + READ_MILLIS_PER_PEER * (size.read() - 1)
+          + getNetworkReadMillis(size);
     }
 
     double getWriteMillis(QuorumSize size) {
@@ -35,12 +39,7 @@ final class LatencyModel {
   private final List<Origin> origins = new ArrayList<>();
   private final OperationCounts total;
 
-  /** {@code millisPerPeer} is what each peer adds to a read, apart from its distance. */
-  LatencyModel(
-      Measurements input,
-      Region leader,
-      Function<Region, OperationCounts> demands,
-      double millisPerPeer) {
+  LatencyModel(Measurements input, Region leader, Function<Region, OperationCounts> demands) {
     List<Double> leaderMillis = leader.report().roundTripMillis();
     int leaderIndex = input.regions().indexOf(leader);
     OperationCounts sum = OperationCounts.NONE;
@@ -55,7 +54,6 @@ final class LatencyModel {
       origins.add(
           new Origin(
               demand,
-              millisPerPeer,
               sortLiveReplicas(input, millis::get),
               sortLiveReplicas(
                   input,

@@ -60,7 +60,7 @@ final class LeaderRule {
     Function<Region, Double> expectedCost =
         region ->
             computeCostMillis(
-                new LatencyModel(input, region, expected, 0), majority, CANDIDATE_TAIL_SHARE);
+                new LatencyModel(input, region, expected), majority, CANDIDATE_TAIL_SHARE);
     Region best =
         candidates.stream()
             .map(region -> Map.entry(region, expectedCost.apply(region)))
@@ -68,8 +68,8 @@ final class LeaderRule {
             .orElseThrow()
             .getKey();
 
-    LatencyModel current = new LatencyModel(input, leader, measured, 0);
-    LatencyModel moved = new LatencyModel(input, best, measured, 0);
+    LatencyModel current = new LatencyModel(input, leader, measured);
+    LatencyModel moved = new LatencyModel(input, best, measured);
     double currentMillis = computeCostMillis(current, majority, CURRENT_TAIL_SHARE);
     double gainMillis = currentMillis - computeCostMillis(moved, majority, CANDIDATE_TAIL_SHARE);
     if (gainMillis < Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis)) {

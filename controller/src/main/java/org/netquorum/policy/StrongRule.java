@@ -28,13 +28,6 @@ final class StrongRule {
 
   private static final int FAILURE_SLACK = 2;
 
-  /**
-   * A read waits for its slowest peer, and wide rounds are further apart. Ownership ignores this
-   * and so keeps the most slack for the same distance, since its writes are needed exactly when
-   * controllers fail.
-   */
-  private static final double READ_MILLIS_PER_PEER = 0.25;
-
   /** Sizes within this ratio of the lowest latency are equivalent. */
   private static final double TOLERANCE_RATIO = 0.03;
 
@@ -66,8 +59,7 @@ final class StrongRule {
         new LatencyModel(
             input,
             input.getRegion(input.localRegion()),
-            region -> region.report().getDemand(stateClass),
-            stateClass == StateClass.RESERVATION ? READ_MILLIS_PER_PEER : 0);
+            region -> region.report().getDemand(stateClass));
 
     // Until the lowering is applied, further failures and late reports replace its target.
     int largestWrite = Math.max(state.applied().write(), current.write());

@@ -87,7 +87,7 @@ class PolicyTest {
     long backMillis = restartRegion(lostRegion);
     runPhase(7400, 400, 80_000);
     assertOneChangeAfter(backMillis, RESERVATION, 47, 47, survivorIds);
-    assertOneChangeAfter(backMillis, OWNERSHIP, 43, 43, survivorIds);
+    assertOneChangeAfter(backMillis, OWNERSHIP, 47, 47, survivorIds);
     assertOneChangeAfter(backMillis, TOPOLOGY, 48, 48, survivorIds);
     assertNoChange(survivorIds, LOAD);
     assertEquals(List.of(DENVER), cluster.getLeaderRegions());
