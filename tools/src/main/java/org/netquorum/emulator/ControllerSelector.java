@@ -46,7 +46,7 @@ final class ControllerSelector {
     String homeRegion = getHomeRegion(switchIndex);
     List<String> orderedRegions = new ArrayList<>(regions);
     Collections.rotate(orderedRegions, -regions.indexOf(homeRegion));
-    orderedRegions.sort(Comparator.comparingLong(region -> wan.getDelayNanos(homeRegion, region)));
+    orderedRegions.sort(Comparator.comparingLong(region -> getDelayNanos(homeRegion, region)));
     List<Integer> order = listControllers(homeRegion, ordinals[switchIndex]);
     int localCount = order.size();
     int cycle = ordinals[switchIndex] / localCount;
@@ -62,7 +62,12 @@ final class ControllerSelector {
   }
 
   long getDelayNanos(int switchIndex, int controllerIndex) {
-    return wan.getDelayNanos(getHomeRegion(switchIndex), controllers.get(controllerIndex).region());
+    return getDelayNanos(getHomeRegion(switchIndex), controllers.get(controllerIndex).region());
+  }
+
+  /** A delay inside a region would cost a timer for nearly every message. */
+  private long getDelayNanos(String homeRegion, String region) {
+    return region.equals(homeRegion) ? 0 : wan.getDelayNanos(homeRegion, region);
   }
 
   private List<Integer> listControllers(String region, int rotation) {

@@ -42,12 +42,10 @@ public record WanFile(List<String> regions, double[][] roundTripMs) {
         : JsonFiles.read(Path.of(path), WanFile.class);
   }
 
-  /** Returns the one-way delay between two different regions, or 0 if either is not listed. */
+  /** Returns the one-way delay between two regions, or 0 if either is not listed. */
   public long getDelayNanos(String source, String target) {
     int row = regions.indexOf(source);
     int column = regions.indexOf(target);
-    return row < 0 || column < 0 || row == column
-        ? 0
-        : Math.round(roundTripMs[row][column] * 500_000);
+    return row < 0 || column < 0 ? 0 : Math.round(roundTripMs[row][column] * 500_000);
   }
 }

@@ -88,13 +88,15 @@ public final class FaultInjector {
     processes.killProcesses(ids);
     JavaOptions options =
         JsonFiles.read(directory.resolve(JavaOptions.FILE_NAME), JavaOptions.class);
+    List<String> prefix = ControllerAffinity.createCommandPrefix(cluster.emulators().size());
     List<ControllerEntry> entries = new ArrayList<>();
     for (ControllerEntry entry : cluster.controllers()) {
-      List<String> command =
+      List<String> command = new ArrayList<>(prefix);
+      command.addAll(
           JavaOptions.createCommand(
               options.controller(),
               LocalController.class.getName(),
-              List.of(directory.toString(), entry.id()));
+              List.of(directory.toString(), entry.id())));
       entries.add(
           ids.contains(entry.id())
               ? entry.withPid(processes.startProcess(entry.id(), command))

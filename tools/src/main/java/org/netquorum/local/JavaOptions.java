@@ -44,12 +44,13 @@ record JavaOptions(List<String> controller, List<String> emulator) {
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:aot*=off,cds*=off"));
     common.addAll(selectCompilerOptions(coreCount, controllerCount, switchCount));
-common.addAll(PRIORITY_OPTIONS);
-List<String> controllerOptions = new ArrayList<>(common); controllerOptions.add("-XX:JavaPriority5_To_OSPriority=8");
+    common.addAll(PRIORITY_OPTIONS);
+    List<String> controllerOptions = new ArrayList<>(common);
+    controllerOptions.add("-XX:JavaPriority5_To_OSPriority=8");
 
     // A maximum heap costs only address space until it is used. The initial heap avoids full
     // collections while the state grows, and the young generation's size bounds the pauses.
-    int controllerMebibytes = 160 + switchCount / 48;
+    int controllerMebibytes = 160 + switchCount / 64;
     int emulatorMebibytes = 128 + switchCount / 256 + switchCount / emulatorCount / 10;
     // Nearly all that an emulator allocates survives as rules, so copying a young generation would
     // delay its echo replies by hundreds of milliseconds (journal/emulator.md).
@@ -60,11 +61,7 @@ List<String> controllerOptions = new ArrayList<>(common); controllerOptions.add(
             Math.max(2, coreCount / controllerCount),
             new Heap(false, controllerMebibytes),
             overrides),
-        combineOptions(
-            common,
-            2,
-            emulatorHeap,
-            overrides));
+        combineOptions(common, 2, emulatorHeap, overrides));
   }
 
   /**
@@ -120,7 +117,11 @@ List<String> controllerOptions = new ArrayList<>(common); controllerOptions.add(
       options.addAll(
           heap.concurrent
               ? List.of("-XX:SoftMaxHeapSize=" + heap.mebibytes + "m")
-              : List.of("-Xms" + heap.mebibytes + "m", "-Xmn160m", "-XX:MaxTenuringThreshold=1"));
+              : List.of(
+                  "-Xms" + heap.mebibytes + "m",
+                  "-Xmn" + heap.mebibytes / 4 + "m",
+                  "-XX:+AlwaysPreTouch",
+                  "-XX:MaxTenuringThreshold=1"));
     }
     options.addAll(overrides);
     return options;

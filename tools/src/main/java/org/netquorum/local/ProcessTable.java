@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.netquorum.config.JsonFiles;
 
 /**
@@ -35,12 +36,15 @@ final class ProcessTable {
     logDirectory = directory.resolve("logs");
   }
 
-  /** Starts a process that outlives this one, and returns its pid. */
+  /**
+   * Starts a process that outlives this one, and returns its pid. It gets a session of its own,
+   * which Linux schedules as one group (journal/one-machine-throughput.md).
+   */
   long startProcess(String id, List<String> command) throws IOException {
     Files.createDirectories(processDirectory);
     Files.createDirectories(logDirectory);
     ProcessBuilder builder =
-        new ProcessBuilder(command)
+        new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(id).toFile()));
