@@ -30,8 +30,12 @@ final class BulkConnectionDetector {
             .sum();
     lastGrowthNanos = connectionCount > previousCount ? nowNanos : lastGrowthNanos;
     int thresholdCount = Math.max(MIN_SWITCH_COUNT, switchCount / MIN_FRACTION_DIVISOR);
+    // In a partition the switches of the minority dial the majority, and writes wait for them.
+    boolean hasFailure =
+        statuses.stream().anyMatch(status -> status.state() == ControllerStatus.State.FAILED);
     active =
-        nowNanos - lastGrowthNanos < QUIET_NANOS
+        !hasFailure
+            && nowNanos - lastGrowthNanos < QUIET_NANOS
             && (active || awaitedSwitches.cardinality() >= thresholdCount);
   }
 

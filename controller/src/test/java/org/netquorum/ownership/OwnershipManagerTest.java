@@ -111,6 +111,23 @@ class OwnershipManagerTest {
   }
 
   @Test
+  void switchesOfFailedControllersGetOwnersWhileOthersAreStillConnecting() {
+    IntStream.rangeClosed(6, 9).forEach(id -> cluster.nodes.get(id).stopped = true);
+    int[] orphaned =
+        IntStream.range(0, 900).filter(index -> cluster.getOwnerNode(index).stopped).toArray();
+    for (Node node : cluster.nodes.values()) {
+      IntStream.of(orphaned).forEach(node.manager::onSwitchDisconnected);
+    }
+    advanceMillis(4_000);
+    Node fallback = cluster.nodes.get(2);
+    for (int count = 0; count < 10; count++) {
+      fallback.manager.onSwitchConnected(orphaned[count]);
+      advanceMillis(600);
+      assertEquals(fallback, cluster.getOwnerNode(orphaned[count]));
+    }
+  }
+
+  @Test
   void smallImbalanceIsNotRebalanced() {
     Node node = cluster.nodes.get(1);
     int[] moved =
