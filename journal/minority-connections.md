@@ -19,3 +19,7 @@ heals, until the switches dial again: 1 s in the emulator, and up to `max_backof
 The kept connection may be the one through the shared address, and a controller cannot tell, so the manual now asks for two.
 The emulator has no load balancer. It dials its fallback after 2 s with only one regular connection, and treats a controller
 that closes before its HELLO as unreachable, which limits it to one attempt per tick.
+
+**The wait for an owner.** With 20 of 48 cut off, 8,500 switches had an owner only after about 10 s, and I had blamed the dialing. That explains 5.5 s.
+They were also over a quarter of all switches, so the leader took them for a starting network and waited up to 5 s for more connections. It no longer does so while any
+controller has failed; `OwnershipManagerTest` fails without that condition. The partition was not measured again on separate machines.

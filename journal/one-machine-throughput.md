@@ -126,9 +126,50 @@ follows the view's age, calls pass an admission limit, and the machine's own spe
 more frequent, and I suspected them. Without the rule for the age, the preload took 119 s and I stopped the run before it reported, so I kept the rule. The cause is not
 established; alternating runs of 911b152 and its parent, with and without a history, would be the next step.
 
+## The cause: starved echo replies
+
+I had suspected the admission limit, the history and the compilers. A temporary log line per second, with each controller's
+echo round trips, longest gap between ticks and view age, showed something else. All rows are single runs at full size.
+
+| Observation | Figure |
+|---|---|
+| Mean echo round trip during the preload | 40 to 180 ms, against 4 ms when idle |
+| The rule that shortens the probe period for a late view | Stayed at its minimum, and so kept 190,000 probes/s in those queues |
+| An idle cluster beside 90 busy loops at nice 12 | Round trips of 28 to 58 ms and a stale view; 7 ms once the emulators had 8 processors of their own |
+| Runnable switch threads per processor in a storm, beside 70 such loops | Up to 12 on one, while a loop at nice 12 had the next to itself |
+| The same with each region confined to 3 processors | All 6 on one of the 3 |
+| The same with each switch thread pinned to one processor | No refusal, but install p99 522 ms at 7,600/s instead of about 300 |
+| Young collections at 7,700/s | 10 to 30 ms, and about every fourth 60 to 130 ms, mostly system time: the first touch of a huge page |
+
+All 60 processes were in one session, which is one autogroup, and this kernel's load balancer ignored the nice values inside it.
+That explains why priorities had gained so little. Once the view was stale, refused writes moved to the 40 controllers whose write path was
+not yet compiled, which sustained the overload. A history only added enough load to start that.
+
+The storm rows are first storms on a new cluster, with a history:
+
+| Change, added to the rows above it | Preload, s | Refused reads | Restoration p99, s |
+|---|---|---|---|
+| None | 102 | 2,931 | 35 |
+| Not kept: the fast compiler only, with a 160 MB young generation | 90 | 2,914 | 44 |
+| [Encoded reports](encoded-reports.md), rarer failure scans, that young generation, cheap compilation for emulators | 94 | 2,934 | 31 |
+| 8 processors without controllers; no age rule for probes; [reads that wait, and tighter ages](view-ages.md) | 37 | 37 | 15 |
+| **A session per controller** | 38 | 0 | 9.8 |
+
+The third row was a surprise, since its parts had been the largest in the profile. The fourth changed four things at once. The reserved processors
+alone took a warm storm from 264 refusals to 145, with 6 of them; the other three were not measured alone.
+
+| Then, writes only | Install p99 at 7,700/s, ms |
+|---|---|
+| As above | 230, 287, 278 |
+| `-XX:+AlwaysPreTouch` on a smaller heap, sessions for emulators too, batches at most 10 ms late instead of 20; with a history | 234, 193 |
+
+Touching the heap removed the long pauses (at most 44 ms in the 14 logs read) and did not change the 41 s of `local up`. At 8,750/s the p99 was then 250 ms, and at 10,000/s 300 ms.
+
+An echo still costs about 55 us on both ends together, two thirds of it in the kernel, and three packets: no data follows the reply within the
+40 ms of a delayed acknowledgement. Unix sockets would be cheaper, but no real switch can use them, so they would only improve the benchmark.
+
 ## Not built
 
 - Holding restoration back while the view is late.
-- The fast compiler alone in a storm, after the changes above.
 - `io_uring` for the switch connections.
 - One cache line per link for bookings and labels together.

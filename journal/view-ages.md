@@ -37,3 +37,25 @@ low. Two seeded bugs fail it. In `EventStormTest` the age p99 is 282 ms.
   over the minority's switches within 2 s, and the minority then refused every read. It now keeps reporting, since port
   status reaches every role. Two owners then observe one switch, and the later epoch may be the one behind, so a session that
   has read such an overlapping feed waits out the age bound before it accepts the later epoch.
+
+## Crediting the hold time after all
+
+The third option fails only because the process clock can step. The monotonic clock cannot; it may stop in a suspend, which makes a
+credit too small, and that is safe. A sender now subtracts the monotonic time since it received the echoed timestamp, less 1.5% for the rates of both clocks.
+The message is unchanged, so 0.1.0 peers gain too. The assumption grows from "no clock is slow" to "no clock is slow or fast" by over 0.5%.
+
+On an idle cluster of 48 on one machine, the oldest feed at a controller was typically 85 to 100 ms older than its own before, and 40 to 55 ms after.
+
+## Waiting instead of refusing
+
+A pause of 100 to 200 ms in an owner or a relay makes a feed stale for a moment. Separate machines refused one read in a storm for that.
+
+| Option | Result |
+|---|---|
+| Probe more often | On one machine this [caused the staleness](one-machine-throughput.md#the-cause-starved-echo-replies) |
+| Leave it to the client's retry | The Java client hides it, but the refusal still happens, and HTTP clients see it |
+| Wait until the feed is fresh | Rejected on paper: the reply would leave at an age near 475 ms, and could pass 500 ms while it is encoded |
+| **Wait until it is under 400 ms, with a limit that rises to 475 ms in 1.5 s** | Chosen. Only while the owner is alive, so a partition is still refused promptly |
+| The same for watches | Tried. A waiting watch withholds other links' events and its heartbeats, and `TopologyWatchTest` failed |
+
+The wait turns a refusal into latency; it does not make the view fresher. With the scheduler problem unfixed it still left 37 refusals.
