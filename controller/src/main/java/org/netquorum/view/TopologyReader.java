@@ -48,7 +48,12 @@ final class TopologyReader {
   void readTopology(ViewRead<TopologySnapshot> read, int readQuorum, RetryMode retryMode) {
     quorumReader.consultPeers(
         peers.findNearestPeers(readQuorum - 1),
-        replicaCount -> completeRead(read, replicaCount, retryMode));
+        replicaCount -> resumeRead(read, replicaCount, retryMode));
+  }
+
+  /** Checks the token again, since an owner can change during any wait. */
+  private void resumeRead(ViewRead<TopologySnapshot> read, int replicaCount, RetryMode retryMode) {
+    gate.runWhenSatisfied(read.token(), () -> completeRead(read, replicaCount, retryMode));
   }
 
   private void completeRead(
@@ -74,11 +79,7 @@ final class TopologyReader {
     boolean isLate =
         !complete || (mayWait && clock.getNanos() - vouchedNanos > FreshnessGate.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && retryMode != RetryMode.NONE) {
-      // An owner can change meanwhile, so the token is checked again.
-      Runnable retry =
-          () ->
-              gate.runWhenSatisfied(
-                  read.token(), () -> completeRead(read, replicaCount, RetryMode.NONE));
+      Runnable retry = () -> resumeRead(read, replicaCount, RetryMode.NONE);
       int[] awaitedSwitches = mayWait ? scope.endSwitches() : new int[0];
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(staleSwitches),

@@ -21,6 +21,7 @@ import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.reservation.state.InventoryChanges;
@@ -152,6 +153,30 @@ class TopologyViewTest {
     assertRefused(
         Reason.STALE_VIEW,
         () -> cluster.readTopology(4, request.setSessionToken(first.getSessionToken())));
+  }
+
+  @Test
+  void sessionStaysMonotonicIfASlowerOwnerTakesOverDuringAQuorumRound() {
+    cluster.getView(4).setQuorum(StateClass.TOPOLOGY, new QuorumSize(1, 9));
+    cluster.getView(1).getObserver().onDemoted(1);
+    cluster.getView(1).getObserver().onDemoted(2);
+    long portsReadNanos = network.getNode(4).getNanos();
+    cluster.toggleLink(1);
+    network.runMillis(55);
+    assertEquals(LinkState.DOWN, cluster.getState(4, 1));
+    ViewRequest.Builder request = createRequest().setSwitch("s1").setPort(1);
+    TopologyView first = cluster.readTopology(1, request);
+    assertEquals(LinkStatus.State.DOWN, first.getLinks(0).getState());
+
+    var second =
+        cluster.getView(4).readTopology(request.setSessionToken(first.getSessionToken()).build());
+    network.runMillis(5);
+    for (int index : new int[] {1, 2}) {
+      cluster.getView(4).getObserver().onPortsRead(index, 2, new int[] {1, 2}, portsReadNanos);
+    }
+    network.runMillis(5);
+    assertEquals(LinkState.UP, cluster.getState(4, 1));
+    assertRefused(Reason.STALE_VIEW, () -> ViewReplies.toTopologyView(cluster.awaitResult(second)));
   }
 
   @Test
