@@ -56,6 +56,26 @@ class AgeTruthfulnessTest {
     assertTrue(violationCount > 0);
   }
 
+  /** Random faults rarely expose an excessive credit, since other margins hide it. */
+  @Test
+  void holdTimeCreditExcludesClockStepsAndRateErrors() {
+    SimulatedNetwork network = new SimulatedNetwork(1, 1, 2);
+    Node node = network.getNode(1);
+    node.clockRate = 1.005;
+    Peers peers =
+        new Peers(
+            node.member, () -> network.members, node, node, new ViewClock(node), network.random);
+    network.runMillis(100);
+    peers.recordReceipt(2, ViewMessage.getDefaultInstance());
+    node.clockOffsetNanos += 1000 * MILLISECOND;
+    network.runMillis(100);
+
+    long creditNanos = ViewClock.addDrift(node.getNanos() - peers.getAgeReferenceNanos(2));
+    assertTrue(
+        creditNanos > 98 * MILLISECOND && creditNanos <= 100 * MILLISECOND,
+        "credit " + creditNanos);
+  }
+
   private void runSeeds(Consumer<SimulatedViews> bug) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SimulatedViews cluster = new SimulatedViews(seed, 3, 3, 4);
