@@ -134,7 +134,9 @@ final class StrongRule {
       }
     }
     double bestMillis = candidates.stream().mapToDouble(model::getMeanMillis).min().orElseThrow();
-    candidates.removeIf(size -> model.getMeanMillis(size) > (1 + TOLERANCE_RATIO) * bestMillis);
+    // A malformed report can make the latencies negative.
+    double limitMillis = bestMillis + TOLERANCE_RATIO * Math.abs(bestMillis);
+    candidates.removeIf(size -> model.getMeanMillis(size) > limitMillis);
     return candidates;
   }
 

@@ -25,6 +25,7 @@ import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.SimulatedLog.State;
 import org.netquorum.policy.SimulatedPolicies.Change;
+import org.netquorum.policy.wire.DemandReport;
 
 /** All times are simulated. */
 class PolicyTest {
@@ -39,6 +40,18 @@ class PolicyTest {
   @Test
   void regionOfTheLogOverridesThatOfTheConfiguration() {
     cluster = new SimulatedPolicies(1, DENVER, 100, "renamed");
+
+    runPhase(7400, 400, 5000);
+
+    assertEquals(NEAREST_PEER, cluster.getSize(OBSERVER_ID, RESERVATION));
+  }
+
+  @Test
+  void reportWithANegativeCountDoesNotStopTheLeader() {
+    runPhase(7400, 400, 5000);
+    cluster.sendToLeader(
+        OBSERVER_ID,
+        DemandReport.newBuilder().setReservationReads(Integer.MIN_VALUE).build().toByteArray());
 
     runPhase(7400, 400, 5000);
 

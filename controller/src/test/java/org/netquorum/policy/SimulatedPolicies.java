@@ -128,6 +128,10 @@ final class SimulatedPolicies {
         });
   }
 
+  void sendToLeader(int senderId, byte[] message) {
+    controllers[senderId].send(log.leaderIds.getLast(), message);
+  }
+
   void runMillis(long durationMillis) {
     for (long millis = 0; millis < durationMillis; millis += STEP_MILLIS) {
       int[] clientIds =
