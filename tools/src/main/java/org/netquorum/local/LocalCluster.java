@@ -79,7 +79,10 @@ public final class LocalCluster {
     processes = new ProcessTable(this.directory);
   }
 
-  /** Starts a cluster without TLS, with the default number of emulators. */
+  /**
+   * Starts a cluster without TLS, with the default number of emulators, that stops when this JVM
+   * exits. A terminal's SIGINT does not reach the cluster's processes.
+   */
   public static ClusterFile start(
       Path directory,
       Path topologyFile,
@@ -87,8 +90,12 @@ public final class LocalCluster {
       @Nullable Path wanFile,
       Consumer<String> progress)
       throws IOException {
-    return start(
-        directory, new Options(topologyFile, controllerCount, wanFile, 0, false), progress);
+    LocalCluster cluster =
+        new LocalCluster(
+            directory, new Options(topologyFile, controllerCount, wanFile, 0, false), progress);
+    ClusterFile clusterFile = cluster.startCluster();
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::abortCluster));
+    return clusterFile;
   }
 
   /**
@@ -152,12 +159,12 @@ public final class LocalCluster {
       JavaOptions javaOptions = JavaOptions.compute(controllers.size(), emulatorCount, switchCount);
       JsonFiles.write(javaOptions, directory.resolve(JavaOptions.FILE_NAME));
       writeClusterFile(controllers, emulators);
-      Thread shutdownHook = new Thread(this::abortStart);
+      Thread shutdownHook = new Thread(this::abortCluster);
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       try {
         startProcesses(topology.topology(), javaOptions);
       } catch (IOException | RuntimeException failure) {
-        abortStart();
+        abortCluster();
         throw failure;
       } finally {
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -215,7 +222,7 @@ public final class LocalCluster {
         processes.startProcess(entry.id(), command));
   }
 
-  private synchronized void abortStart() {
+  private synchronized void abortCluster() {
     aborted = true;
     try {
       stop(directory);

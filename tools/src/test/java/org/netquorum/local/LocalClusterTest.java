@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.*;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +102,28 @@ class LocalClusterTest {
                     }));
     assertTrue(failure.getMessage().matches("c2 exited.*config.json.*"), failure::getMessage);
     assertEquals(0, LocalCluster.stop(directory));
+  }
+
+  @Test
+  void embeddedClusterStopsWhenItsJvmExits() throws IOException, InterruptedException {
+    writeTopology();
+    List<String> command =
+        JavaOptions.createCommand(
+            List.of(), ClusterStarter.class.getName(), List.of(directory.toString()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertEquals(0, process.waitFor(), output);
+    assertEquals(0, LocalCluster.stop(directory));
+  }
+
+  static final class ClusterStarter {
+    private ClusterStarter() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Path directory = Path.of(arguments[0]);
+      LocalCluster.start(directory, directory.resolve("topology.json"), 1, null, _ -> {});
+      System.exit(0);
+    }
   }
 
   private Topology writeTopology() throws IOException {
