@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,9 +79,21 @@ class RemovalTest {
       waitUntil(() -> getTransit(cluster).getState(), ReservationState.DOWN::equals);
       assertEquals(1, cluster.client.getInventory().getLinksCount());
 
-      cluster.runCommand("topology", "load", directory.resolve("topology.json")).assertSuccess();
+      // Link c-d returns last: while the links of b are stale, a path over it would be valid too.
+      Path withoutDetour =
+          Files.writeString(
+              directory.resolve("without-detour.json"),
+              TestCluster.TOPOLOGY.replaceFirst(".*\"source\": \"c\".*", ""));
+      cluster.runCommand("topology", "load", withoutDetour).assertSuccess();
       waitForPath(cluster, "a", "b", "c");
+      cluster.runCommand("topology", "load", directory.resolve("topology.json")).assertSuccess();
       cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+      ViewRequest partial = ViewRequest.newBuilder().setPartial(true).build();
+      for (String id : TestCluster.CONTROLLERS) {
+        waitUntil(
+            () -> cluster.connect(id).getTopology(partial), view -> view.getLinksCount() == 5);
+      }
+      waitForPath(cluster, "a", "b", "c");
       TestCluster.waitUntilDelivered(
           directory,
           List.of(cluster.client.reserve(TestCluster.createRequest("new").setSource("e").build())));
