@@ -184,7 +184,9 @@ final class LoadReader {
             .filter(timed -> clock.getAgeNanos(timed.requestNanos()) <= RETRY_AGE_NANOS)
             .count();
     if (recentCount < attempt.requestedSwitches.cardinality() && attempt.number < MAX_ATTEMPTS) {
-      startAttempt(new Attempt(read, attempt.number + 1));
+      // An owner may have changed during the attempt.
+      gate.runWhenSatisfied(
+          read.token(), () -> startAttempt(new Attempt(read, attempt.number + 1)));
       return;
     }
     ReplyLabel label = createLabel(attempt);
