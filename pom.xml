@@ -107,6 +107,8 @@
           <configuration>
             <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
             <forkCount>0.125C</forkCount>
+            <!-- These would direct the tested commands to the user's own cluster. -->
+            <excludedEnvironmentVariables>NETQUORUM_DIRECTORY,NETQUORUM_URL,NETQUORUM_TOKEN_FILE,NETQUORUM_AUTHORITY</excludedEnvironmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <netquorum.home>${maven.multiModuleProjectDirectory}</netquorum.home>
