@@ -11,19 +11,18 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.operations.Prerequisites;
 
 /** Runs the independent audit in the audit directory, and its self-test. */
 @Tag("cluster")
 class AuditTest {
   private static final Path HOME = Path.of(System.getProperty("netquorum.home"));
 
-  /** The interpreter of audit/run, for which the system packages install grpcio. */
-  private static final String PYTHON = "/usr/bin/python3";
-
   @TempDir Path directory;
 
   private String runPython(String... arguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of(PYTHON));
+    Prerequisites.requirePythonGrpc();
+    List<String> command = new ArrayList<>(List.of(Prerequisites.PYTHON));
     command.addAll(List.of(arguments));
     Path outputFile = directory.resolve("output.txt");
     Process process =

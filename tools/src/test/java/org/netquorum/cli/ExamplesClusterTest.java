@@ -2,7 +2,6 @@ package org.netquorum.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.local.LocalCluster;
+import org.netquorum.operations.Prerequisites;
 
 /** Runs the examples and the launcher's client commands against a cluster with TLS and tokens. */
 @Tag("cluster")
@@ -105,19 +105,15 @@ class ExamplesClusterTest {
 
   @Test
   void pythonExampleReservesResizesAndReleases() throws Exception {
-    String python = "/usr/bin/python3";
-    assumeTrue(
-        Files.isExecutable(Path.of(python))
-            && runProcess(python, "-c", "import grpc, grpc_tools").exitCode() == 0,
-        python + " with grpcio and grpcio-tools is not installed");
+    Prerequisites.requirePythonGrpc();
     assertOutput(
-        runProcess(python, "examples/reserve_path.py", url, "a", "c"),
+        runProcess(Prerequisites.PYTHON, "examples/reserve_path.py", url, "a", "c"),
         0,
         "INSTALLED: a -> b -> c",
         "resized to 200",
         "released python-example");
     assertOutput(
-        runProcess(python, "examples/reserve_path.py", url, "a", "nowhere"),
+        runProcess(Prerequisites.PYTHON, "examples/reserve_path.py", url, "a", "nowhere"),
         1,
         "INVALID_ARGUMENT",
         "nowhere");

@@ -3,6 +3,7 @@ package org.netquorum.operations;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
 
 /** The privileges and system programs that some tests need. */
 public final class Prerequisites {
+  /** The interpreter for which the system packages install grpcio. */
+  public static final String PYTHON = "/usr/bin/python3";
+
   private Prerequisites() {}
 
   /** Skips the test without root or a program; fails it instead if {@code CI} is true. */
@@ -25,6 +29,18 @@ public final class Prerequisites {
         missing.add(program);
       }
     }
+    requireNoneMissing(missing);
+  }
+
+  /** As {@link #requireRoot}, for {@link #PYTHON} with grpcio and grpcio-tools. */
+  public static void requirePythonGrpc() throws IOException, InterruptedException {
+    boolean installed =
+        Files.isExecutable(Path.of(PYTHON))
+            && new ProcessBuilder(PYTHON, "-c", "import grpc, grpc_tools").start().waitFor() == 0;
+    requireNoneMissing(installed ? List.of() : List.of(PYTHON + " with grpcio and grpcio-tools"));
+  }
+
+  private static void requireNoneMissing(List<String> missing) {
     String message = "this test needs " + String.join(", ", missing);
     assertTrue(missing.isEmpty() || !"true".equals(System.getenv("CI")), message);
     if (!missing.isEmpty()) {
