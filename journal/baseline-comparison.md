@@ -1,5 +1,33 @@
 # Comparison with the tag `baseline`
 
+## Commit `73ca52a`
+
+`baseline` (`a58db24`) and `73ca52a` ran alternately, three times each, with the commands and the machine type of the
+[first comparison](#commit-a71b0e4), a new cluster for each run, and seeds 1 to 3. Every command exited with status 0.
+
+| Commit | Seed | Successful writes/s | Install p50, ms | Install p99, ms | Commit p99, ms | `OUTCOME_UNKNOWN` | `STALE_VIEW` | `NOT_FOUND` | `NO_CAPACITY` | `local up`, s | Preload, s | CPU time, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `baseline` | 1 | 2,639 | 301 | 8,725 | 8,487 | 136 | 18 | 912 | 0 | 33 | 81 | 4,363 |
+| `baseline` | 2 | 2,583 | 348 | 8,675 | 8,544 | 200 | 1,002 | 884 | 50 | 28 | 76 | 4,098 |
+| `baseline` | 3 | 2,693 | 111 | 1,750 | 1,517 | 0 | 0 | 190 | 45 | 25 | 67 | 3,819 |
+| `73ca52a` | 1 | 2,680 | 80 | 172 | 102 | 0 | 0 | 130 | 24 | 29 | 49 | 3,043 |
+| `73ca52a` | 2 | 2,681 | 46 | 82 | 46 | 0 | 0 | 120 | 25 | 24 | 40 | 2,774 |
+| `73ca52a` | 3 | 2,704 | 37 | 69 | 39 | 0 | 0 | 156 | 38 | 23 | 35 | 2,666 |
+
+The median install p99 fell from 8,675 to 82 ms, and the failures (`OUTCOME_UNKNOWN` and `STALE_VIEW`) from between 0 and
+1,202 of about 60,000 requests to none. The median CPU time of a whole run fell from 4,098 to 2,774 s.
+
+Limits of this comparison:
+
+- The offered load bounds the rates, the percentiles cover successful writes only, the 10 s timeout truncates the baseline's,
+  and the histories were not checked.
+- Host contention fell during the comparison, and both commits were fastest in their last run. The virtual CPUs waited 47, 27
+  and 0.4 s in total for the host in the baseline's runs, and 73, 1 and 0.6 s in those of `73ca52a`.
+- The comparisons below ran on other virtual machines, so differences from their figures do not establish a gain.
+- The baseline's preloads ended 0 to 6 reservations short of 200,000.
+- Immediately after each `local down`, the process table still listed 25 to 60 JVMs. The count did not accumulate across runs.
+  Their state (zombie or running) was not recorded.
+
 ## Commit `3881318`
 
 `baseline` (`a58db24`) and `3881318` ran alternately, three times each, with the commands and the machine type of the
