@@ -172,6 +172,17 @@ def check_age_truth(events):
             yield is_up == (change_count % 2 == 0), [direction, read]
 
 
+@register_check("P4 an age includes the pause of its switch")
+def check_paused_switch_ages(events):
+    reads = select_events(events, "topology")
+    for pause in select_events(events, "switch_pause"):
+        for read in reads:
+            if is_within(read, pause) and any(
+                    link["state"] == "UP" and pause["switch"] in (link["source"], link["target"])
+                    for link in read["reply"]["links"]):
+                yield read["reply"]["age_ms"] >= 1000 * (read["start"] - pause["start"]), [pause, read]
+
+
 @register_check("P4 a session never goes backwards")
 def check_sessions(events):
     seen_counts = collections.Counter()

@@ -3,8 +3,9 @@
 import socket
 import struct
 import threading
+import time
 
-from client import Recorder
+from client import Recorder, get_time
 
 (HELLO, ERROR, ECHO_REQUEST, FEATURES_REQUEST, FLOW_MOD, MULTIPART_REQUEST, BARRIER_REQUEST,
  ROLE_REQUEST, METER_MOD) = 0, 1, 2, 5, 14, 18, 20, 24, 29
@@ -28,6 +29,13 @@ class RecordingSwitch:
         self.roles = {}  # Connection -> (role, epoch).
         self.generation = None
         self.newest_epoch = 0
+        self.last_message_time = get_time()
+
+    def pause(self, seconds):
+        """Answers nothing for `seconds`, and records the interval since the last handled message."""
+        with self.lock:
+            time.sleep(seconds)
+            self.recorder.record_event("switch_pause", start=self.last_message_time, switch=f"{PREFIX}{self.dpid}")
 
     def restart(self):
         with self.lock:
@@ -65,6 +73,7 @@ class RecordingSwitch:
     def handle_message(self, connection, controller, kind, body):
         """Returns the body of the reply, an error (type, code), or None."""
         role, epoch = self.roles[connection]
+        self.last_message_time = get_time()
         if kind in (ECHO_REQUEST, BARRIER_REQUEST):
             return body
         if kind == FEATURES_REQUEST:
@@ -100,9 +109,12 @@ class RecordingSwitch:
 
 
 def start_switches(cluster, recorder, generator, workload_stopped, stopped):
-    """Adds linked pairs of recording switches, resizes their reservations, and restarts them."""
+    """Adds linked pairs of recording switches, resizes their reservations, and restarts them.
+
+    The last pair has no reservation. One of its switches pauses repeatedly while its link is read.
+    """
     client = Recorder(recorder.urls)
-    switches = [RecordingSwitch(dpid, recorder) for dpid in range(9000, 9006)]
+    switches = [RecordingSwitch(dpid, recorder) for dpid in range(9000, 9008)]
     ids = [f"{PREFIX}{switch.dpid}" for switch in switches]
     pairs = list(zip(ids[::2], ids[1::2]))
     event = client.send_request("load_inventory", client.urls[0], "PUT", "/v1/inventory", {
@@ -121,9 +133,19 @@ def start_switches(cluster, recorder, generator, workload_stopped, stopped):
                     **request, "source": source, "destination": destination, "max_delay_us": 1})
             recorder.read_owner(url, source)
             if generator.random() < 0.04:
-                generator.choice(switches).restart()
+                generator.choice(switches[:-2]).restart()
+
+    def pause_switch():
+        while not workload_stopped.wait(1):
+            switches[-1].pause(generator.uniform(0.2, 0.9))
+
+    def read_topology(partial):
+        while not workload_stopped.wait(0.04):
+            recorder.read_path("topology", generator.choice(client.urls), "/v1/topology",
+                               {"switch": ids[-1], "partial": partial})
 
     tasks = [(switch.serve_controller, (controller, stopped))
              for switch in switches for controller in cluster.controllers.values()]
-    for target, arguments in tasks + [(change_rules, pair) for pair in pairs]:
+    tasks += [(pause_switch, ()), (read_topology, (False,)), (read_topology, (True,))]
+    for target, arguments in tasks + [(change_rules, pair) for pair in pairs[:-1]]:
         threading.Thread(target=target, args=arguments, daemon=True).start()

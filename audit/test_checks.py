@@ -51,6 +51,8 @@ def create_history():
         "load": create_view("load", transmitted_bytes=5),
         "later_load": create_view("load", transmitted_bytes=6),
         "up": change,
+        "switch_pause": {"op": "switch_pause", "switch": "b", "start": 25.95, "end": 26.9},
+        "paused_view": create_view("topology", state="UP"),
         "slow_get": {"op": "get", "id": "r", "reply": RESERVATION, "end": 99},
         "quorums": {"op": "quorums", "controller_count": 5, "reply": {
             "quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]}},
@@ -85,6 +87,7 @@ CORRUPTIONS = [
     (checks.check_fencing, "command.epoch", None),
     (checks.check_age_labels, "view.reply.age_ms", 501),
     (checks.check_age_truth, "view.reply.links.0.state", "UP"),
+    (checks.check_paused_switch_ages, "paused_view.reply.age_ms", 49),
     (checks.check_sessions, "later_view.reply.links.0.state", "UP"),
     (checks.check_sessions, "later_load.reply.links.0.transmitted_bytes", 4),
     (checks.check_minority, "isolated.outcome", "OK"),
