@@ -202,10 +202,13 @@ class Probes:
         expected = ["INSTALLED", network.find_minimum_delay(
             [link for key, link in self.directions.items() if key != network.get_direction(self.link)],
             self.link["source"], self.link["target"])]
-        put_delay(7)
-        self.call_reservation("reserve", "detour", self.create_request(max_delay_us=expected[1]))
-        put_delay(200000)
-        self.expect_current_delay("detour", 200000)
-        wait_until(lambda: get_path() == expected, 10)
-        self.expect_equal("a path over its delay bound moves to the best detour", get_path(), expected)
+        # Only the best detour meets the first bound, and every detour meets the second.
+        for max_delay_us in (expected[1], 100000):
+            put_delay(7)
+            self.call_reservation("reserve", "detour", self.create_request(max_delay_us=max_delay_us))
+            put_delay(200000)
+            self.expect_current_delay("detour", 200000)
+            wait_until(lambda: get_path() == expected, 10)
+            self.expect_equal("a path over its delay bound moves to the best detour", get_path(), expected)
+            self.call_reservation("release", "detour")
         put_delay(self.link["delay_us"])
