@@ -203,3 +203,66 @@ endpoint's reservations were released, the bookings equaled the paths, and all c
 - Overload, the repair of a rule that another writer changed, and the meters of other writers.
 - Topology watches, backup and restore, full disks, clock rates, real switches, and more than 8 controllers.
 - On separate machines: membership changes, slow or corrupt disks, and clock steps.
+
+## Repetition on 73ca52a
+
+No run showed a defect of the product. The upgrade from 0.1.0 left no meter this time.
+
+| New since 3881318 | Coverage |
+|---|---|
+| Waiting topology reads, tighter ages | **None before:** no fault delayed a switch whose owner was alive. A recording switch now pauses for 0.2 to 0.9 s, and each age must include the time since its last message. In run 9505 the smallest margin was 4.2 ms. Of 92 reads that waited for the end of a pause of over 500 ms, 74 succeeded and 18 got `STALE_VIEW`; controllers were failing too |
+| Ownership at (N - 1, 2) | Random pins include it. On separate machines, 942 of 1,476 samples showed (6, 2), pinned or adaptive, while drains moved owners |
+| Negative incarnations, meter migration | Every restart uses the former. Only the upgrade below checks the meters |
+
+- **Separate machines, seeds 9501 and 9505.** 7 controllers with TLS on 2-core machines in 3 sites (round trips of 24, 44 and 66 ms,
+  jitter, 0.2% loss on one pair) and 30 emulated switches, for 305 and 280 s, with quorum changes, drains and link failures throughout.
+  The faults were those of run 9301, a one-way partition in which 2 controllers hear nobody else, and a pause of all 7.
+- **A second cluster during run 9501, seed 9504,** had 300 switches and `bench` at 600 requests/s with 50 port events/s. The machines
+  were at 90% CPU. `check` found no violation in 174,283 calls and 466,759 packet traces; P5 had 3,315 writes of evidence. The
+  longest gap in writes was 19.7 s.
+- **One machine, seeds 9502 (5 controllers) and 9503 (7),** before the audit was extended. Seed 1, that of `AuditTest`, passed afterwards.
+- **Rolling upgrade from c706fd0, seed 9506.** 3 controllers with TLS, 900 switches, and the `bench` of 0.1.0 at 3,000 requests/s with
+  200 port events/s for 80 s. No violation in 232,527 calls and 17,592 view replies, no orphan rule or meter, and 7,307 equal reservations
+  on all 3. The shared cores were overloaded before the first drain, and 10,054 writes ended as `OUTCOME_UNKNOWN`; that stopped after
+  about 30 s. An earlier attempt was stopped because `bench` lacked an argument and sent nothing.
+
+| Evidence count | 9501 | 9505 | 9502 | 9503 |
+|---|---:|---:|---:|---:|
+| P1 acknowledged reservations survive | 446,802 | 343,810 | 225,870 | 399,733 |
+| P1 a write waits for the syncs | none | none | 11 | 20 |
+| P2 linearizable | 37,664 | 44,886 | 26,556 | 36,827 |
+| P2 capacity | 257,234 | 488,559 | 92,086 | 134,138 |
+| P3 one owner per epoch | 6,248 | 10,079 | 6,442 | 7,232 |
+| P3 fencing | none | 2,036 | 1,758 | 1,796 |
+| P4 age label | 5,313 | 11,255 | 6,688 | 6,499 |
+| P4 link states match the age | 12,087 | 12,342 | 4,638 | 4,545 |
+| P4 an age includes a switch's pause | none | 1,071 | none | none |
+| P4 sessions | 28,230 | 29,000 | 11,262 | 10,573 |
+| P5 minority writes | 1,120 | 1,386 | 770 | 774 |
+| P5 minority owners | 459 | 480 | 302 | 280 |
+| P6 catch-up | 40,450 | 55,104 | 10,973 | 26,025 |
+| Probes and final state | 17 | 17 | 625 | 645 |
+| **Reported violations, of all checks** | **10** | 0 | 0 | 0 |
+
+**Both causes in run 9501 were errors of the setup.**
+
+- 9 owner reads succeeded within 480 ms of the 3/2/2 partition, which a lease of 590 ms allows. The fault record named all 7
+  controllers as one minority, so the check had no other side to compare with. All 7 had shown each of these owners before the partition,
+  and none showed a higher epoch before it healed. With one record per side, the same history passes that check, which is unchanged.
+- The client that adds the recording switches lacked the cluster's authority, so they never entered the inventory. Run 9505, on the same
+  cluster and with the same faults, supplies the missing evidence.
+
+Run 9503 printed its report and then hung on a lock in grpcio. `audit/run` now exits without the interpreter's shutdown.
+
+### Review of `RemovalTest` in a5d84c4
+
+The old expectation was wrong: searches skip stale links, so the detour was a valid result. The new test admits only one path, however,
+and **no other test was found in which a restoration must choose the shortest of several.** `PathFinderPropertyTest` covers only the search, the
+scripted scenarios have one detour or fill all of them, and the bound of `raise_delay_with_detour` admitted only the best one.
+That probe now also runs with a loose bound, and passes. With it, the change is acceptable.
+
+### Gaps
+
+- Those of the previous audit remain.
+- The races that 47906e6 and 73ca52a fix are not provoked. The second, in load reads, has no regression test.
+- The meters that can still leak after an upgrade ([meter-ids.md](meter-ids.md)), and faults during an upgrade.
