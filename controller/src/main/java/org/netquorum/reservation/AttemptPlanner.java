@@ -22,7 +22,7 @@ import org.netquorum.routing.PathResult;
 
 /** Builds the next attempt of a write from the local state, with a path search if it needs one. */
 final class AttemptPlanner {
-  private static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
+  static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
   private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
   private static final long PATH_LIMIT_RETRY_NANOS = 100_000_000L;
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.PathResult;
 
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
@@ -58,6 +60,9 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
    */
   private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
 
+  /** Used by one batch at a time. */
+  private final StaleViewGrace staleViewGrace;
+
   private long contentionExpiryNanos;
   private boolean isPlanning;
 
@@ -79,6 +84,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     scanner = createScanner.apply(this);
     window = new RestorationWindow(scheduler, scanner::getLiveControllerCount);
     state.addListener(scanner);
+    staleViewGrace = new StaleViewGrace(scheduler.getNanos());
     contentionExpiryNanos = scheduler.getNanos();
     scheduler.repeat(
         EXPIRY_PERIOD_NANOS,
@@ -144,8 +150,13 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     searchPool.execute(() -> {
       long startNanos = scheduler.getNanos();
       List<List<Route>> candidates = new ArrayList<>();
+      BitSet deferred = new BitSet();
       do {
-        candidates.add(planRecord(bookings, records.get(candidates.size()), controllerCount));
+        ReservationRecord record = records.get(candidates.size());
+        List<Route> routes = planRecord(bookings, record, controllerCount);
+        deferred.set(
+            candidates.size(), routes.isEmpty() && !isRetry && awaitsFreshView(bookings, record));
+        candidates.add(routes);
       } while (candidates.size() < records.size()
           && scheduler.getNanos() - startNanos < BATCH_NANOS);
       long searchNanos = scheduler.getNanos() - startNanos;
@@ -157,7 +168,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
         records
             .subList(candidates.size(), records.size())
             .forEach(record -> queue.addAndMoveToFirst(record.slot()));
-        proposeBatch(bookings.getInventory().getRevision(), records, candidates);
+        proposeBatch(bookings.getInventory().getRevision(), records, candidates, deferred);
         finishBatch();
       });
     });
@@ -186,16 +197,29 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     return candidates;
   }
 
-  /** Proposes the first records, one for each element of {@code candidates}. */
+  private boolean awaitsFreshView(LinkBookings bookings, ReservationRecord record) {
+    PathResult result =
+        planner.findBestPath(bookings, record.demand(), record.bandwidthMbps(), record.paths());
+    return result instanceof PathResult.StaleView
+        && staleViewGrace.recordStaleSearch(scheduler.getNanos());
+  }
+
+  /**
+   * Proposes the first records, one for each element of {@code candidates}. Those at the {@code
+   * deferred} positions are left to the next scan.
+   */
   private void proposeBatch(
-      long inventoryRevision, List<ReservationRecord> records, List<List<Route>> candidates) {
+      long inventoryRevision,
+      List<ReservationRecord> records,
+      List<List<Route>> candidates,
+      BitSet deferred) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     LongArrayList keys = new LongArrayList();
     for (int position = 0; position < candidates.size(); position++) {
       ReservationRecord record = records.get(position);
       if (candidates.get(position).isEmpty()) {
         counters.increment(Counter.RESTORE_NO_PATH);
-        if (!scanner.isBroken(record)) {
+        if (deferred.get(position) || !scanner.isBroken(record)) {
           continue;
         }
       }

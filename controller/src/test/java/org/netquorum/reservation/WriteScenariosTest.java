@@ -317,6 +317,26 @@ class WriteScenariosTest {
   }
 
   @Test
+  void restorationWaitsForABrieflyStaleDetourButNotForEver() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.advanceMillis(200);
+    cluster.setLinkState(1, LinkState.STALE);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(1000);
+    assertEquals(ReservationRecord.Phase.ACTIVE, cluster.getState().findRecord("r").phase());
+    cluster.setLinkState(1, LinkState.UP);
+    cluster.advanceMillis(2000);
+    assertEquals(100, cluster.getBookedMbps(1));
+
+    cluster.setLinkState(0, LinkState.STALE);
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(1000);
+    assertEquals(100, cluster.getBookedMbps(2));
+    cluster.advanceMillis(1000);
+    assertEquals(ReservationRecord.Phase.DOWN, cluster.getState().findRecord("r").phase());
+  }
+
+  @Test
   void secondFailureDuringARerouteEndsAsDown() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     cluster.confirmsIngress = false;
