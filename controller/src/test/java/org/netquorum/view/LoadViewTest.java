@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ViewRequest;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.SwitchObserver;
 import org.netquorum.view.wire.ViewMessage;
 
 class LoadViewTest {
@@ -71,6 +73,45 @@ class LoadViewTest {
   }
 
   @Test
+  void sessionStaysMonotonicIfAnOwnerWithAnOlderSampleTakesOverBeforeARetry() {
+    cluster.setQuorumEverywhere(StateClass.LOAD, 3, 1);
+    network.runMillis(200);
+    // Controller 2 misses all load updates, so its first attempt finds no sample.
+    network.interceptor =
+        (_, receiver, bytes) ->
+            receiver.member.id() == 2
+                ? ViewMessage.parseFrom(bytes).toBuilder().clearLoadUpdate().build().toByteArray()
+                : bytes;
+    // s1 moves from controller 1 to 3, whose report arrives during that attempt.
+    cluster.silenceSwitch(1);
+    network.getNode(3).extraDelayNanos = 150 * SimulatedNetwork.MILLISECOND;
+    getObserver(1).onDemoted(1);
+    getObserver(3).onPortsRead(1, 2, new int[] {1, 2}, network.getNode(3).getNanos());
+    network.runMillis(20);
+    ViewRequest.Builder request = createRequest().setSwitch("s1").setPort(1);
+    var newOwnerRead = cluster.getView(3).readLoad(request.build());
+    var oldOwnerRead = cluster.getView(1).readLoad(request.build());
+    network.runMillis(1);
+    reportTransmittedBytes(3, 100);
+    reportTransmittedBytes(1, 100);
+    network.runMillis(20);
+    reportTransmittedBytes(3, 200);
+    network.runMillis(1);
+    reportTransmittedBytes(1, 300);
+    LoadView older = ViewReplies.toLoadView(cluster.awaitResult(newOwnerRead));
+    LoadView first = ViewReplies.toLoadView(cluster.awaitResult(oldOwnerRead));
+    assertEquals(200, older.getLinks(0).getTransmittedBytes());
+    assertEquals(300, first.getLinks(0).getTransmittedBytes());
+
+    network.getNode(3).extraDelayNanos = 0;
+    // s1 answers again once the first attempt has ended.
+    network.scheduleEvent(400 * SimulatedNetwork.MILLISECOND, () -> cluster.assignOwner(1, 3));
+    LoadView second = cluster.readLoad(2, request.setSessionToken(first.getSessionToken()));
+    long bytes = second.getLinks(0).getTransmittedBytes();
+    assertTrue(bytes >= 300, "transmitted_bytes decreased from 300 to " + bytes);
+  }
+
+  @Test
   void quorumSizesSelectTheReplicasThatAreWrittenAndConsulted() {
     Set<Integer> writtenIds = new TreeSet<>();
     Set<Integer> consultedIds = new TreeSet<>();
@@ -114,5 +155,16 @@ class LoadViewTest {
     large.network.runMillis(100);
     assertRefused(Reason.INVALID_ARGUMENT, () -> large.readLoad(1, createRequest()));
     assertEquals(0, large.statisticsRequestCount);
+  }
+
+  private SwitchObserver getObserver(int controllerId) {
+    return cluster.getView(controllerId).getObserver();
+  }
+
+  /** Delivers statistics of s1 with {@code bytes} on both ports to {@code controllerId}. */
+  private void reportTransmittedBytes(int controllerId, long bytes) {
+    long requestNanos = network.getNode(controllerId).getNanos();
+    getObserver(controllerId)
+        .onPortStatistics(1, requestNanos, new int[] {1, 2}, new long[] {bytes, bytes});
   }
 }
