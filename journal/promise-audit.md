@@ -266,3 +266,49 @@ That probe now also runs with a loose bound, and passes. With it, the change is 
 - Those of the previous audit remain.
 - The races that 47906e6 and 73ca52a fix are not provoked. The second, in load reads, has no regression test.
 - The meters that can still leak after an upgrade ([meter-ids.md](meter-ids.md)), and faults during an upgrade.
+
+## Repetition on f3f3d32
+
+No run violated P1 to P6, and none was repeated. The review found that f3f3d32 is incomplete.
+
+- **Separate machines, seed 9601.** The layout of run 9505, on a ring of 30 switches with chords, for 330 s at about 200 calls/s.
+  The faults were 6 partitions (two one-way, one 3/2/2), 4 pauses (one of all 7) and 6 power losses (two of all 7; three followed by
+  old or empty disks), with quorum changes, drains and link failures throughout.
+- **One machine, seed 9602.** A complete `audit/run` with 5 controllers.
+- **Simulator.** `SimulationMain` passed 5,000 seeds from 96,000,000, with 2,914,275 operations. `ReservationWorkload`, which has
+  stale links, passed 3,000 seeds from 96,100,000, with 519,100 acknowledgments.
+
+| Evidence count | 9601 | 9602 |
+|---|---:|---:|
+| P1 acknowledged reservations survive | 775,281 | 195,085 |
+| P1 a write waits for the syncs | none | 14 |
+| P2 linearizable; capacity | 54,858; 474,532 | 23,321; 89,524 |
+| P3 one owner per epoch; fencing | 14,100; 2,776 | 6,072; 1,691 |
+| P4 age label; link states | 14,595; 10,782 | 9,269; 3,485 |
+| P4 a switch's pause; sessions | 1,283; 19,266 | 811; 9,307 |
+| P5 minority writes; owners | 1,471; 544 | 630; 253 |
+| P6 catch-up | 29,396 | 15,376 |
+| Probes and final state | 17 | 640 |
+
+### Review of f3f3d32
+
+It only withholds a proposal, so it cannot break P1 to P6. In two cases, a briefly stale view still causes `DOWN`, as it did before:
+
+- **`StaleViewGrace` has one timer per controller,** which restarts only after 1.5 s without a stale search. A second failure gets
+  what is left, even if the view was fresh in between. To reproduce it, change the 2,000 ms in
+  `restorationWaitsForABrieflyStaleDetourButNotForEver` to 700: the reservation is `DOWN` within 100 ms of the second failure.
+- **`awaitsFreshView` searches again, and defers only on `StaleView`.** If the view becomes fresh between the two searches, the
+  result is `Found`, and `DOWN` is proposed although a path exists. This was read, not reproduced.
+
+### The violations of run 9501
+
+The explanation holds. With the same wrong fault record, the history of run 9601 shows 14 such violations, all within 504 ms of the
+partition; with one record per side it shows none. The tenth matches `start_switches`, whose client has no authority or token.
+The history of run 9501 itself was not available.
+
+### Gaps
+
+- Those of the previous audits remain, except that `LoadViewTest` now provokes the race of 73ca52a. Without that fix, a session's
+  `transmitted_bytes` decreases from 300 to 200.
+- `bench` with `check`, and the rolling upgrade, were not repeated.
+- The audit does not check when a reservation may become `DOWN`.
