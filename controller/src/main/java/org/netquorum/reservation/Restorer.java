@@ -61,7 +61,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
 
   /** Used by one batch at a time. */
-  private final StaleViewGrace staleViewGrace;
+  private final StaleViewGrace staleViewGrace = new StaleViewGrace();
 
   private long contentionExpiryNanos;
   private boolean isPlanning;
@@ -84,7 +84,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     scanner = createScanner.apply(this);
     window = new RestorationWindow(scheduler, scanner::getLiveControllerCount);
     state.addListener(scanner);
-    staleViewGrace = new StaleViewGrace(scheduler.getNanos());
+
     contentionExpiryNanos = scheduler.getNanos();
     scheduler.repeat(
         EXPIRY_PERIOD_NANOS,
@@ -200,8 +200,9 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   private boolean awaitsFreshView(LinkBookings bookings, ReservationRecord record) {
     PathResult result =
         planner.findBestPath(bookings, record.demand(), record.bandwidthMbps(), record.paths());
-    return result instanceof PathResult.StaleView
-        && staleViewGrace.recordStaleSearch(scheduler.getNanos());
+    // A path is found if the view has become fresh since the first search.
+    return (result instanceof PathResult.StaleView || result instanceof PathResult.Found)
+        && staleViewGrace.recordStaleSearch(record, scheduler.getNanos());
   }
 
   /**

@@ -325,7 +325,7 @@ class WriteScenariosTest {
     cluster.advanceMillis(1000);
     assertEquals(ReservationRecord.Phase.ACTIVE, cluster.getState().findRecord("r").phase());
     cluster.setLinkState(1, LinkState.UP);
-    cluster.advanceMillis(2000);
+    cluster.advanceMillis(700);
     assertEquals(100, cluster.getBookedMbps(1));
 
     cluster.setLinkState(0, LinkState.STALE);
