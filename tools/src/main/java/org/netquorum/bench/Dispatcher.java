@@ -22,8 +22,8 @@ import org.netquorum.bench.RequestSender.Result;
  * requests in flight is reached. That time counts toward its latency. Runs on one thread.
  */
 final class Dispatcher {
-  /** Requests that become due within one tick share a flush. */
-  private static final long TICK_NANOS = 500_000;
+  /** Requests that become due within one tick of the previous start share a flush. */
+  private static final long TICK_MICROS = 500;
 
   private static final int PRELOAD_WINDOW = 1024;
   private static final long PRELOAD_STALL_MICROS = 60_000_000;
@@ -87,10 +87,15 @@ final class Dispatcher {
 
   /** Runs the timed operations, and returns when all have ended. */
   void runTimed(long originMicros) {
+    long wakeMicros = 0;
     for (Operation operation; (operation = workload.pollTimed()) != null; ) {
       long dueMicros = originMicros + operation.atMicros();
       processCompletions();
-      while (MicrosClock.getMicros() < dueMicros || (isAtLimit() && !isExpired(dueMicros))) {
+      if (MicrosClock.getMicros() < dueMicros) {
+        wakeMicros = Math.max(dueMicros, wakeMicros + TICK_MICROS);
+        waitUntil(wakeMicros);
+      }
+      while (isAtLimit() && !isExpired(dueMicros)) {
         waitOneTick();
       }
       if (isExpired(dueMicros)) {
@@ -147,8 +152,14 @@ final class Dispatcher {
   }
 
   private void waitOneTick() {
-    LockSupport.parkNanos(TICK_NANOS);
-    processCompletions();
+    waitUntil(MicrosClock.getMicros() + TICK_MICROS);
+  }
+
+  private void waitUntil(long wakeMicros) {
+    for (long remainingMicros; (remainingMicros = wakeMicros - MicrosClock.getMicros()) > 0; ) {
+      LockSupport.parkNanos(1000 * Math.min(remainingMicros, TICK_MICROS));
+      processCompletions();
+    }
   }
 
   private void processCompletions() {
