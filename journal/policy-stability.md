@@ -68,3 +68,46 @@ Profiles of 15 s of the leader's log thread, with 24 controllers:
 
 The last figure is 0.4% of the elapsed time, and does not grow with the request rate. It was not measured with 48 controllers. A separate thread was not built: collecting
 the measurements and parsing the reports, two thirds of the cost, would stay on the log thread.
+
+## 48 controllers on separate machines
+
+Commit ca11099 ran the benchmark once at the reference size and 8,000 requests/s.
+60 of its 69 conditions passed. The table has the mean of the p50s over all requests, in ms:
+
+| Phase | Policy | Majority | Read-optimized | The policy's `reservation` (W, R), and its settling time |
+|---|---|---|---|---|
+| Read-heavy | 12.0 | 44.0 | 13.3 | (47, 2), 2.0 s |
+| Write-heavy | 112 | 122 | 149 | (25, 24), 1.9 s |
+| Storm | 114 | 131 | 253 | Unchanged |
+| Region lost | 34 | 53 | 1,317; no write succeeds | (38, 11), 1.3 s |
+| Recovery | 11.4 | 43.2 | 13.4 | (47, 2), 1.0 s |
+
+| Condition | Target | Measured | Met |
+|---|---|---|---|
+| Linearizable reads against majorities | 10x | 6.0x: 6.6 against 39.7 ms | No |
+| The same with each client on a controller's machine, in a separate run | | 9.6x: 3.6 against 34.4 ms. Reservations alone: 10.0x | |
+| Latency against the better pinned setting | 1.1x | At most 0.98x for `reservation`, `topology` and `load`. `ownership` reads: 1.20 to 1.35x in four phases | Partly |
+| Settling | 3 s | At most 2.0 s, except 4.2 s for `topology` and `load` after the loss of the region | Partly |
+| Oscillation | None | None, except for those two: the worst controller's `topology` went from (3, 1) to (1, 2) and back, and its `load` from (2, 1) to (1, 1) and back | Partly |
+| Write gap after a kill at the largest W, 47 | 1 s | 573 ms, including a kill of the leader (commit d5bdc65) | Yes |
+
+- A read takes two round trips inside a region, which leaves little of the 6.6 ms. A client beside a controller saves one of them.
+- `ownership` uses (43, 6) and not (45, 4), so that five owners can fail without a resize. Its reads wait for the whole region.
+- The weak classes react when the view is late, as it was for a few seconds after the region was lost.
+- No request failed with the policy or with majorities. With the read-optimized pins, 14,800 did.
+
+## 48 controllers on one machine
+
+`ownership` now has the same cost per peer as `reservation`, and so gets (47, 2). That gives up the slack described above. The failover of five paused owners on one
+machine took 2.5 s, against 2.7 s on an earlier build; it was not measured on separate machines. The rule for the weak classes is unchanged, so their reversal above
+can recur if the view is really late. `local up --wan` now applies the 1 ms inside a region, without which the speed-up would be overstated. All runs had 6,000 switches.
+
+| Run | Conditions passed | Read p50: policy, majority, ms | Speed-up |
+|---|---|---|---|
+| 2,000 requests/s, no warm-up run, a build beside its start | 69 | 3.6, 46.8 | 12.9x |
+| Only the reads, 6 s each, on those processes | | 2.5, 28.4 | 11.4x |
+| 1,000 requests/s after a warm-up run (73ca52a) | 68 | 3.1, 29.4 | 9.6x |
+| The same, and `bench` wakes when a request is due (41b86c9) | 69 | 2.8, 29.3 | 10.6x |
+
+I discarded the first run: its majority reads were 18 ms slower than on a quiet machine, which flattered the policy. The last gain is in the load generator, not the product.
+It slept in ticks of 0.5 ms, and that delay counts as latency; its p50 fell from 0.3 to 0.1 ms.

@@ -85,3 +85,14 @@ In one thread at the reference size, with the busiest switch failed:
 
 A tree costs as much as 100 to 300 searches, and would serve 1.3 reservations, or 3 if shares were divided by source. A controller's whole share takes 8 to 39 ms
 of searching. Trees were not built into the product.
+
+## `DOWN` on the way
+
+With 8 controllers at 20,000 writes/s on one saturated machine, `status` showed 8,000 to 10,800 of the 20,000 to 29,000 affected reservations as `DOWN` for some seconds.
+The 3 to 142 that stayed `DOWN` are about as many as `bench` counts as unrestored, which explains that count.
+
+I guessed a stale view. A temporary log line on a mesh of 6,000 switches at 1,000 requests/s showed otherwise: 1,722 of 1,739 first failures lacked capacity, and none
+met a stale link. That run was not saturated, and I did not repeat it at the full size, so the cause there is open. Bookings of paths that are not yet retired are the other candidate.
+
+The stale case was a defect anyway, since a `DOWN` reservation loses its bookings. It now waits up to 1.5 s. The first version had one timer per controller,
+so a second failure inherited the time that the first had used; each record has its own now. The effect on the time to restore is not measured.
