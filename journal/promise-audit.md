@@ -312,3 +312,40 @@ The history of run 9501 itself was not available.
   `transmitted_bytes` decreases from 300 to 200.
 - `bench` with `check`, and the rolling upgrade, were not repeated.
 - The audit does not check when a reservation may become `DOWN`.
+
+## Repetition on 41b86c9
+
+No run violated P1 to P6, and none was repeated. The review found one case that 5ea6201 does not cover.
+
+- **Separate machines, seed 9701.** 7 controllers with TLS and 30 switches, for 265 s at about 300 calls/s. The faults were
+  6 partitions (two one-way, one 3/2/2; one record per minority side), 3 pauses (one of all 7) and 4 power losses (two of all 7;
+  three followed by old or empty disks), with quorum changes, drains and link failures throughout.
+- **One machine, seed 9702.** A complete `audit/run` with 5 controllers.
+
+| Evidence count | 9701 | 9702 |
+|---|---:|---:|
+| P1 acknowledged reservations survive | 1,033,847 | 327,116 |
+| P1 a write waits for the syncs | none | 15 |
+| P2 linearizable; capacity | 66,310; 559,415 | 34,015; 118,113 |
+| P3 one owner per epoch; fencing | 13,138; 3,026 | 8,495; 2,417 |
+| P4 age label; link states | 15,569; 14,934 | 13,023; 7,175 |
+| P4 a switch's pause; sessions | 1,533; 35,399 | 1,252; 15,062 |
+| P5 minority writes; owners | 1,537; 499 | 789; 315 |
+| P6 catch-up | 68,346 | 15,612 |
+| Probes and final state | 17 | 637 |
+
+### Review of 5ea6201 and 41b86c9
+
+These findings were read, not reproduced. Neither commit can break P1 to P6, and 5ea6201 addresses both cases of the previous review.
+
+- **`StaleViewGrace` keeps an entry for 60 s, even after its wait has ended.** If the failed link recovers during the wait, the record keeps
+  its revision and thus its key. A second failure 1.5 to 60 s later, again with a stale detour, causes `DOWN` without a wait.
+  f3f3d32 did wait in that case. The entry should end once the record is no longer broken.
+- `awaitsFreshView` also gets `Found` for a record that has `MAX_PATHS` paths, so its `DOWN` is now deferred by about 1.5 s with a fresh view.
+  The commit adds no test for `Found`.
+- `Dispatcher` starts no request early, and schedules its wake-up at most 500 µs after the due time. It removes delay from the benchmark
+  itself, so a comparison of latencies needs the same `bench` on both sides.
+
+### Gaps
+
+Those of the previous audit remain. The simulator runs were not repeated.
