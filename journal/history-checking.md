@@ -86,3 +86,16 @@ so the optimizing compiler never repays its cost, while the peers' clients stay 
 The machine was shared and heavily loaded, and the first run of the second row had timeouts. The comparison now starts
 `bench` with that option. The launcher's default stays, since long runs at high rates do repay the compiler. The effect on
 the comparison's result was not measured.
+
+## Latency on healthy links
+
+**Problem.** The storm target compares requests on healthy links with calm ones, and `bench` reported only all requests.
+
+| Option | Result |
+|---|---|
+| Exclude a write only while a link of its path is down or flapping | The calm phase would keep the long paths that the storm phase loses, which flatters the ratio |
+| Classify from the history afterwards | Needs `--history`, whose probes change the load |
+| **One set of links for the whole run** | Chosen. A bit test per hop. The element of a `busiest-` failure is unknown in advance, so earlier writes are retained and classified at the end |
+
+A storm named links by their inventory index, and the emulators read that as an index into the topology file. They differ after
+`topology remove-link`, so `FlappingLinks` now converts them.

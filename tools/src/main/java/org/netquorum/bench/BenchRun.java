@@ -37,6 +37,7 @@ public final class BenchRun {
   private final WorkloadOptions workloadOptions;
   private final ClusterClients clients;
   private final EmulatorClient emulators;
+  private final Path topologyFile;
   private final HistoryFile history;
   private final Consumer<String> progress;
   private final NetworkIndex network;
@@ -52,12 +53,14 @@ public final class BenchRun {
       WorkloadOptions workloadOptions,
       ClusterClients clients,
       EmulatorClient emulators,
+      Path topologyFile,
       HistoryFile history,
       Consumer<String> progress) {
     this.options = options;
     this.workloadOptions = workloadOptions;
     this.clients = clients;
     this.emulators = emulators;
+    this.topologyFile = topologyFile;
     this.history = history;
     this.progress = progress;
     network = new NetworkIndex(clients.getBulkClient(workloadOptions.regions).getInventory());
@@ -85,7 +88,15 @@ public final class BenchRun {
                 cluster, timeout, options.threadCount, options.controllersPerRegion);
         EmulatorClient emulators = EmulatorClient.connect(cluster);
         HistoryFile history = HistoryFile.create(options.historyFile)) {
-      BenchRun run = new BenchRun(options, workloadOptions, clients, emulators, history, progress);
+      BenchRun run =
+          new BenchRun(
+              options,
+              workloadOptions,
+              clients,
+              emulators,
+              Path.of(cluster.topologyFile()),
+              history,
+              progress);
       List<String> existingIds = run.recordInitialState();
       if (options.traceFile != null) {
         try (TraceFile trace = TraceFile.open(options.traceFile, run.network)) {
@@ -143,12 +154,20 @@ public final class BenchRun {
     NetworkEvents networkEvents = new NetworkEvents(network, emulators, reservations, restorations);
     List<NetworkEvents.ScheduledFailure> failures =
         options.failures.stream().map(networkEvents::parseFailure).toList();
+    FlappingLinks flappingLinks =
+        new FlappingLinks(network, options.flappingLinkCount, workloadOptions.seed);
+    List<Integer> stormIndexes =
+        hasStorm(workload) ? flappingLinks.readFileIndexes(topologyFile) : List.of();
+    HealthyWrites healthyWrites = new HealthyWrites(network, measurements);
+    excludeFlappingLinks(workload, flappingLinks, healthyWrites);
+    workload.getFailures().forEach(healthyWrites::excludeElement);
     SwitchRecorder recorder = new SwitchRecorder(network, emulators, history, reservations);
     Prober prober =
         new Prober(clients, network, sender, reservations, measurements, runPrefix + "probe-");
     QuorumRecorder quorums = new QuorumRecorder(clients, measurements);
     Dispatcher dispatcher =
-        new Dispatcher(workload, sender, networkEvents::applyOperation, measurements, options);
+        new Dispatcher(
+            workload, sender, networkEvents::applyOperation, measurements, healthyWrites, options);
     FinalAudit audit =
         new FinalAudit(clients.getBulkClient(workloadOptions.regions), network, emulators, history);
     Map<String, Object> extras = new LinkedHashMap<>();
@@ -191,10 +210,11 @@ public final class BenchRun {
             originMicros + step.atMicros(),
             () -> injectFault(faults, nextSteps.next(), injector, prober));
       }
-      scheduleNetworkEvents(workload, failures, networkEvents, faultThread);
+      scheduleStorms(workload, stormIndexes, faultThread);
+      scheduleFailures(failures, networkEvents, healthyWrites, faultThread);
 
       if (options.watchEvents) {
-        int direction = networkEvents.selectCalmDirection(workloadOptions.seed);
+        int direction = flappingLinks.getCalmDirection();
         try (VisibilityProbe probe =
                 new VisibilityProbe(
                     clients,
@@ -243,6 +263,7 @@ public final class BenchRun {
         emulators.setRuleLimit(0);
       }
     }
+    healthyWrites.finish();
     Map<String, Object> report = measurements.toReport();
     report.put("origin_epoch_ms", originMicros / 1000);
     report.put("events", events);
@@ -250,27 +271,56 @@ public final class BenchRun {
     return report;
   }
 
-  private void scheduleNetworkEvents(
-      Workload workload,
-      List<NetworkEvents.ScheduledFailure> failures,
-      NetworkEvents networkEvents,
-      EventScheduler scheduler) {
+  private static boolean hasStorm(Workload workload) {
+    return workload.getPhases().stream().anyMatch(phase -> phase.flapsPerSecond() > 0);
+  }
+
+  private void excludeFlappingLinks(
+      Workload workload, FlappingLinks flappingLinks, HealthyWrites healthyWrites) {
+    // Without a storm, --flap-links names the links that another bench process flaps.
+    if (hasStorm(workload) || options.flappingLinkCount > 0) {
+      flappingLinks.getLinks().forEach(healthyWrites::excludeLink);
+    }
+    if (options.watchEvents) {
+      healthyWrites.excludeLink(flappingLinks.getCalmDirection() / 2);
+    }
+  }
+
+  private void scheduleStorms(
+      Workload workload, List<Integer> linkIndexes, EventScheduler scheduler) {
     long phaseStartMicros = originMicros;
     for (Phase phase : workload.getPhases()) {
       if (phase.flapsPerSecond() > 0) {
         scheduler.scheduleAt(
             phaseStartMicros,
-            () -> networkEvents.startFlaps(phase, options.flappingLinkCount, workloadOptions.seed));
+            () ->
+                emulators.startFlapStorm(
+                    linkIndexes, phase.flapsPerSecond(), phase.getDurationMicros() / 1000));
       }
       phaseStartMicros += phase.getDurationMicros();
     }
+  }
+
+  private void scheduleFailures(
+      List<NetworkEvents.ScheduledFailure> failures,
+      NetworkEvents networkEvents,
+      HealthyWrites healthyWrites,
+      EventScheduler scheduler) {
     for (NetworkEvents.ScheduledFailure failure : failures) {
+      if (failure.isSelectedAtRunTime()) {
+        healthyWrites.expectSelection();
+      } else {
+        healthyWrites.excludeElement(networkEvents.selectElement(failure.element()));
+      }
       CompletableFuture<Operation> selected = new CompletableFuture<>();
       scheduler.scheduleAt(
           originMicros + failure.atMicros(),
           () -> {
             selected.complete(networkEvents.selectElement(failure.element()));
             setElementUp(networkEvents, selected.join(), false);
+            if (failure.isSelectedAtRunTime()) {
+              healthyWrites.completeSelection(selected.join());
+            }
           });
       if (failure.untilMicros() >= 0) {
         scheduler.scheduleAt(

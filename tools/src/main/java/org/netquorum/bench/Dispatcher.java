@@ -36,6 +36,7 @@ final class Dispatcher {
   private final RequestSender sender;
   private final Consumer<Operation> networkEvents;
   private final Measurements measurements;
+  private final HealthyWrites healthyWrites;
   private final BenchOptions options;
   private final RandomGenerator random = new SplittableRandom(0);
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
@@ -49,11 +50,13 @@ final class Dispatcher {
       RequestSender sender,
       Consumer<Operation> networkEvents,
       Measurements measurements,
+      HealthyWrites healthyWrites,
       BenchOptions options) {
     this.workload = workload;
     this.sender = sender;
     this.networkEvents = networkEvents;
     this.measurements = measurements;
+    this.healthyWrites = healthyWrites;
     this.options = options;
   }
 
@@ -171,6 +174,7 @@ final class Dispatcher {
         lastAnswerMicros = result.endMicros();
       }
       measurements.recordResult(operation, completion.waitFor(), result);
+      healthyWrites.recordResult(operation, completion.waitFor(), result);
       notifyWorkload(operation, result.reason());
       if (isOrdered(operation)) {
         Operation next = Objects.requireNonNull(waitingById.get(operation.id())).poll();

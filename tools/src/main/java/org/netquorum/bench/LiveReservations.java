@@ -1,5 +1,6 @@
 package org.netquorum.bench;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -51,6 +52,12 @@ final class LiveReservations {
 
   void removeReservation(String id) {
     routes.remove(id);
+  }
+
+  /** Returns the directions of the last known path of {@code id}; empty if there is none. */
+  int[] getDirections(String id) {
+    Route route = routes.get(id);
+    return route == null ? IntArrays.EMPTY_ARRAY : route.directions();
   }
 
   boolean containsId(String id) {

@@ -112,13 +112,7 @@ final class Measurements {
     if (metric != Metric.FAILURE) {
       durationMicros = Math.max(durationMicros, endMicros);
     }
-    List<Statistics> subsets = selectSubsets(operation.atMicros(), endMicros);
-    subsets.add(getKindStatistics(statisticsByKind, operation));
-    Map.Entry<Long, PhaseStatistics> phase = phasesByStart.floorEntry(operation.atMicros());
-    if (phase != null) {
-      subsets.add(getKindStatistics(phase.getValue().statisticsByKind(), operation));
-    }
-    for (Statistics statistics : subsets) {
+    for (Statistics statistics : selectSubsets(operation.kind(), operation.atMicros(), endMicros)) {
       statistics.recordOutcome(outcome, operation.kind().isWrite());
       statistics.recordValue(metric, endMicros - operation.atMicros());
       if (operation.kind().isWrite()) {
@@ -131,8 +125,8 @@ final class Measurements {
   }
 
   private static Statistics getKindStatistics(
-      Map<Operation.Kind, Statistics> statisticsByKind, Operation operation) {
-    return statisticsByKind.computeIfAbsent(operation.kind(), _ -> new Statistics(3));
+      Map<Operation.Kind, Statistics> statisticsByKind, Operation.Kind kind) {
+    return statisticsByKind.computeIfAbsent(kind, _ -> new Statistics(3));
   }
 
   private static Map<String, Object> reportKinds(
@@ -150,6 +144,14 @@ final class Measurements {
       waitingSinceMicros = NOT_WAITING;
     } else if (success) {
       waitingSinceMicros = Math.max(waitingSinceMicros, endMicros);
+    }
+  }
+
+  /** Records an operation under a further metric. {@code endMicros} is absolute. */
+  synchronized void recordLatency(
+      Metric metric, Operation.Kind kind, long atMicros, long endMicros) {
+    for (Statistics statistics : selectSubsets(kind, atMicros, endMicros - originMicros)) {
+      statistics.recordValue(metric, endMicros - originMicros - atMicros);
     }
   }
 
@@ -177,6 +179,16 @@ final class Measurements {
                     quorum.getReadQuorum()));
       }
     }
+  }
+
+  private List<Statistics> selectSubsets(Operation.Kind kind, long startMicros, long endMicros) {
+    List<Statistics> subsets = selectSubsets(startMicros, endMicros);
+    subsets.add(getKindStatistics(statisticsByKind, kind));
+    Map.Entry<Long, PhaseStatistics> phase = phasesByStart.floorEntry(startMicros);
+    if (phase != null) {
+      subsets.add(getKindStatistics(phase.getValue().statisticsByKind(), kind));
+    }
+    return subsets;
   }
 
   private List<Statistics> selectSubsets(long startMicros, long endMicros) {

@@ -1,14 +1,9 @@
 package org.netquorum.bench;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.netquorum.bench.LiveReservations.Route;
 import org.netquorum.bench.Operation.Kind;
 import org.netquorum.emulator.EmulatorClient;
@@ -17,7 +12,12 @@ import org.netquorum.history.NetworkIndex;
 /** Fails and repairs links and switches through the emulators. Thread-safe. */
 final class NetworkEvents {
   /** One {@code --fail} option; {@code untilMicros} is -1 for a repair at the end of the run. */
-  record ScheduledFailure(long atMicros, long untilMicros, String element) {}
+  record ScheduledFailure(long atMicros, long untilMicros, String element) {
+    /** Returns whether the element depends on the reservations at {@code atMicros}. */
+    boolean isSelectedAtRunTime() {
+      return element.equals(BUSIEST_SWITCH) || element.equals(BUSIEST_LINK);
+    }
+  }
 
   private static final Pattern FAILURE = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?=(.+)");
   private static final Pattern PORT = Pattern.compile("(.+):(\\d{1,9})");
@@ -120,26 +120,6 @@ final class NetworkEvents {
                     restorations.onLinkChange(
                         network.findDirection(switchIndex, operation.port()) / 2, up, micros));
     applied = CompletableFuture.allOf(applied, change);
-  }
-
-  /** Flaps {@code linkCount} random links, or 5% of them if it is 0. */
-  void startFlaps(Phase phase, int linkCount, long seed) {
-    List<Integer> links = shuffleLinks(seed);
-    int count = Math.clamp(linkCount == 0 ? links.size() / 20 : linkCount, 1, links.size());
-    emulators.startFlapStorm(
-        links.subList(0, count), phase.flapsPerSecond(), phase.getDurationMicros() / 1000);
-  }
-
-  /** Returns a direction of the link that would be the last to join a storm. */
-  int selectCalmDirection(long seed) {
-    return 2 * shuffleLinks(seed).getLast();
-  }
-
-  private List<Integer> shuffleLinks(long seed) {
-    List<Integer> links =
-        new ArrayList<>(IntStream.range(0, network.getDirectionCount() / 2).boxed().toList());
-    Collections.shuffle(links, new SplittableRandom(seed));
-    return links;
   }
 
   /** Waits for every change, and throws if one failed. */

@@ -9,6 +9,8 @@ public final class ReportSummary {
       List.of(
           "commit_ms",
           "install_ms",
+          "healthy_commit_ms",
+          "healthy_install_ms",
           "read_ms",
           "refusal_ms",
           "failure_ms",
@@ -51,7 +53,7 @@ public final class ReportSummary {
       JsonNode summary = section.path(metric);
       if (summary.path("count").asLong() > 0) {
         text.append(
-            "  %-16s p50 %9.1f  p99 %9.1f  max %9.1f  (%,d samples)%n"
+            "  %-18s p50 %9.1f  p99 %9.1f  max %9.1f  (%,d samples)%n"
                 .formatted(
                     metric,
                     summary.path("p50").asDouble(),

@@ -1,8 +1,10 @@
 package org.netquorum.bench;
 
 import io.grpc.MethodDescriptor;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +51,11 @@ final class RequestSender {
    * @param reason {@code REASON_UNSPECIFIED} on success
    * @param ageMillis the age label of a topology or load reply, or NaN
    * @param installed the reply is a reservation in the state INSTALLED
+   * @param directions of the paths before and after a successful write; empty for any other
+   *     request, and if one of those paths is unknown
    */
-  record Result(Reason reason, long endMicros, double ageMillis, boolean installed) {
+  record Result(
+      Reason reason, long endMicros, double ageMillis, boolean installed, int[] directions) {
     /** Returns whether the cluster decided the request, with a success or a definite refusal. */
     boolean isAnswer() {
       return switch (reason) {
@@ -243,6 +248,7 @@ final class RequestSender {
             .setDestination(network.findSwitch(operation.destination()))
             .setMaxDelayUs(operation.maxDelayMicros());
       }
+      int[] pathBefore = reservations.getDirections(operation.id());
       if (reply != null && reply.value() instanceof Reservation reservation) {
         call.setReply(network.toValue(reservation));
         if (kind != Call.Kind.GET) {
@@ -256,7 +262,25 @@ final class RequestSender {
           call.getReason(),
           endMicros,
           Double.NaN,
-          call.getReply().getState() == ReservationState.INSTALLED);
+          call.getReply().getState() == ReservationState.INSTALLED,
+          reply == null ? IntArrays.EMPTY_ARRAY : collectDirections(pathBefore));
+    }
+
+    private int[] collectDirections(int[] pathBefore) {
+      int[] pathAfter = reservations.getDirections(operation.id());
+      return switch (operation.kind()) {
+        case RESERVE -> pathAfter;
+        case RELEASE -> pathBefore;
+        case RESIZE -> {
+          if (pathBefore.length == 0 || pathAfter.length == 0) {
+            yield IntArrays.EMPTY_ARRAY;
+          }
+          int[] both = Arrays.copyOf(pathBefore, pathBefore.length + pathAfter.length);
+          System.arraycopy(pathAfter, 0, both, pathBefore.length, pathAfter.length);
+          yield both;
+        }
+        default -> IntArrays.EMPTY_ARRAY;
+      };
     }
 
     <Q, R> CompletableFuture<Result> sendRead(
@@ -272,7 +296,8 @@ final class RequestSender {
               ageMillis = entry.hasViewRead() ? entry.getViewRead().getAgeMs() : Double.NaN;
               history.append(startMicros, endMicros, entry);
             }
-            return new Result(getReason(failure), endMicros, ageMillis, false);
+            return new Result(
+                getReason(failure), endMicros, ageMillis, false, IntArrays.EMPTY_ARRAY);
           });
     }
 

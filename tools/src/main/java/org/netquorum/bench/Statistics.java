@@ -13,6 +13,10 @@ final class Statistics {
   enum Metric {
     COMMIT,
     INSTALL,
+    /** The subset of {@link #COMMIT} that {@link HealthyWrites} selects. */
+    HEALTHY_COMMIT,
+    /** The subset of {@link #INSTALL} that {@link HealthyWrites} selects. */
+    HEALTHY_INSTALL,
     READ,
     RESTORE,
     VIEW_AGE,

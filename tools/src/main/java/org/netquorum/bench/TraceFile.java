@@ -10,9 +10,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.bench.Operation.Kind;
@@ -24,25 +26,32 @@ final class TraceFile implements Workload, Closeable {
 
   private final Path file;
   private final NetworkIndex network;
+  private final Set<Operation> failures;
   private final BufferedReader reader;
   private long lineNumber;
   private long previousMicros = Long.MIN_VALUE;
   private @Nullable Operation firstTimed;
 
-  private TraceFile(Path file, NetworkIndex network) throws IOException {
+  private TraceFile(Path file, NetworkIndex network, Set<Operation> failures) throws IOException {
     this.file = file;
     this.network = network;
+    this.failures = failures;
     reader = Files.newBufferedReader(file);
   }
 
   /** Validates every line, and then opens the file for replay. */
   static TraceFile open(Path file, NetworkIndex network) throws IOException {
-    try (TraceFile trace = new TraceFile(file, network)) {
-      while (trace.pollTimed() != null) {
-        // Reading an operation validates it.
+    Set<Operation> failures = new HashSet<>();
+    try (TraceFile trace = new TraceFile(file, network, Set.of())) {
+      for (Operation operation; (operation = trace.pollTimed()) != null; ) {
+        if (operation.kind() == Kind.LINK_DOWN || operation.kind() == Kind.SWITCH_DOWN) {
+          failures.add(
+              Operation.createForSwitch(
+                  0, operation.kind(), "", operation.switchId(), operation.port()));
+        }
       }
     }
-    return new TraceFile(file, network);
+    return new TraceFile(file, network, failures);
   }
 
   /** Returns the keys of the trace line of {@code operation}. */
@@ -158,6 +167,11 @@ final class TraceFile implements Workload, Closeable {
   @Override
   public List<Phase> getPhases() {
     return List.of();
+  }
+
+  @Override
+  public Set<Operation> getFailures() {
+    return failures;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.netquorum.bench;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 
@@ -14,6 +15,11 @@ interface Workload {
 
   /** Returns the measured phases, which follow one another from time 0. */
   List<Phase> getPhases();
+
+  /** Returns one operation for each link and switch that the workload fails at any time. */
+  default Set<Operation> getFailures() {
+    return Set.of();
+  }
 
   /** Returns how long before time 0 the first timed operation may be scheduled. */
   long getWarmUpMicros();

@@ -240,6 +240,32 @@ class BenchClusterTest {
     assertEquals(1, report.at("/restoration/unrestored_count").asInt());
   }
 
+  @Test
+  void healthyWritesAvoidTheFailedLinkBeforeAndAfterTheWrite() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
+    // The resize moves "moved" from the direct link to the detour, so only its release is healthy.
+    Path traceFile =
+        Files.writeString(
+            directory.resolve("trace.jsonl"),
+            """
+            {"at_ms": -1, "op": "reserve", "id": "direct", "source": "a", "destination": "b", "bandwidth_mbps": 900, "max_delay_us": 20}
+            {"at_ms": 0, "op": "reserve", "id": "moved", "source": "a", "destination": "b", "bandwidth_mbps": 100, "max_delay_us": 20}
+            {"at_ms": 0, "op": "resize", "id": "moved", "bandwidth_mbps": 200}
+            {"at_ms": 0, "op": "release", "id": "moved"}
+            {"at_ms": 0, "op": "reserve", "id": "healthy", "source": "b", "destination": "c", "bandwidth_mbps": 1, "max_delay_us": 20}
+            {"at_ms": 0, "op": "resize", "id": "healthy", "bandwidth_mbps": 2}
+            {"at_ms": 0, "op": "resize", "id": "healthy", "bandwidth_mbps": 9000}
+            {"at_ms": 0, "op": "get", "id": "healthy"}
+            {"at_ms": 5000, "op": "link_down", "switch": "b", "port": 1}
+            """);
+    JsonNode report = runCheckedBench("--trace=" + traceFile, "--committed-share=0");
+    assertEquals(5, report.at("/install_ms/count").asInt());
+    for (String kind : List.of("reserve", "resize", "release")) {
+      assertEquals(1, report.at("/operations/" + kind + "/healthy_install_ms/count").asInt(), kind);
+    }
+    assertEquals(3, report.at("/healthy_install_ms/count").asInt());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"zoo-Geant2012.graphml", "zoo-Kdl.graphml"})
   void reservationsWorkOnPublicTopology(String name) throws IOException {

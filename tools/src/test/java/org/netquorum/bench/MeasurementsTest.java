@@ -18,7 +18,9 @@ class MeasurementsTest {
         Operation.createForId(scheduledMillis * 1000, Operation.Kind.RESIZE, "", "r", 1);
     measurements.recordStart(write);
     measurements.recordResult(
-        write, waitFor, new RequestSender.Result(reason, endMillis * 1000, Double.NaN, true));
+        write,
+        waitFor,
+        new RequestSender.Result(reason, endMillis * 1000, Double.NaN, true, new int[0]));
   }
 
   @Test
