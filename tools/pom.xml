@@ -8,16 +8,15 @@
   </parent>
   <artifactId>netquorum-tools</artifactId>
 
+  <properties>
+    <picocli.directory>${project.build.directory}/generated-sources/picocli</picocli.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.netquorum</groupId>
       <artifactId>netquorum-controller</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
     </dependency>
     <dependency>
       <groupId>org.jgrapht</groupId>
@@ -94,6 +93,20 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
         <executions>
+          <!-- picocli is compiled from its source archive. Its jar has Java 5 class files, which
+               the JVM excludes from an AOT cache (journal/cli-startup.md). -->
+          <execution>
+            <id>unpack-picocli</id>
+            <phase>generate-sources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifact>info.picocli:picocli:4.7.7:jar:sources</artifact>
+              <includes>picocli/CommandLine.java</includes>
+              <outputDirectory>${picocli.directory}</outputDirectory>
+            </configuration>
+          </execution>
           <execution>
             <phase>package</phase>
             <goals>
@@ -102,6 +115,23 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>add-source</goal>
+            </goals>
+            <configuration>
+              <sources>
+                <source>${picocli.directory}</source>
+              </sources>
             </configuration>
           </execution>
         </executions>

@@ -80,6 +80,9 @@ final class ClientOptions {
     if (selectedUrls.isEmpty()) {
       throw new ParameterException(command.commandLine(), "--directory or --url is required");
     }
+    if (authorityFile != null) {
+      LibraryInitializer.startSecurityProviders();
+    }
     return connect(selectedUrls);
   }
 

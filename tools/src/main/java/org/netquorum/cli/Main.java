@@ -53,7 +53,23 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    CommandLine parser =
+        Boolean.getBoolean("netquorum.clientCommand")
+            ? prepareClientCommand(arguments)
+            : createCommandLine(arguments);
+    System.exit(parser.execute(arguments));
+  }
+
+  /** Returns a parser, and initializes meanwhile the libraries that {@code arguments} suggest. */
+  private static CommandLine prepareClientCommand(String[] arguments) {
+    List<String> words = List.of(arguments);
+    LibraryInitializer libraries =
+        LibraryInitializer.start(
+            System.getenv("NETQUORUM_AUTHORITY") != null || words.contains("--authority"),
+            words.contains("--json"));
+    CommandLine parser = createCommandLine(arguments);
+    libraries.awaitCompletion();
+    return parser;
   }
 
   /** Returns a parser for {@code arguments}. Only the command that they name is initialized. */
@@ -65,7 +81,8 @@ public final class Main {
                     && command.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
     CommandLine root = new CommandLine(new Main());
-    (selected.isEmpty() ? COMMANDS : selected).forEach(root::addSubcommand);
+    boolean isVersionRequest = List.of(arguments).equals(List.of("--version"));
+    (selected.isEmpty() && !isVersionRequest ? COMMANDS : selected).forEach(root::addSubcommand);
     addHelpOptions(root);
     return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

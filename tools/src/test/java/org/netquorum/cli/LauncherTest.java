@@ -1,0 +1,134 @@
+package org.netquorum.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.server.api.ApiServer;
+
+/** Runs {@code bin/netquorum}, which gives client commands their own class path and AOT cache. */
+@Timeout(600)
+class LauncherTest {
+  @TempDir static Path plaintextDirectory;
+  @TempDir static Path tlsDirectory;
+  private static List<ApiServer> servers;
+  @TempDir Path outputDirectory;
+
+  private record Result(int exitCode, String output, String error) {}
+
+  @BeforeAll
+  static void buildAndStartServers() throws Exception {
+    assertEquals(0, createLauncher("--version").start().waitFor());
+    servers =
+        List.of(
+            TrainingServer.startServer(plaintextDirectory, null, null),
+            TrainingServer.startTlsServer(tlsDirectory));
+  }
+
+  @AfterAll
+  static void stopServers() {
+    servers.forEach(ApiServer::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "reserve r --source a --destination b --bandwidth-mbps 1 --max-delay-us 1 --vlan 7",
+        "resize r --bandwidth-mbps 2",
+        "release r",
+        "get r",
+        "list",
+        "owner a",
+        "links",
+        "topology",
+        "load",
+        "quorum",
+        "status"
+      })
+  void commandPrintsTheSameAsWithAllLibraries(String line) throws Exception {
+    for (String[] arguments :
+        List.of(
+            createArguments(line, plaintextDirectory),
+            createArguments(line + " --json", tlsDirectory))) {
+      Result expected = runInProcess(arguments);
+      assertEquals("", expected.error());
+      assertEquals(expected, runLauncher(createLauncher(arguments)));
+    }
+  }
+
+  @Test
+  void failuresAreReportedTheSameAsWithAllLibraries() throws Exception {
+    Path token = Files.writeString(outputDirectory.resolve("token"), "unknown");
+    Files.writeString(outputDirectory.resolve("cluster.json"), "{\"controllers\": 1}");
+    for (String[] arguments :
+        List.of(
+            createArguments("get", tlsDirectory),
+            createArguments("get r", outputDirectory),
+            createArguments("get r --json --token-file " + token, tlsDirectory))) {
+      Result expected = runInProcess(arguments);
+      assertEquals(1, expected.error().lines().count());
+      assertEquals(expected, runLauncher(createLauncher(arguments)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get r", "topology"})
+  void clientCacheHasTheParserAndTlsButNoServer(String line) throws Exception {
+    ProcessBuilder launcher = createLauncher(createArguments(line, tlsDirectory));
+    launcher.environment().put("NETQUORUM_JAVA_OPTIONS", "-Xlog:class+load:stderr");
+    launcher
+        .environment()
+        .put("NETQUORUM_AUTHORITY", tlsDirectory.resolve("authority.pem").toString());
+
+    Result result = runLauncher(launcher);
+
+    assertEquals(0, result.exitCode());
+    for (String name : List.of("picocli.CommandLine", "io.netty.handler.ssl.SslHandler")) {
+      assertTrue(result.error().contains(name + " source: shared objects file"), name);
+    }
+    assertFalse(result.error().contains("com.linecorp.armeria.server.Server "));
+  }
+
+  private static String[] createArguments(String line, Path directory) {
+    return Stream.concat(Stream.of(line.split(" ")), Stream.of("--directory=" + directory))
+        .toArray(String[]::new);
+  }
+
+  private static ProcessBuilder createLauncher(String... arguments) {
+    String launcher = System.getProperty("netquorum.home") + "/bin/netquorum";
+    return new ProcessBuilder(Stream.concat(Stream.of(launcher), Stream.of(arguments)).toList());
+  }
+
+  private Result runLauncher(ProcessBuilder launcher) throws IOException, InterruptedException {
+    Path output = outputDirectory.resolve("stdout");
+    Path error = outputDirectory.resolve("stderr");
+    int exitCode =
+        launcher.redirectOutput(output.toFile()).redirectError(error.toFile()).start().waitFor();
+    return new Result(exitCode, Files.readString(output), Files.readString(error));
+  }
+
+  private static Result runInProcess(String[] arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(arguments);
+    return new Result(exitCode, output.toString(), error.toString());
+  }
+}
