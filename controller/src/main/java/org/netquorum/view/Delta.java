@@ -9,7 +9,7 @@ import org.netquorum.view.wire.FeedDelta;
 
 /** A received {@link FeedDelta}, whose reports stay encoded. */
 final class Delta {
-  static final int REPORT_TAG =
+  private static final int REPORT_TAG =
       (FeedDelta.REPORTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   long stream;
@@ -29,6 +29,7 @@ final class Delta {
   /** The argument of {@code action} is valid only during that call. */
   void readReports(Consumer<Report> action) throws IOException {
     CodedInputStream input = CodedInputStream.newInstance(report.bytes);
+    int tagOffset = 0;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
         case (FeedDelta.STREAM_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_FIXED64 ->
@@ -40,13 +41,12 @@ final class Delta {
             topologyWriteQuorum = input.readUInt32();
         case FeedDelta.LOAD_WRITE_QUORUM_FIELD_NUMBER << 3 -> loadWriteQuorum = input.readUInt32();
         case REPORT_TAG -> {
-          int outerLimit = input.pushLimit(input.readUInt32());
-          report.readFields(input);
-          input.popLimit(outerLimit);
+          report.readField(input, tagOffset);
           action.accept(report);
         }
         default -> input.skipField(tag);
       }
+      tagOffset = input.getTotalBytesRead();
     }
   }
 }

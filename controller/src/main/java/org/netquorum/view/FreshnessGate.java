@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds a read while a switch of its scope is late and that switch's owner is alive, since such a
- * delay is usually a short pause. A read never waits for a failed or partitioned owner.
+ * Holds a read while a required switch of its scope is late and that switch's owner is alive, since
+ * such a delay is usually a short pause. A read never waits for a failed or partitioned owner.
  */
 final class FreshnessGate {
   /** Leaves time to encode a reply. The limit rises to the stale age during the wait. */
@@ -18,22 +18,27 @@ final class FreshnessGate {
   private static final int MAX_WAITER_COUNT = NetworkView.MAX_PENDING_READS / 2;
 
   /** The check resumes at {@code position}, the switch that was late in the previous one. */
-  private record Waiter(int[] switches, int position, long arrivalTick, Runnable action) {}
+  private record Waiter(ViewScope scope, int position, long arrivalTick, Runnable action) {}
 
   private final Peers peers;
   private final ViewClock clock;
   private final TopologyTable table;
+  private final ReadBudget budget;
   private List<Waiter> waiters = new ArrayList<>();
 
-  FreshnessGate(Peers peers, ViewClock clock, TopologyTable table) {
+  FreshnessGate(Peers peers, ViewClock clock, TopologyTable table, ReadBudget budget) {
     this.peers = peers;
     this.clock = clock;
     this.table = table;
+    this.budget = budget;
   }
 
-  /** Runs {@code action} when none of {@code switches} is worth waiting for, or at the timeout. */
-  void runWhenRecent(int[] switches, Runnable action) {
-    admitWaiter(new Waiter(switches, 0, clock.getTick(), action));
+  /**
+   * Runs {@code action} when no switch is worth waiting for, or at the timeout, in a tick that has
+   * budget for the read.
+   */
+  void runWhenRecent(ViewScope scope, Runnable action) {
+    admitWaiter(new Waiter(scope, 0, clock.getTick(), action));
   }
 
   void onTick() {
@@ -45,20 +50,25 @@ final class FreshnessGate {
   }
 
   private void admitWaiter(Waiter waiter) {
+    boolean mayWait = waiters.size() < MAX_WAITER_COUNT;
+    if (mayWait && !budget.isAvailable(waiter.scope())) {
+      waiters.add(waiter); // The check below costs about as much as the read.
+      return;
+    }
     long elapsedTicks = clock.getTicksSince(waiter.arrivalTick());
-    if (elapsedTicks < TIMEOUT_TICKS && waiters.size() < MAX_WAITER_COUNT) {
+    if (elapsedTicks < TIMEOUT_TICKS && mayWait) {
       long oldestNanos =
           clock.getNanos()
               - RECENT_AGE_NANOS
               - (ViewClock.STALE_AGE_NANOS - RECENT_AGE_NANOS) * elapsedTicks / TIMEOUT_TICKS;
-      int[] switches = waiter.switches();
+      int[] switches = waiter.scope().requiredSwitches();
       for (int step = 0; step < switches.length; step++) {
         int position = (waiter.position() + step) % switches.length;
         TopologyTable.Entry entry = table.findEntry(switches[position]);
         if (entry != null
             && entry.getVouchedNanos() < oldestNanos
             && peers.isAlive(Peers.getControllerId(entry.feed.stream))) {
-          waiters.add(new Waiter(switches, position, waiter.arrivalTick(), waiter.action()));
+          waiters.add(new Waiter(waiter.scope(), position, waiter.arrivalTick(), waiter.action()));
           return;
         }
       }

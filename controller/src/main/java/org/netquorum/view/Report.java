@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 
 /**
@@ -14,7 +15,10 @@ final class Report {
   private static final int MAX_SWITCH_INDEX = 1 << 22;
 
   final byte[] bytes;
+
+  /** With {@link #length}, the range of one element of a delta's {@code reports}, from its tag. */
   int offset;
+
   int length;
   int switchIndex;
   long epoch;
@@ -29,18 +33,24 @@ final class Report {
   }
 
   static Report encode(SwitchReport message) {
-    Report report = new Report(message.toByteArray());
+    Report report = new Report(FeedDelta.newBuilder().addReports(message).build().toByteArray());
     try {
-      report.readFields(CodedInputStream.newInstance(report.bytes));
+      CodedInputStream input = CodedInputStream.newInstance(report.bytes);
+      input.readTag();
+      report.readField(input, 0);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
     return report;
   }
 
-  /** Reads up to the limit of {@code input}, which must have begun at the start of the bytes. */
-  void readFields(CodedInputStream input) throws IOException {
-    offset = input.getTotalBytesRead();
+  /**
+   * Reads the report whose tag, at {@code tagOffset}, was just read. {@code input} must have begun
+   * at the start of the bytes.
+   */
+  void readField(CodedInputStream input, int tagOffset) throws IOException {
+    int outerLimit = input.pushLimit(input.readUInt32());
+    offset = tagOffset;
     switchIndex = portsOffset = portCount = 0;
     epoch = sequence = 0;
     excluded = overlapping = false;
@@ -59,6 +69,7 @@ final class Report {
         default -> input.skipField(tag);
       }
     }
+    input.popLimit(outerLimit);
     length = input.getTotalBytesRead() - offset;
     if (switchIndex < 0 || switchIndex > MAX_SWITCH_INDEX) {
       throw new IOException("switch_index " + switchIndex + " is not in 0.." + MAX_SWITCH_INDEX);

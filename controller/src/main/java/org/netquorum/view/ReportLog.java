@@ -14,9 +14,6 @@ import java.util.BitSet;
 final class ReportLog {
   private static final int MIN_COMPACTED_COUNT = 16;
 
-  /** A tag and a length. */
-  private static final int MAX_PREFIX_BYTES = 6;
-
   private byte[] bytes = ByteArrays.EMPTY_ARRAY;
   private long[] sequences = LongArrays.EMPTY_ARRAY;
   private int[] switchIndexes = IntArrays.EMPTY_ARRAY;
@@ -29,23 +26,17 @@ final class ReportLog {
 
   void add(Report report) {
     int offset = offsets[reportCount];
-    int maxEnd = offset + MAX_PREFIX_BYTES + report.length;
-    if (reportCount == sequences.length || maxEnd > bytes.length) {
-      bytes = ByteArrays.grow(bytes, maxEnd);
+    int end = offset + report.length;
+    if (reportCount == sequences.length || end > bytes.length) {
+      bytes = ByteArrays.grow(bytes, end);
       sequences = LongArrays.grow(sequences, reportCount + 1);
       switchIndexes = IntArrays.ensureCapacity(switchIndexes, sequences.length);
       offsets = IntArrays.ensureCapacity(offsets, sequences.length + 1);
     }
-    bytes[offset++] = Delta.REPORT_TAG;
-    int lengthBits = report.length;
-    for (; lengthBits > 0x7f; lengthBits >>>= 7) {
-      bytes[offset++] = (byte) (lengthBits | 0x80);
-    }
-    bytes[offset++] = (byte) lengthBits;
     System.arraycopy(report.bytes, report.offset, bytes, offset, report.length);
     sequences[reportCount] = report.sequence;
     switchIndexes[reportCount] = report.switchIndex;
-    offsets[++reportCount] = offset + report.length;
+    offsets[++reportCount] = end;
     if (reportCount >= 2 * compactedCount) {
       removeSuperseded();
     }

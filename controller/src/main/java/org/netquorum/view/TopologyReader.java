@@ -1,7 +1,10 @@
 package org.netquorum.view;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.netquorum.model.LinkState;
@@ -17,12 +20,16 @@ final class TopologyReader {
     NONE
   }
 
+  /** The feeds that hold the fresh reports of a scope, and the oldest confirmation among those. */
+  private record Sources(List<Feed> feeds, long vouchedNanos) {}
+
   private final Peers peers;
   private final ViewClock clock;
   private final FeedStore store;
   private final TopologyTable table;
   private final SessionGate gate;
   private final QuorumReader quorumReader;
+  private final ReadBudget budget = new ReadBudget();
   private final FreshnessGate freshnessGate;
 
   TopologyReader(
@@ -38,11 +45,13 @@ final class TopologyReader {
     this.table = table;
     this.gate = gate;
     this.quorumReader = quorumReader;
-    freshnessGate = new FreshnessGate(peers, clock, table);
+    freshnessGate = new FreshnessGate(peers, clock, table, budget);
   }
 
   void onTick() {
+    budget.refill();
     freshnessGate.onTick();
+    budget.runDeferredReads();
   }
 
   void readTopology(ViewRead<TopologySnapshot> read, int readQuorum, RetryMode retryMode) {
@@ -58,8 +67,13 @@ final class TopologyReader {
 
   private void completeRead(
       ViewRead<TopologySnapshot> read, int replicaCount, RetryMode retryMode) {
-    store.expireFeeds();
     ViewScope scope = read.scope();
+    if (!budget.isAvailable(scope)) {
+      budget.deferRead(() -> resumeRead(read, replicaCount, retryMode));
+      return;
+    }
+    budget.chargeRead(scope);
+    store.expireFeeds();
     int[] links = scope.links();
     byte[] flags = new byte[links.length];
     BitSet staleSwitches = new BitSet();
@@ -74,19 +88,20 @@ final class TopologyReader {
         complete &= !sourceStale && scope.borderLinks().get(position);
       }
     }
-    long vouchedNanos = findOldestVouchNanos(scope);
+    Sources sources = collectSources(scope);
     boolean mayWait = retryMode == RetryMode.CONSULT_OWNERS_AND_WAIT;
     boolean isLate =
-        !complete || (mayWait && clock.getNanos() - vouchedNanos > FreshnessGate.RECENT_AGE_NANOS);
+        !complete
+            || (mayWait
+                && clock.getNanos() - sources.vouchedNanos() > FreshnessGate.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && retryMode != RetryMode.NONE) {
       Runnable retry = () -> resumeRead(read, replicaCount, RetryMode.NONE);
-      int[] awaitedSwitches = mayWait ? scope.endSwitches() : new int[0];
       quorumReader.consultPeers(
-          complete ? Set.of() : findLateOwners(staleSwitches),
-          _ -> freshnessGate.runWhenRecent(awaitedSwitches, retry));
+          complete ? Set.of() : findLateOwners(scope, staleSwitches),
+          mayWait ? _ -> freshnessGate.runWhenRecent(scope, retry) : _ -> retry.run());
       return;
     }
-    ReplyLabel label = createLabel(read, vouchedNanos, staleSwitches, replicaCount);
+    ReplyLabel label = createLabel(read, sources, staleSwitches, replicaCount);
     if (complete || read.partial()) {
       read.result().complete(new TopologySnapshot(scope, flags, label));
     } else {
@@ -94,15 +109,22 @@ final class TopologyReader {
     }
   }
 
-  private long findOldestVouchNanos(ViewScope scope) {
+  private Sources collectSources(ViewScope scope) {
+    List<Feed> feeds = new ArrayList<>();
+    LongOpenHashSet streams = new LongOpenHashSet();
     long vouchedNanos = clock.getNanos();
-    for (int switchIndex : scope.endSwitches()) {
-      TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
-      if (entry != null) {
-        vouchedNanos = Math.min(vouchedNanos, entry.getVouchedNanos());
+    for (int[] switches : List.of(scope.requiredSwitches(), scope.outsideSwitches())) {
+      for (int switchIndex : switches) {
+        TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
+        if (entry != null) {
+          if (streams.add(entry.feed.stream)) {
+            feeds.add(entry.feed);
+          }
+          vouchedNanos = Math.min(vouchedNanos, entry.getVouchedNanos());
+        }
       }
     }
-    return vouchedNanos;
+    return new Sources(feeds, vouchedNanos);
   }
 
   private boolean markStaleEnd(int directedLink, BitSet staleSwitches) {
@@ -113,9 +135,10 @@ final class TopologyReader {
     return stale;
   }
 
-  private Set<Integer> findLateOwners(BitSet staleSwitches) {
+  private Set<Integer> findLateOwners(ViewScope scope, BitSet staleSwitches) {
     Set<Integer> ownerIds = new TreeSet<>();
-    staleSwitches.stream()
+    Arrays.stream(scope.requiredSwitches())
+        .filter(staleSwitches::get)
         .mapToObj(table::findEntry)
         .filter(entry -> entry != null && !entry.feed.fresh)
         .map(entry -> Peers.getControllerId(entry.feed.stream))
@@ -127,20 +150,16 @@ final class TopologyReader {
   }
 
   private ReplyLabel createLabel(
-      ViewRead<?> read, long vouchedNanos, BitSet staleSwitches, int replicaCount) {
+      ViewRead<?> read, Sources sources, BitSet staleSwitches, int replicaCount) {
     boolean quorumsIntersect = true;
-    LongOpenHashSet sourceStreams = new LongOpenHashSet();
-    for (int switchIndex : read.scope().endSwitches()) {
-      TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
-      if (entry != null && sourceStreams.add(entry.feed.stream)) {
-        read.token().recordTopology(entry.feed);
-        quorumsIntersect &= entry.feed.topologyWriteQuorum + replicaCount > peers.getMemberCount();
-      }
+    for (Feed feed : sources.feeds()) {
+      read.token().recordTopology(feed);
+      quorumsIntersect &= feed.topologyWriteQuorum + replicaCount > peers.getMemberCount();
     }
     return new ReplyLabel(
         clock,
         read.scope().inventory(),
-        vouchedNanos,
+        sources.vouchedNanos(),
         staleSwitches,
         gate.encodeToken(read.token()),
         quorumsIntersect);

@@ -14,7 +14,8 @@ import org.netquorum.model.Inventory;
  *
  * @param links one direction of each link; its source is one of {@code switches}
  * @param switches the switches that the request names
- * @param endSwitches the switches at either end of {@code links}
+ * @param requiredSwitches the ends of {@code links} whose staleness fails the read
+ * @param outsideSwitches the other ends, which are outside the requested region
  * @param borderLinks the positions in {@code links} of links that leave the requested region
  * @param singlePort whether the request names a port
  */
@@ -22,7 +23,8 @@ record ViewScope(
     Inventory inventory,
     int[] links,
     int[] switches,
-    int[] endSwitches,
+    int[] requiredSwitches,
+    int[] outsideSwitches,
     BitSet borderLinks,
     boolean singlePort) {
 
@@ -111,7 +113,16 @@ record ViewScope(
       ends.set(inventory.getSource(link));
       ends.set(inventory.getTarget(link));
     }
+    BitSet outside = new BitSet();
+    borderLinks.stream().forEach(position -> outside.set(inventory.getTarget(links[position])));
+    ends.andNot(outside);
     return new ViewScope(
-        inventory, links, switches, ends.stream().toArray(), borderLinks, singlePort);
+        inventory,
+        links,
+        switches,
+        ends.stream().toArray(),
+        outside.stream().toArray(),
+        borderLinks,
+        singlePort);
   }
 }

@@ -78,6 +78,29 @@ class TopologyViewTest {
   }
 
   @Test
+  void regionReadNeverWaitsForASilentSwitchOfAnotherRegion() {
+    cluster.silenceSwitch(12);
+    for (int millis = 0; millis < 700; millis++) {
+      long startNanos = network.getTrueNanos();
+      TopologyView view = cluster.readTopology(1, createRequest().setRegion("r0"));
+      assertEquals(MILLISECOND, network.getTrueNanos() - startNanos, "at " + millis);
+      assertEquals(13, view.getLinksCount() + view.getStaleSwitchesCount());
+      assertTrue(view.getStaleSwitchesCount() == 1 || view.getAgeMs() > millis, "at " + millis);
+    }
+  }
+
+  @Test
+  void regionReadStopsWaitingOnceItsOwnSwitchesAreRecent() {
+    cluster.silenceSwitch(12);
+    network.getNode(1).pause(1000 * MILLISECOND);
+    network.runMillis(600);
+    long startNanos = network.getTrueNanos();
+    TopologyView view = cluster.readTopology(2, createRequest().setRegion("r0"));
+    assertEquals(List.of("s12"), view.getStaleSwitchesList());
+    assertEquals(550, (network.getTrueNanos() - startNanos) / 1e6, 150);
+  }
+
+  @Test
   void readsOfASilentSwitchTimeOutAndLeavePermitsForOtherScopes() {
     cluster.silenceSwitch(1);
     network.runMillis(600);
