@@ -82,7 +82,7 @@ final class LocalCommand {
     public Integer call() throws IOException {
       PrintWriter progress = command.commandLine().getErr();
       ClusterFile cluster =
-          LocalCluster.start(
+          LocalCluster.startDetached(
               directory,
               new LocalCluster.Options(
                   topologyFile, controllerCount, wanFile, emulatorCount, secure),

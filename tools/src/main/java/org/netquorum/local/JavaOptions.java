@@ -14,8 +14,8 @@ record JavaOptions(List<String> controller, List<String> emulator) {
   private static final int SMALL_SWITCH_COUNT = 100;
 
   /**
-   * Lowers all threads of a controller, except the switch thread and the collector, below the
-   * emulators. Lowering needs no privilege, but the JVM would warn that it may.
+   * Enables thread priorities in every process, lowers the JIT compiler, and keeps the highest Java
+   * priorities at nice 0. Lowering needs no privilege, but the JVM would warn that it may.
    */
   private static final List<String> PRIORITY_OPTIONS =
       List.of(
@@ -46,6 +46,8 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     common.addAll(selectCompilerOptions(coreCount, controllerCount, switchCount));
     common.addAll(PRIORITY_OPTIONS);
     List<String> controllerOptions = new ArrayList<>(common);
+    // Lowers all threads of a controller, except the collector, the switch thread and the leader's
+    // log thread, below the emulators.
     controllerOptions.add("-XX:JavaPriority5_To_OSPriority=8");
 
     // A maximum heap costs only address space until it is used. The initial heap avoids full

@@ -79,10 +79,7 @@ public final class LocalCluster {
     processes = new ProcessTable(this.directory);
   }
 
-  /**
-   * Starts a cluster without TLS, with the default number of emulators, that stops when this JVM
-   * exits. A terminal's SIGINT does not reach the cluster's processes.
-   */
+  /** As {@link #start(Path, Options, Consumer)}, without TLS and with the default emulators. */
   public static ClusterFile start(
       Path directory,
       Path topologyFile,
@@ -90,21 +87,26 @@ public final class LocalCluster {
       @Nullable Path wanFile,
       Consumer<String> progress)
       throws IOException {
-    LocalCluster cluster =
-        new LocalCluster(
-            directory, new Options(topologyFile, controllerCount, wanFile, 0, false), progress);
-    ClusterFile clusterFile = cluster.startCluster();
-    Runtime.getRuntime().addShutdownHook(new Thread(cluster::abortCluster));
-    return clusterFile;
+    return start(
+        directory, new Options(topologyFile, controllerCount, wanFile, 0, false), progress);
   }
 
   /**
    * Creates a cluster, or restarts the stopped one in {@code directory} with its data. Returns when
-   * every switch is reconciled and every link is fresh. A failure stops the processes again.
+   * every switch is reconciled and every link is fresh. A failure stops the processes again, and so
+   * does the exit of this JVM, since a terminal's SIGINT does not reach them.
    */
   public static ClusterFile start(Path directory, Options options, Consumer<String> progress)
       throws IOException {
-    return new LocalCluster(directory, options, progress).startCluster();
+    return new LocalCluster(directory, options, progress).startCluster(false);
+  }
+
+  /**
+   * As {@link #start(Path, Options, Consumer)}, but a cluster that has started outlives this JVM.
+   */
+  public static ClusterFile startDetached(
+      Path directory, Options options, Consumer<String> progress) throws IOException {
+    return new LocalCluster(directory, options, progress).startCluster(true);
   }
 
   /** Kills the processes of the cluster, keeps its files, and returns how many were running. */
@@ -115,7 +117,7 @@ public final class LocalCluster {
     return ids.size();
   }
 
-  private ClusterFile startCluster() throws IOException {
+  private ClusterFile startCluster(boolean detached) throws IOException {
     WanFile wan = options.wanFile == null ? null : WanFile.read(options.wanFile.toString());
     TopologyFile topology =
         TopologyFiles.read(
@@ -166,7 +168,8 @@ public final class LocalCluster {
       } catch (IOException | RuntimeException failure) {
         abortCluster();
         throw failure;
-      } finally {
+      }
+      if (detached) {
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
       }
     }

@@ -39,6 +39,7 @@ import org.netquorum.history.Partitions;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.local.FaultInjector;
 import org.netquorum.local.FaultInjector.Fault;
+import org.netquorum.local.LocalCluster;
 import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFiles;
 import org.netquorum.topologyfile.TopologyGenerator;
@@ -71,16 +72,8 @@ class BenchClusterTest {
     return directory.resolve("cluster");
   }
 
-  private void startCluster(Path topologyFile, int controllerCount) {
-    runCommand(
-        "local",
-        "up",
-        "--directory",
-        getClusterDirectory(),
-        "--topology",
-        topologyFile,
-        "--controllers",
-        controllerCount);
+  private void startCluster(Path topologyFile, int controllerCount) throws IOException {
+    LocalCluster.start(getClusterDirectory(), topologyFile, controllerCount, null, _ -> {});
   }
 
   @AfterEach

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.cli.Main;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
@@ -107,13 +108,33 @@ class LocalClusterTest {
   @Test
   void embeddedClusterStopsWhenItsJvmExits() throws IOException, InterruptedException {
     writeTopology();
+    runMainClass(ClusterStarter.class, directory.toString());
+    assertEquals(0, LocalCluster.stop(directory));
+  }
+
+  @Test
+  void clusterOfLocalUpOutlivesTheCommand() throws IOException, InterruptedException {
+    writeTopology();
+    // Registers the shutdown hook for this directory, in case the test is interrupted.
+    LocalCluster.start(directory, directory.resolve("topology.json"), 1, null, _ -> {});
+    LocalCluster.stop(directory);
+    runMainClass(
+        Main.class,
+        "local",
+        "up",
+        "--directory=" + directory,
+        "--topology=" + directory.resolve("topology.json"),
+        "--controllers=1");
+    assertEquals(2, LocalCluster.stop(directory));
+  }
+
+  private static void runMainClass(Class<?> mainClass, String... arguments)
+      throws IOException, InterruptedException {
     List<String> command =
-        JavaOptions.createCommand(
-            List.of(), ClusterStarter.class.getName(), List.of(directory.toString()));
+        JavaOptions.createCommand(List.of(), mainClass.getName(), List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertEquals(0, process.waitFor(), output);
-    assertEquals(0, LocalCluster.stop(directory));
   }
 
   static final class ClusterStarter {
@@ -121,7 +142,10 @@ class LocalClusterTest {
 
     public static void main(String[] arguments) throws IOException {
       Path directory = Path.of(arguments[0]);
-      LocalCluster.start(directory, directory.resolve("topology.json"), 1, null, _ -> {});
+      LocalCluster.start(
+          directory,
+          new LocalCluster.Options(directory.resolve("topology.json"), 1, null, 0, false),
+          _ -> {});
       System.exit(0);
     }
   }
