@@ -11,25 +11,40 @@ import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.MeterIds;
 
 /**
  * The content of a backup file: a gzip stream, which has its own checksum, of the magic number, the
- * format version, {@code index}, {@code maxEpoch} and the snapshot of the reservation class.
+ * format version, {@code index}, {@code maxEpoch}, in version 2 {@code firstMeterId}, and the
+ * snapshot of the reservation class.
  *
  * @param index at least as large as every log index in the snapshot
  * @param maxEpoch the highest ownership epoch at the time of the backup
  */
-public record Backup(long index, long maxEpoch, StateMachine.Snapshot reservations) {
+public record Backup(
+    long index, long maxEpoch, int firstMeterId, StateMachine.Snapshot reservations) {
   private static final int MAGIC = 0x4e514231;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Implies the first meter id 1. Written whenever possible, since release 0.1.0 reads it. */
+  private static final int BASE_VERSION = 1;
+
+  private static final int METER_ID_VERSION = 2;
+
+  public Backup {
+    MeterIds.validateFirstId("the first meter id", firstMeterId);
+  }
 
   /** Writes the file's content and closes {@code output}. */
   public void writeTo(OutputStream output) throws IOException {
     try (DataOutputStream data = new DataOutputStream(new GZIPOutputStream(output, 1 << 16))) {
       data.writeInt(MAGIC);
-      data.writeInt(FORMAT_VERSION);
+      int version = firstMeterId == MeterIds.MIN_FIRST_ID ? BASE_VERSION : METER_ID_VERSION;
+      data.writeInt(version);
       data.writeLong(index);
       data.writeLong(maxEpoch);
+      if (version == METER_ID_VERSION) {
+        data.writeInt(firstMeterId);
+      }
       reservations.writeTo(data);
     }
   }
@@ -38,13 +53,16 @@ public record Backup(long index, long maxEpoch, StateMachine.Snapshot reservatio
   public static Backup read(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       try (DataInputStream data = new DataInputStream(new GZIPInputStream(input, 1 << 16))) {
-        if (data.readInt() != MAGIC || data.readInt() != FORMAT_VERSION) {
-          throw new IOException("it does not have format version " + FORMAT_VERSION);
+        int version = data.readInt() == MAGIC ? data.readInt() : 0;
+        if (version != BASE_VERSION && version != METER_ID_VERSION) {
+          throw new IOException(
+              "it does not have format version " + BASE_VERSION + " or " + METER_ID_VERSION);
         }
         long index = data.readLong();
         long maxEpoch = data.readLong();
-        return new Backup(index, maxEpoch, ByteString.readFrom(data)::writeTo);
-      } catch (IOException e) {
+        int firstMeterId = version == METER_ID_VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
+        return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
+      } catch (IOException | IllegalArgumentException e) {
         throw new IOException(file + " is not a complete netquorum backup: " + e.getMessage(), e);
       }
     }

@@ -1,4 +1,4 @@
-/** The backup file, and the first state of a cluster that is restored from one. */
+/** The backup file, and the first state of a cluster, which is empty or restored from a backup. */
 @NullMarked
 package org.netquorum.backup;
 

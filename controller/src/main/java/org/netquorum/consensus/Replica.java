@@ -28,8 +28,7 @@ record Replica(
       PeerHealth health,
       LogStorage storage,
       RandomGenerator random) {
-    // Negative, which distinguishes this process from one of release 0.1.0 (journal/meter-ids.md).
-    long incarnation = -random.nextLong(1, Long.MAX_VALUE);
+    long incarnation = random.nextLong(1, Long.MAX_VALUE);
     var configurations = new ConfigurationHistory();
     var keys = new KeyIndex(options.limits().keyBucketCount());
     var confirmation = new Confirmation(options.localId(), incarnation, scheduler, storage);

@@ -8,6 +8,12 @@ public interface OwnerTable {
   Owner getOwner(int switchIndex);
 
   /**
+   * Returns the lowest meter id that owners use. It is constant from before the first owner is
+   * applied. Callable from any thread.
+   */
+  int getFirstMeterId();
+
+  /**
    * Calls {@code listener} on the log thread with the switches that an entry or snapshot changed.
    */
   void addListener(Consumer<int[]> listener);

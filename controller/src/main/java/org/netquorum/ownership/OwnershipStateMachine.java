@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.wire.Assignment;
@@ -33,14 +34,16 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   private final List<Consumer<int[]>> listeners = new ArrayList<>();
   private volatile AtomicReferenceArray<Owner> owners = new AtomicReferenceArray<>(0);
   private long epochFloor;
+  private volatile int firstMeterId = MeterIds.MIN_FIRST_ID;
 
   /** Returns a state without owners, in which all future epochs exceed {@code epochFloor}. */
-  public static Snapshot createEmptySnapshot(long epochFloor) {
+  public static Snapshot createEmptySnapshot(long epochFloor, int firstMeterId) {
+    MeterIds.validateFirstId("the first meter id", firstMeterId);
     if (epochFloor < 0 || epochFloor >= MAX_EPOCH) {
       throw new IllegalArgumentException(
           "epoch floor " + epochFloor + " must be in the range 0 to " + (MAX_EPOCH - 1));
     }
-    return createSnapshot(epochFloor, new Owner[0]);
+    return createSnapshot(epochFloor, firstMeterId, new Owner[0]);
   }
 
   /** Returns the log key of a switch. */
@@ -57,6 +60,11 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   public Owner getOwner(int switchIndex) {
     AtomicReferenceArray<Owner> current = owners;
     return switchIndex < current.length() ? current.get(switchIndex) : Owner.NONE;
+  }
+
+  @Override
+  public int getFirstMeterId() {
+    return firstMeterId;
   }
 
   @Override
@@ -87,7 +95,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   @Override
   public Snapshot captureSnapshot() {
-    return createSnapshot(epochFloor, copyOwners(0));
+    return createSnapshot(epochFloor, firstMeterId, copyOwners(0));
   }
 
   @Override
@@ -105,6 +113,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     return () -> {
       Owner[] previous = copyOwners(loaded.length);
       epochFloor = snapshot.getEpochFloor();
+      firstMeterId = Math.max(MeterIds.MIN_FIRST_ID, snapshot.getFirstMeterId());
       owners = new AtomicReferenceArray<>(loaded);
       notifyListeners(
           IntStream.range(0, previous.length)
@@ -113,9 +122,10 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     };
   }
 
-  private static Snapshot createSnapshot(long epochFloor, Owner[] owners) {
+  private static Snapshot createSnapshot(long epochFloor, int firstMeterId, Owner[] owners) {
     return output -> {
-      OwnershipSnapshot.Builder snapshot = OwnershipSnapshot.newBuilder().setEpochFloor(epochFloor);
+      OwnershipSnapshot.Builder snapshot =
+          OwnershipSnapshot.newBuilder().setEpochFloor(epochFloor).setFirstMeterId(firstMeterId);
       for (Owner owner : owners) {
         snapshot.addOwners(
             OwnerRecord.newBuilder()

@@ -18,12 +18,12 @@ final class OwnedSwitch {
   private int elapsedTicks;
   private long nextTickNanos;
 
-  OwnedSwitch(SwitchContext context, int switchIndex, long epoch, boolean hadLegacyOwner) {
+  OwnedSwitch(SwitchContext context, int switchIndex, long epoch) {
     this.context = context;
     this.switchIndex = switchIndex;
     this.epoch = epoch;
     identity = context.inventory().get().getSwitch(switchIndex);
-    rules = new RuleTable(context, hadLegacyOwner);
+    rules = new RuleTable(context);
   }
 
   int getIndex() {

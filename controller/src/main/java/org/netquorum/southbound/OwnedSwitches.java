@@ -31,8 +31,8 @@ final class OwnedSwitches {
   }
 
   /** Starts {@code epoch} with no rules; the records follow until {@link #onRecordsLoaded}. */
-  void acquire(int switchIndex, long epoch, boolean hadLegacyOwner) {
-    OwnedSwitch owned = new OwnedSwitch(context, switchIndex, epoch, hadLegacyOwner);
+  void acquire(int switchIndex, long epoch) {
+    OwnedSwitch owned = new OwnedSwitch(context, switchIndex, epoch);
     OwnedSwitch previous = switches.put(switchIndex, owned);
     if (previous != null) {
       previous.close();

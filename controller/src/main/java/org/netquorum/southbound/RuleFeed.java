@@ -39,12 +39,6 @@ final class RuleFeed implements ReservationTable.Listener {
   /** By switch index: the id of its owner at the last update, or 0. */
   private final IntArrayList ownerIds = new IntArrayList();
 
-  /**
-   * The switches that were seen with an owner of release 0.1.0, whose incarnations are positive. No
-   * bit is cleared, since the owners in between may not have reconciled the switch.
-   */
-  private final BitSet legacyOwnedSwitches = new BitSet();
-
   private @Nullable Takeover takeover;
 
   /** The acquired switches that wait for the next scan of the records. */
@@ -104,9 +98,6 @@ final class RuleFeed implements ReservationTable.Listener {
       return; // A snapshot replaced the owners first; the new inventory repeats this call.
     }
     Owner owner = owners.getOwner(switchIndex);
-    if (owner.incarnation() > 0) {
-      legacyOwnedSwitches.set(switchIndex);
-    }
     ownerIds.size(inventory.getSwitchCount());
     int previousOwnerId = ownerIds.set(switchIndex, owner.controllerId());
     if (FencingReads.isLocal(owner, log)) {
@@ -130,8 +121,7 @@ final class RuleFeed implements ReservationTable.Listener {
     owned.setSelected(reservations.getInventory(), switchIndex, true);
     scanning.setSelected(reservations.getInventory(), switchIndex, false);
     unscanned.set(switchIndex);
-    boolean hadLegacyOwner = legacyOwnedSwitches.get(switchIndex);
-    toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch, hadLegacyOwner));
+    toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
     if (!scanScheduled) {
       scanScheduled = true;
       scheduler.execute(this::startScan);

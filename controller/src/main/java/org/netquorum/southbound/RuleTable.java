@@ -28,15 +28,12 @@ final class RuleTable {
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private final IntSet accessPorts = new IntOpenHashSet(0);
-  private MeterTable meters = new MeterTable();
+  private MeterTable meters;
   private @Nullable CommandWriter writer;
 
-  /** Whether the log or the meter id of a rule shows that release 0.1.0 has owned the switch. */
-  private boolean hadLegacyOwner;
-
-  RuleTable(SwitchContext context, boolean hadLegacyOwner) {
+  RuleTable(SwitchContext context) {
     this.context = context;
-    this.hadLegacyOwner = hadLegacyOwner;
+    meters = new MeterTable(context.firstMeterId().getAsInt());
   }
 
   /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
@@ -135,7 +132,7 @@ final class RuleTable {
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   void attach(CommandWriter newWriter, TableContents actual) {
     writer = newWriter;
-    meters = new MeterTable();
+    meters = new MeterTable(context.firstMeterId().getAsInt());
     actual.meters.forEach(meter -> meters.setRate(meter.meterId(), meter.rateKbps()));
     IntSet usedMeterIds = new IntOpenHashSet(actual.foreignMeterIds);
     for (FlowRule rule : actual.rules) {
@@ -145,15 +142,13 @@ final class RuleTable {
       } else {
         getIngressEntry(match).setInstalled(rule);
         usedMeterIds.add(rule.meterId());
-        hadLegacyOwner |= MeterTable.isLegacyId(rule.meterId());
       }
     }
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
     for (SwitchMessage.Meter meter : actual.meters) {
-      if (!usedMeterIds.contains(meter.meterId())
-          && MeterTable.hasOwnFormat(meter, hadLegacyOwner)) {
+      if (!usedMeterIds.contains(meter.meterId()) && meters.hasOwnFormat(meter)) {
         releaseMeter(meter.meterId());
       }
     }

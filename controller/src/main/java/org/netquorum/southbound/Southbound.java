@@ -50,6 +50,7 @@ public final class Southbound {
         new SwitchContext(
             switchScheduler,
             reservations::getInventory,
+            owners::getFirstMeterId,
             new FencingReads(log, owners, logScheduler, toLogThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,

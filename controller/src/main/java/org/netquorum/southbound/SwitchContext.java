@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Inventory;
@@ -10,6 +11,7 @@ import org.netquorum.model.SwitchObserver;
 record SwitchContext(
     Scheduler scheduler,
     Supplier<Inventory> inventory,
+    IntSupplier firstMeterId,
     FencingReads fencingReads,
     IngressGate ingressGate,
     HopExchange hopExchange,

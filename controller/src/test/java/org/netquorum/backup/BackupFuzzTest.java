@@ -1,22 +1,25 @@
 package org.netquorum.backup;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFuzzTest {
   private static final byte[] CONTENT =
       "a snapshot, a snapshot of reservations".getBytes(StandardCharsets.US_ASCII);
-  private static final Backup BACKUP = new Backup(7, 3, output -> output.write(CONTENT));
+  private static final Backup BACKUP = new Backup(7, 3, 101, output -> output.write(CONTENT));
 
   @TempDir Path directory;
 
@@ -38,6 +41,20 @@ class BackupFuzzTest {
         assertArrayEquals(original, encodeBackup(Backup.read(file)), "bit " + bit);
       } catch (IOException refusal) {
         assertTrue(refusal.getMessage().startsWith(file.toString()), refusal::getMessage);
+      }
+    }
+  }
+
+  @Test
+  void firstMeterIdIsKeptAndOnlyAnIdAboveOneNeedsFormatVersionTwo() throws IOException {
+    for (int firstMeterId : new int[] {1, 101}) {
+      byte[] encoded = encodeBackup(new Backup(7, 3, firstMeterId, BACKUP.reservations()));
+      Path file = Files.write(directory.resolve("backup"), encoded);
+      assertEquals(firstMeterId, Backup.read(file).firstMeterId());
+      try (GZIPInputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+        ByteBuffer content = ByteBuffer.wrap(input.readAllBytes());
+        assertEquals(firstMeterId == 1 ? 1 : 2, content.getInt(4));
+        assertEquals((firstMeterId == 1 ? 24 : 28) + CONTENT.length, content.limit());
       }
     }
   }

@@ -55,11 +55,23 @@ class OwnershipStateMachineTest {
 
   @Test
   void epochsStayAboveTheFloorAndWithinTheExactRangeOfJson() throws IOException {
-    loadSnapshot(OwnershipStateMachine.createEmptySnapshot(OwnershipStateMachine.MAX_EPOCH - 1));
+    loadSnapshot(OwnershipStateMachine.createEmptySnapshot(OwnershipStateMachine.MAX_EPOCH - 1, 1));
     loadSnapshot(state.captureSnapshot());
     assignSwitches(1, 0, 1, 0);
     assignSwitches(2, 1, 2, 0);
     assertEquals(new Owner(1, 99, OwnershipStateMachine.MAX_EPOCH, 1), state.getOwner(0));
+  }
+
+  @Test
+  void firstMeterIdIsKeptInLaterSnapshotsAndIsOneIfAbsent() throws IOException {
+    assertEquals(1, state.getFirstMeterId());
+    loadSnapshot(OwnershipStateMachine.createEmptySnapshot(0, 101));
+    assignSwitches(2, 1, 1, 0);
+    StateMachine.Snapshot later = state.captureSnapshot();
+    loadSnapshot(_ -> {});
+    assertEquals(1, state.getFirstMeterId());
+    loadSnapshot(later);
+    assertEquals(101, state.getFirstMeterId());
   }
 
   @Test

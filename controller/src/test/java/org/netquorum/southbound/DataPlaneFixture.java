@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
 import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
@@ -29,7 +30,7 @@ final class DataPlaneFixture {
   static final int SWITCH_COUNT = 5;
   static final int CONTROLLER_COUNT = 3;
   static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
-  static final long INCARNATION = -77;
+  static final long INCARNATION = 77;
 
   /** The path that the controllers expect of an appended entry. */
   record AppendedPath(long index, long term, PathForecast.Path path) {}
@@ -43,6 +44,7 @@ final class DataPlaneFixture {
   final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
   final List<AppendedPath> appendedPaths = new ArrayList<>();
   BooleanSupplier messageLoss = () -> false;
+  int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
 
   /** Entries after this index are committed but not visible. */
   long visibleLimit = Long.MAX_VALUE;
@@ -75,7 +77,12 @@ final class DataPlaneFixture {
 
   /** Returns a reconciled network in which controller {@code n % 3 + 1} owns switch n. */
   static DataPlaneFixture start(SeededBug bug) {
+    return start(bug, MeterIds.DEFAULT_FIRST_ID);
+  }
+
+  static DataPlaneFixture start(SeededBug bug, int firstMeterId) {
     DataPlaneFixture fixture = new DataPlaneFixture(bug);
+    fixture.firstMeterId = firstMeterId;
     fixture.commitInventory();
     fixture.connectAll();
     fixture.events.runFor(50);

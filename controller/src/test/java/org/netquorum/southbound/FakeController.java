@@ -322,6 +322,11 @@ final class FakeController
   }
 
   @Override
+  public int getFirstMeterId() {
+    return fixture.firstMeterId;
+  }
+
+  @Override
   public Owner getOwner(int switchIndex) {
     return owners.getOrDefault(switchIndex, Owner.NONE);
   }

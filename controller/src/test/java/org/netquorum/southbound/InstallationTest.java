@@ -18,9 +18,6 @@ import org.netquorum.southbound.openflow.FlowRule;
 class InstallationTest {
   private static final TrafficMatch MATCH = new TrafficMatch(9, 7, 0, 0, 0x0a010000, 16, 10);
 
-  /** An incarnation of release 0.1.0. */
-  private static final long LEGACY_INCARNATION = 77;
-
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeSwitch source = fixture.getSwitch(0);
 
@@ -55,7 +52,8 @@ class InstallationTest {
     awaitConvergence();
     assertEquals(commandCount + 1, fixture.countExecutedCommands());
     assertEquals(
-        new ControllerMessage.ModifyMeter(MeterTable.FIRST_ID, 250_000), source.executed.getLast());
+        new ControllerMessage.ModifyMeter(fixture.firstMeterId, 250_000),
+        source.executed.getLast());
   }
 
   @Test
@@ -203,13 +201,12 @@ class InstallationTest {
   }
 
   @Test
-  void meterOfAnEarlierVersionStaysUntilItsReservationIsReleased() {
+  void meterBelowTheFirstIdStaysUntilItsReservationIsReleased() {
     int slot = fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
     source.rules.replaceAll((match, rule) ->
         new FlowRule(match, rule.createdIndex(), 1, rule.outLabel(), rule.outPort()));
-    source.meterRates.put(1, source.meterRates.remove(MeterTable.FIRST_ID));
-    source.meterRates.put(2, 7000L); // Unused; only the rule shows that 0.1.0 owned the switch.
+    source.meterRates.put(1, source.meterRates.remove(fixture.firstMeterId));
     fixture.assignOwner(0, 2);
     awaitConvergence();
     assertEquals(Map.of(1, 100_000L), source.meterRates);
@@ -219,30 +216,17 @@ class InstallationTest {
   }
 
   @Test
-  void unusedLegacyMetersAreDeletedOnlyOnASwitchThatHadALegacyOwner() {
-    fixture.assignOwner(0, 2, LEGACY_INCARNATION);
-    fixture.events.runFor(100);
-    source.meterRates.putAll(Map.of(1, 7000L, 2, 1500L, 3, 7000L, 100, 7000L));
-    source.foreignMeterIds.add(3);
-    fixture.getSwitch(1).meterRates.put(1, 7000L);
-    fixture.assignOwner(0, 1);
-    fixture.assignOwner(1, 1);
-    fixture.events.runFor(1000);
-    assertEquals(Map.of(2, 1500L, 3, 7000L), source.meterRates);
-    assertEquals(Map.of(1, 7000L), fixture.getSwitch(1).meterRates);
-  }
-
-  @Test
-  void unusedLegacyMeterIsDeletedAfterAnOwnerThatNeverReconciled() {
-    fixture.assignOwner(0, 1, LEGACY_INCARNATION);
-    source.meterRates.put(1, 7000L);
-    fixture.getController(2).partitioned = true;
-    fixture.assignOwner(0, 2);
-    fixture.events.runFor(1000);
-    assertEquals(Map.of(1, 7000L), source.meterRates);
-    fixture.assignOwner(0, 3);
-    fixture.events.runFor(1000);
-    assertEquals(Map.of(), source.meterRates);
+  void clusterWhoseFirstMeterIdIsOneDeletesUnusedLowMetersAndReusesTheirIds() {
+    DataPlaneFixture upgraded = DataPlaneFixture.start(SeededBug.NONE, 1);
+    FakeSwitch ingress = upgraded.getSwitch(0);
+    ingress.meterRates.putAll(Map.of(1, 7000L, 2, 1500L, 3, 7000L, 100, 7000L, 101, 7000L));
+    ingress.foreignMeterIds.add(3);
+    upgraded.assignOwner(0, 2);
+    upgraded.events.runFor(1000);
+    assertEquals(Map.of(2, 1500L, 3, 7000L), ingress.meterRates);
+    upgraded.reserve(MATCH, 100, 0, 1);
+    upgraded.events.runFor(100);
+    assertEquals(Map.of(1, 100_000L, 2, 1500L, 3, 7000L), ingress.meterRates);
   }
 
   @Test

@@ -5,15 +5,17 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.backup.Backup;
-import org.netquorum.backup.BackupRestorer;
+import org.netquorum.backup.InitialState;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.init.ClusterDescription;
 import org.netquorum.init.ClusterInitializer;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterIds;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -55,17 +57,30 @@ final class InitCommand implements Callable<Integer> {
       description = "Starts the new cluster with the inventory and reservations of a backup file.")
   @Nullable Path backupFile;
 
+  @Option(
+      names = "--first-meter-id",
+      paramLabel = "ID",
+      description =
+          "Leaves lower meter ids to other writers, for the life of the cluster. Default: that of the backup, or "
+              + MeterIds.DEFAULT_FIRST_ID
+              + ".")
+  @Nullable Integer firstMeterId;
+
   @Override
   public Integer call() throws IOException {
-    if (add && (insecure || backupFile != null)) {
+    if (add && (insecure || backupFile != null || firstMeterId != null)) {
       throw new IllegalArgumentException(
-          "--insecure and --restore do not apply to --add, which joins an existing cluster");
+          "--insecure, --restore and --first-meter-id do not apply to --add, which joins an existing cluster");
+    }
+    if (firstMeterId != null) {
+      MeterIds.validateFirstId("--first-meter-id", firstMeterId);
     }
     ClusterDescription description = JsonFiles.read(descriptionFile, ClusterDescription.class);
     List<Path> configFiles =
         add
             ? ClusterInitializer.addControllers(directory, description)
-            : createCluster(description.appendMembers(List.of()));
+            : ClusterInitializer.initialize(
+                directory, description.appendMembers(List.of()), !insecure, createInitialState());
     PrintWriter output = spec.commandLine().getOut();
     for (Path file : configFiles) {
       Member member = ConfigFile.read(file).getLocalMember();
@@ -79,13 +94,13 @@ final class InitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private List<Path> createCluster(List<Member> members) throws IOException {
-    return backupFile == null
-        ? ClusterInitializer.initialize(directory, members, !insecure)
-        : ClusterInitializer.initialize(
-            directory,
-            members,
-            !insecure,
-            new BackupRestorer(Backup.read(backupFile), Instant.now())::initializeData);
+  private InitialState createInitialState() throws IOException {
+    if (backupFile == null) {
+      return InitialState.createEmpty(
+          Objects.requireNonNullElse(firstMeterId, MeterIds.DEFAULT_FIRST_ID));
+    }
+    Backup backup = Backup.read(backupFile);
+    return InitialState.restoreBackup(
+        backup, Objects.requireNonNullElse(firstMeterId, backup.firstMeterId()), Instant.now());
   }
 }

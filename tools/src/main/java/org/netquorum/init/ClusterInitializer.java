@@ -8,21 +8,18 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.backup.InitialState;
 import org.netquorum.config.Addresses;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterIds;
 import org.netquorum.security.PrivateFiles;
-import org.netquorum.storage.FileLogStorage;
 
 /** Writes one self-contained directory per controller, and never replaces an existing one. */
 public final class ClusterInitializer {
-  /** Creates the data directory of a controller. */
-  public interface DataInitializer {
-    void initializeData(ControllerConfig config) throws IOException;
-  }
-
   private static final String CONFIG_FILE = "config.json";
 
   private ClusterInitializer() {}
@@ -31,18 +28,12 @@ public final class ClusterInitializer {
   public static List<Path> initialize(Path directory, List<Member> members, boolean secure)
       throws IOException {
     return initialize(
-        directory,
-        members,
-        secure,
-        config ->
-            FileLogStorage.initialize(
-                config.dataDirectory(), config.clusterId(), config.id(), config.members()));
+        directory, members, secure, InitialState.createEmpty(MeterIds.DEFAULT_FIRST_ID));
   }
 
-  /** Creates a cluster whose data directories {@code dataInitializer} writes. */
+  /** Creates a cluster whose members start with {@code state}. */
   public static List<Path> initialize(
-      Path directory, List<Member> members, boolean secure, DataInitializer dataInitializer)
-      throws IOException {
+      Path directory, List<Member> members, boolean secure, InitialState state) throws IOException {
     validateMembers(members);
     requireAbsent(directory, ClusterCredentials.AUTHORITY_DIRECTORY);
     requireAbsent(directory, ClusterCredentials.SWITCH_DIRECTORY);
@@ -58,8 +49,7 @@ public final class ClusterInitializer {
       }
       List<Path> configFiles = new ArrayList<>();
       for (Member member : members) {
-        configFiles.add(
-            createController(directory, clusterId, members, member, secure, dataInitializer));
+        configFiles.add(createController(directory, clusterId, members, member, secure, state));
       }
       return configFiles;
     } catch (GeneralSecurityException e) {
@@ -90,7 +80,7 @@ public final class ClusterInitializer {
                 members,
                 member,
                 newest.credentials() != null,
-                config -> PrivateFiles.createDirectory(config.dataDirectory())));
+                null));
       }
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot create credentials in " + directory + ": " + e.getMessage(), e);
@@ -114,7 +104,7 @@ public final class ClusterInitializer {
       List<Member> members,
       Member member,
       boolean secure,
-      DataInitializer dataInitializer)
+      @Nullable InitialState state)
       throws IOException, GeneralSecurityException {
     Path output = PrivateFiles.createDirectory(directory.resolve(Member.formatId(member.id())));
     ControllerConfig config =
@@ -127,7 +117,11 @@ public final class ClusterInitializer {
             secure ? ClusterCredentials.createForController(directory, member, output) : null,
             null,
             ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS);
-    dataInitializer.initializeData(config);
+    if (state == null) {
+      PrivateFiles.createDirectory(config.dataDirectory());
+    } else {
+      state.writeDataDirectory(config);
+    }
     ConfigFile.write(config, output.resolve(CONFIG_FILE));
     return output.resolve(CONFIG_FILE);
   }

@@ -27,6 +27,7 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.Topology;
+import org.netquorum.backup.Backup;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
@@ -90,6 +91,7 @@ class CompatibilityTest {
   @ValueSource(strings = "0.1.0")
   void backupIsRestored(String version) throws Exception {
     unpackFixture(version);
+    assertEquals(1, Backup.read(directory.resolve("backup")).firstMeterId());
     Path restored = directory.resolve("restored");
     CommandResult.runCommand(
             "init",

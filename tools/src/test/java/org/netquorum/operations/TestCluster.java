@@ -132,13 +132,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Replaces c1 to c3 with a new cluster at the same addresses. The switches keep running. */
-  void restoreControllers(Path backupFile) throws Exception {
+  void restoreControllers(Path backupFile, String... options) throws Exception {
     Path description = writeDescription(directory, ConfigFile.read(getConfigFile("c1")).members());
     injectFault(Fault.KILL, "c1", "c2", "c3");
+    Path oldDirectory = Files.createTempDirectory(directory, "old-");
     for (String id : CONTROLLERS) {
-      Files.move(directory.resolve(id), directory.resolve("old-" + id));
+      Files.move(directory.resolve(id), oldDirectory.resolve(id));
     }
-    runCommand("init", description, "--insecure", "--restore", backupFile).assertSuccess();
+    Stream<Object> arguments =
+        Stream.of("init", description, "--insecure", "--restore", backupFile);
+    runCommand(Stream.concat(arguments, Stream.of(options)).toArray()).assertSuccess();
     injectFault(Fault.RESTART, "c1", "c2", "c3");
     waitUntilHealthy(CONTROLLERS);
   }

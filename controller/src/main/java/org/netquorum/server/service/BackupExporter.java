@@ -61,8 +61,11 @@ public final class BackupExporter {
   }
 
   private Backup captureBackup() {
-
-    return new Backup(log.getAppliedIndex(), owners.getMaxEpoch(), reservations.captureSnapshot());
+    return new Backup(
+        log.getAppliedIndex(),
+        owners.getMaxEpoch(),
+        owners.getFirstMeterId(),
+        reservations.captureSnapshot());
   }
 
   private static void sendBackup(Backup backup, ServerCallStreamObserver<BackupChunk> stream) {

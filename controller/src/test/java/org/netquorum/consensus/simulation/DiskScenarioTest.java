@@ -23,13 +23,6 @@ class DiskScenarioTest {
   }
 
   @Test
-  void incarnationsAreNegativeUnlikeThoseOfTheFirstRelease() {
-    for (SimulatedController controller : new Scenario(3).cluster.getControllers()) {
-      assertTrue(controller.getLog().getIncarnation() < 0);
-    }
-  }
-
-  @Test
   void fullRestartWaitsForTheMissingDiskUntilTheOperatorAcceptsTheOthers() {
     Scenario scenario = new Scenario(3);
     long version = scenario.write(1);

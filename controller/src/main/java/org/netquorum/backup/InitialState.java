@@ -1,0 +1,63 @@
+package org.netquorum.backup;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.netquorum.config.ControllerConfig;
+import org.netquorum.consensus.ClusterBootstrap;
+import org.netquorum.consensus.StateMachine.Snapshot;
+import org.netquorum.ownership.OwnershipStateMachine;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.storage.FileLogStorage;
+
+/** The snapshot with which every founding member of a new cluster starts. */
+public final class InitialState {
+  /** More epochs than the old cluster can have issued after the backup. */
+  private static final long EPOCH_MARGIN = 1L << 32;
+
+  /**
+   * More log entries than the old cluster can have appended after the backup. Revisions, rule
+   * cookies and the resume indexes of watchers are log indexes, and must not get a second meaning.
+   */
+  private static final long INDEX_MARGIN = 1L << 36;
+
+  private final long index;
+  private final List<Snapshot> states;
+
+  private InitialState(long index, Snapshot reservations, long epochFloor, int firstMeterId) {
+    this.index = index;
+    states =
+        List.of(reservations, OwnershipStateMachine.createEmptySnapshot(epochFloor, firstMeterId));
+  }
+
+  /** Returns a state without inventory and reservations. */
+  public static InitialState createEmpty(int firstMeterId) throws IOException {
+    // The content does not depend on the controller id, and is written once per member.
+    ByteString.Output reservations = ByteString.newOutput();
+    new ReservationStateMachine(1).captureSnapshot().writeTo(reservations);
+    return new InitialState(1, reservations::writeTo, 0, firstMeterId);
+  }
+
+  /**
+   * Returns the state of {@code backup}. The epoch floor grows with {@code now}, so that two
+   * restores of one backup do not share epochs either.
+   */
+  public static InitialState restoreBackup(Backup backup, int firstMeterId, Instant now) {
+    return new InitialState(
+        backup.index() + INDEX_MARGIN,
+        backup.reservations(),
+        Math.max(backup.maxEpoch() + EPOCH_MARGIN, now.toEpochMilli() * 1000),
+        firstMeterId);
+  }
+
+  public void writeDataDirectory(ControllerConfig config) throws IOException {
+    FileLogStorage.initialize(
+        config.dataDirectory(),
+        config.clusterId(),
+        config.id(),
+        (storage, onDurable) ->
+            ClusterBootstrap.initializeFromSnapshot(
+                storage, config.members(), index, states, onDurable));
+  }
+}
