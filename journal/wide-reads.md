@@ -28,3 +28,19 @@ from switch index to `Switch` to `String` to its bytes. `EncodedIds` takes 0.7 M
 
 Keeping the encoded text of each link would save more, but costs 15 MB per scope and does nothing for the first call or for
 load. Implementing gRPC's `Drainable` would save a copy, but Armeria does not use it for a custom marshaller.
+
+## Bursts of wide reads
+
+**Problem.** Reads that wait for a late switch, a quorum round or a session token become ready together. In `WideReadTest`, 500 reads of the whole network ran in one
+task of the switch thread. One takes about 0.4 ms for 30,000 switches and as many links, so that is 200 ms without an echo or a feed.
+
+| Option | Result |
+|---|---|
+| Limit the releases of `FreshnessGate` | Leaves the other two waits; a quorum round released 499 |
+| Share one snapshot among reads of a scope | Not built. It needs a proof that no report, watermark or owner changed between them |
+| **A budget of 2^20 links per tick where the links are copied** | Chosen. That is 9 reads of 120,000 links, so 512 take about 1 s, far less than their encoding. A deferred read checks its token again |
+
+A region read also waited for the far ends of its border links, although it tolerates their staleness: 1,484 ms in the simulation, and now 1 ms.
+Such an end still counts in the age until it is stale at 475 ms, so that reply has only 25 ms for its encoding, as a partial one does.
+
+Visiting the switches once instead of twice gained nothing measurable: 491, 542 and 353 us per read before, and 409, 431 and 439 after, alternating on shared cores.
