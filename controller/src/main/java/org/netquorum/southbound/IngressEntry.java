@@ -17,8 +17,8 @@ import org.netquorum.southbound.openflow.FlowRule;
  * The ingress rule for one match, and its meter.
  *
  * <p>Released records may share the match with one unreleased record until they are retired. A move
- * to another path uses a new meter, so that one flow-mod changes the path and the rate together and
- * neither path ever carries more than its booking.
+ * that changes the rate uses a new meter, so that one flow-mod changes the path and the rate
+ * together and neither path ever carries more than its booking.
  */
 final class IngressEntry extends TableEntry {
   private static final long MAX_RATE_KBPS = 0xffffffffL;
@@ -147,17 +147,19 @@ final class IngressEntry extends TableEntry {
       }
       return meterChange;
     }
-    // The meter carries no traffic yet, so it is written while the hops are being installed.
-    if (nextMeterId == 0) {
-      nextMeterId = table.getMeters().allocate();
+    if (installed != null && table.getMeters().getRate(meterId) == rateKbps) {
+      releaseNextMeter();
+    } else {
+      // This meter carries no traffic yet, so it is written while the hops are being installed.
+      nextMeterId = nextMeterId == 0 ? table.getMeters().allocate() : nextMeterId;
+      meterId = nextMeterId;
     }
     boolean hopsConfirmed = gate.awaitHops(record, path, this);
-    Command meterChange = getMeterCommand(nextMeterId, rateKbps);
+    Command meterChange = getMeterCommand(meterId, rateKbps);
     if (meterChange != null || !hopsConfirmed || !gate.awaitVisibility(record.revision(), this)) {
       return meterChange;
     }
-    return new AddRule(
-        RuleLayout.getIngressRule(context.inventory().get(), record, path, nextMeterId));
+    return new AddRule(RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
   }
 
   @Override

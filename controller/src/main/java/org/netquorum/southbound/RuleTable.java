@@ -46,11 +46,12 @@ final class RuleTable {
     enqueue(entry);
   }
 
-  void removeHop(long key) {
+  /** {@code isMoved} tells whether the reservation continues on another path. */
+  void removeHop(long key, boolean isMoved) {
     HopEntry entry = hops.get(key);
     if (entry != null) { // Otherwise the scan of the records has not reached this rule.
       entry.setCommitted(null, false);
-      updateHop(key, entry);
+      updateHop(key, entry, isMoved);
     }
   }
 
@@ -70,7 +71,7 @@ final class RuleTable {
     HopEntry entry = hops.get(key);
     if (entry != null && predicted.equals(entry.getPredicted())) {
       entry.setPredicted(null);
-      updateHop(key, entry);
+      updateHop(key, entry, /* isMoved= */ false);
     }
   }
 
@@ -211,11 +212,13 @@ final class RuleTable {
     return match.isMpls() && match.inPort() != 0;
   }
 
-  private void updateHop(long key, HopEntry entry) {
+  private void updateHop(long key, HopEntry entry, boolean isMoved) {
     if (entry.getTarget() != null) {
       enqueue(entry);
     } else if (writer == null) {
       hops.remove(key);
+    } else if (isMoved) {
+      writer.hold(entry);
     } else {
       writer.defer(entry);
     }
