@@ -5,6 +5,14 @@ public interface LinkStateTable {
   /** Returns the state shared by both directions; an array lookup. Unknown links are stale. */
   LinkState getState(int directedLink);
 
+  /**
+   * Returns the state by the last reports, even if they are a little older than the age bound, as
+   * long as their owners are alive. Restoration uses it, since its own rule changes delay the view.
+   */
+  default LinkState getReportedState(int directedLink) {
+    return getState(directedLink);
+  }
+
   /** Returns a counter that increases after any link changes state. */
   long getChangeCount();
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
@@ -115,10 +116,12 @@ final class ConflictRepairer implements ReservationTable.Listener {
     Demand demand = record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
     PathResult result =
         searchWithinBudget(
-            projection,
-            demand,
-            request.getBandwidthMbps(),
-            record == null ? List.of() : record.paths(),
+            () ->
+                planner.findBestPath(
+                    projection.getBookings(),
+                    demand,
+                    request.getBandwidthMbps(),
+                    record == null ? List.of() : record.paths()),
             request.getAttempt() > 1 ? LATER_ATTEMPT_CREDIT_NANOS : FIRST_ATTEMPT_CREDIT_NANOS);
     Request.Builder builder = request.toBuilder().clearCandidates().clearRefusal();
     if (result instanceof PathResult.Found(int[] links)) {
@@ -162,24 +165,17 @@ final class ConflictRepairer implements ReservationTable.Listener {
       if (record == null || !record.canAddPath()) {
         continue;
       }
-      PathResult result =
+      List<Route> routes =
           searchWithinBudget(
-              projection,
-              record.demand(),
-              record.bandwidthMbps(),
-              record.paths(),
+              () -> planner.planRestoration(projection.getBookings(), record, _ -> 0),
               RESTORATION_CREDIT_NANOS);
-      if (result instanceof PathResult.Found(int[] links)) {
+      if (routes != null && !routes.isEmpty()) {
         counters.increment(Counter.REPAIR_PATH);
-        change =
-            change.toBuilder()
-                .clearCandidates()
-                .addCandidates(PathPlanner.createRoute(links))
-                .build();
+        change = change.toBuilder().clearCandidates().addAllCandidates(routes).build();
         projection.applyRestoration(change);
         repaired = (repaired == null ? restore.toBuilder() : repaired).setChanges(position, change);
       } else {
-        counters.increment(result == null ? Counter.REPAIR_SKIPPED : Counter.REPAIR_FAILED);
+        counters.increment(routes == null ? Counter.REPAIR_SKIPPED : Counter.REPAIR_FAILED);
       }
     }
     return repaired == null ? null : repaired.build();
@@ -191,18 +187,12 @@ final class ConflictRepairer implements ReservationTable.Listener {
   }
 
   /** Returns null unless the budget has more credit than {@code requiredCreditNanos}. */
-  private @Nullable PathResult searchWithinBudget(
-      Projection projection,
-      Demand demand,
-      long bandwidthMbps,
-      List<PathVersion> heldPaths,
-      long requiredCreditNanos) {
+  private <T> @Nullable T searchWithinBudget(Supplier<T> search, long requiredCreditNanos) {
     if (searchBudget.getCreditNanos() <= requiredCreditNanos) {
       return null;
     }
     long startNanos = scheduler.getNanos();
-    PathResult result =
-        planner.findBestPath(projection.getBookings(), demand, bandwidthMbps, heldPaths);
+    T result = search.get();
     searchBudget.charge(scheduler.getNanos() - startNanos);
     return result;
   }

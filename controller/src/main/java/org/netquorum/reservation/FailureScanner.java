@@ -1,9 +1,11 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class FailureScanner implements ReservationTable.Listener {
   private static final long SCAN_BURST_NANOS = 30_000_000L;
   private static final int SLOTS_PER_TASK = 4096;
 
+  /** Below 1, since releases also reduce the affected records of a share that has stalled. */
+  private static final double STALLED_RATIO = 0.9;
+
   /** The slots equal to {@code rank} modulo {@code count}. */
   record Share(int rank, int count) {}
 
@@ -65,10 +70,9 @@ final class FailureScanner implements ReservationTable.Listener {
   /** The slots of the records that are down, in all shares. */
   private final BitSet downSlots = new BitSet();
 
-  /** The affected slots that the last rescan found in {@link #sampledShare}. */
-  private IntSet suspectedSlots = new IntOpenHashSet();
+  /** The affected slots that the last rescan found in another controller's share. */
+  private final IntList suspectedSlots = new IntArrayList();
 
-  private Share sampledShare = new Share(0, 1);
   private Share share = new Share(0, 1);
   private long polledFailureCount;
   private long nextRescanNanos;
@@ -77,6 +81,9 @@ final class FailureScanner implements ReservationTable.Listener {
   private int linkQuarter;
   private boolean needsScan;
   private boolean foundAffected;
+
+  /** Whether the running scans test the links of every record, and not only which are down. */
+  private boolean checksLinks;
 
   /** Whether scans decode every record, to find the paths that an inventory change has broken. */
   private boolean checksInventory;
@@ -111,6 +118,15 @@ final class FailureScanner implements ReservationTable.Listener {
   boolean isBroken(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
     return path != null && (hasLinkInState(path, LinkState.DOWN) || isBrokenByInventory(record));
+  }
+
+  /** Returns whether the record is broken by evidence within the age bound. */
+  boolean isFreshlyBroken(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return isBrokenByInventory(record)
+        || (path != null
+            && Arrays.stream(path.links())
+                .anyMatch(link -> linkStates.getState(link) == LinkState.DOWN));
   }
 
   private boolean isBrokenByInventory(ReservationRecord record) {
@@ -199,15 +215,16 @@ final class FailureScanner implements ReservationTable.Listener {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
       checksInventory = foundBrokenByInventory;
       foundBrokenByInventory = false;
-      if (foundAffected || state.getCounts().down() > 0 || hasFailedLink()) {
-        foundAffected = false;
-        needsScan = true;
-        sampleOtherShare();
-      }
+      needsScan |= foundAffected || hasFailedLink();
+      foundAffected = false;
     }
-    if (needsScan) {
+    if (needsScan || (isRescanDue && !downSlots.isEmpty())) {
+      checksLinks = needsScan;
       needsScan = false;
       startScan(share, sink::addAffected);
+      if (isRescanDue) {
+        sampleOtherShare();
+      }
     }
   }
 
@@ -238,7 +255,7 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private boolean isFailed(int link) {
-    LinkState linkState = linkStates.getState(link);
+    LinkState linkState = linkStates.getReportedState(link);
     return linkState == LinkState.DOWN
         || linkState == LinkState.UNREACHABLE
         || state.getInventory().isLinkRemoved(link);
@@ -262,27 +279,28 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   /**
-   * Scans a random share in two consecutive rescans, and reports what is affected in both. After
-   * the first alone, its own controller is most likely restoring the same records.
+   * Scans a random share, and reports its affected records in the next rescan if nearly all still
+   * are. Otherwise its own controller is restoring them, and a second proposal would only delay it.
    */
   private void sampleOtherShare() {
-    IntSet previousSlots = suspectedSlots;
-    IntSet foundSlots = new IntOpenHashSet();
-    suspectedSlots = foundSlots;
-    if (!previousSlots.isEmpty()) {
-      startScan(
-          sampledShare,
-          record -> {
-            if (previousSlots.contains(record.slot())) {
-              sink.addAffected(record);
-            }
-          });
+    if (suspectedSlots.isEmpty()) {
+      Share sampled = new Share(random.nextInt(share.count()), share.count());
+      if (!sampled.equals(share)) {
+        startScan(sampled, record -> suspectedSlots.add(record.slot()));
+      }
       return;
     }
-    sampledShare = new Share(random.nextInt(share.count()), share.count());
-    if (!sampledShare.equals(share)) {
-      startScan(sampledShare, record -> foundSlots.add(record.slot()));
+    List<ReservationRecord> remaining =
+        suspectedSlots
+            .intStream()
+            .mapToObj(state::getRecord)
+            .filter(Objects::nonNull)
+            .filter(this::needsPath)
+            .toList();
+    if (remaining.size() >= STALLED_RATIO * suspectedSlots.size()) {
+      remaining.forEach(sink::addAffected);
     }
+    suspectedSlots.clear();
   }
 
   private void startScan(Share scanned, Consumer<ReservationRecord> onFound) {
@@ -296,10 +314,10 @@ final class FailureScanner implements ReservationTable.Listener {
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
       if (checksInventory
           || downSlots.get(slot)
-          || state.usesAny(slot, _ -> false, this::isFailed)) {
+          || (checksLinks && state.usesAny(slot, _ -> false, this::isFailed))) {
         ReservationRecord record = state.getRecord(slot);
         if (record != null && needsPath(record)) {
-          foundAffected = true;
+          foundAffected |= record.phase() != Phase.DOWN;
           foundBrokenByInventory |= checksInventory && isBrokenByInventory(record);
           onFound.accept(record);
         }
@@ -317,7 +335,7 @@ final class FailureScanner implements ReservationTable.Listener {
 
   private boolean hasLinkInState(PathVersion path, LinkState expected) {
     for (int link : path.links()) {
-      if (linkStates.getState(link) == expected) {
+      if (linkStates.getReportedState(link) == expected) {
         return true;
       }
     }

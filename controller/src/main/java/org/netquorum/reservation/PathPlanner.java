@@ -4,13 +4,16 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
@@ -59,27 +62,44 @@ final class PathPlanner {
                 bookings,
                 demand,
                 link -> bandwidthMbps + contendedMbps.applyAsLong(link),
-                heldPaths)
+                heldPaths,
+                linkStates::getState)
             : List.of());
   }
 
-  /** Returns the candidates of {@link #planPath}, without the cost of explaining a failure. */
-  List<Route> findCandidates(
+  /**
+   * Returns candidates like those of {@link #planPath} for a record that has no working path. If no
+   * path is fresh, they may cross links whose last report is late: such a path can at worst be
+   * broken too, and is then restored in turn.
+   */
+  List<Route> planRestoration(
+      LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
+    List<Route> candidates = findCandidates(bookings, record, contendedMbps, linkStates::getState);
+    return candidates.isEmpty()
+        ? findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
+        : candidates;
+  }
+
+  private List<Route> findCandidates(
       LinkBookings bookings,
-      Demand demand,
-      long bandwidthMbps,
-      List<PathVersion> heldPaths,
-      IntToLongFunction contendedMbps) {
+      ReservationRecord record,
+      IntToLongFunction contendedMbps,
+      IntFunction<LinkState> states) {
     int[] links =
-        findLinks(bookings, demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths));
+        findLinks(
+            bookings,
+            record.demand(),
+            link -> bookings.hasCapacity(link, record.bandwidthMbps(), record.paths()),
+            states);
     return links == null
         ? List.of()
         : addAlternative(
             links,
             bookings,
-            demand,
-            link -> bandwidthMbps + contendedMbps.applyAsLong(link),
-            heldPaths);
+            record.demand(),
+            link -> record.bandwidthMbps() + contendedMbps.applyAsLong(link),
+            record.paths(),
+            states);
   }
 
   PathResult findBestPath(
@@ -96,23 +116,27 @@ final class PathPlanner {
       LinkBookings bookings,
       Demand demand,
       IntToLongFunction requiredMbps,
-      List<PathVersion> heldPaths) {
+      List<PathVersion> heldPaths,
+      IntFunction<LinkState> states) {
     IntPredicate isUncontended =
         link -> bookings.hasCapacity(link, requiredMbps.applyAsLong(link), heldPaths);
     int[] alternative =
         Arrays.stream(bestLinks).allMatch(isUncontended)
             ? null
-            : findLinks(bookings, demand, isUncontended);
+            : findLinks(bookings, demand, isUncontended, states);
     return alternative == null
         ? List.of(createRoute(bestLinks))
         : List.of(createRoute(bestLinks), createRoute(alternative));
   }
 
   private int @Nullable [] findLinks(
-      LinkBookings bookings, Demand demand, IntPredicate hasCapacity) {
+      LinkBookings bookings,
+      Demand demand,
+      IntPredicate hasCapacity,
+      IntFunction<LinkState> states) {
     return pathFinders
         .apply(bookings.getInventory())
-        .findLinks(createQuery(demand, hasCapacity), linkStates);
+        .findLinks(createQuery(demand, hasCapacity), states);
   }
 
   private static PathQuery createQuery(Demand demand, IntPredicate hasCapacity) {

@@ -37,6 +37,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
 
   private static final long RETRY_BURST_NANOS = 20_000_000L;
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
+  private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
   private final ReservationLog log;
@@ -60,7 +61,6 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
    */
   private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
 
-  /** Used by one batch at a time. */
   private final StaleViewGrace staleViewGrace = new StaleViewGrace();
 
   private long contentionExpiryNanos;
@@ -92,6 +92,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
           window.checkTimeouts();
           requestBatch();
         });
+    scheduler.repeat(STALE_RETRY_PERIOD_NANOS, () -> staleViewGrace.retainIf(this::retryIfBroken));
     log.addLeaderListener(window::clearProposals);
   }
 
@@ -101,6 +102,15 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
       (scanner.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
       requestBatch();
     }
+  }
+
+  private boolean retryIfBroken(ReservationRecord waiting) {
+    ReservationRecord record = state.getRecord(waiting.slot());
+    if (record == null || record.revision() != waiting.revision() || !scanner.isBroken(record)) {
+      return false;
+    }
+    addAffected(record);
+    return true;
   }
 
   @Override
@@ -150,12 +160,12 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     searchPool.execute(() -> {
       long startNanos = scheduler.getNanos();
       List<List<Route>> candidates = new ArrayList<>();
-      BitSet deferred = new BitSet();
+      BitSet staleResults = new BitSet();
       do {
         ReservationRecord record = records.get(candidates.size());
         List<Route> routes = planRecord(bookings, record, controllerCount);
-        deferred.set(
-            candidates.size(), routes.isEmpty() && !isRetry && awaitsFreshView(bookings, record));
+        staleResults.set(
+            candidates.size(), routes.isEmpty() && !isRetry && mayHavePath(bookings, record));
         candidates.add(routes);
       } while (candidates.size() < records.size()
           && scheduler.getNanos() - startNanos < BATCH_NANOS);
@@ -168,7 +178,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
         records
             .subList(candidates.size(), records.size())
             .forEach(record -> queue.addAndMoveToFirst(record.slot()));
-        proposeBatch(bookings.getInventory().getRevision(), records, candidates, deferred);
+        proposeBatch(bookings.getInventory().getRevision(), records, candidates, staleResults);
         finishBatch();
       });
     });
@@ -184,9 +194,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     if (!record.canAddPath()) {
       return List.of();
     }
-    List<Route> candidates =
-        planner.findCandidates(
-            bookings, record.demand(), record.bandwidthMbps(), record.paths(), contendedMbps::get);
+    List<Route> candidates = planner.planRestoration(bookings, record, contendedMbps::get);
     if (!candidates.isEmpty()) {
       // The other controllers restore similar reservations onto the same links at the same time.
       Route route = candidates.getLast();
@@ -197,30 +205,31 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     return candidates;
   }
 
-  private boolean awaitsFreshView(LinkBookings bookings, ReservationRecord record) {
+  private boolean mayHavePath(LinkBookings bookings, ReservationRecord record) {
     PathResult result =
         planner.findBestPath(bookings, record.demand(), record.bandwidthMbps(), record.paths());
     // A path is found if the view has become fresh since the first search.
-    return (result instanceof PathResult.StaleView || result instanceof PathResult.Found)
-        && staleViewGrace.recordStaleSearch(record, scheduler.getNanos());
+    return result instanceof PathResult.StaleView || result instanceof PathResult.Found;
   }
 
   /**
-   * Proposes the first records, one for each element of {@code candidates}. Those at the {@code
-   * deferred} positions are left to the next scan.
+   * Proposes the first records, one for each element of {@code candidates}. {@code staleResults}
+   * has the positions of those for which stale links might hold a path.
    */
   private void proposeBatch(
       long inventoryRevision,
       List<ReservationRecord> records,
       List<List<Route>> candidates,
-      BitSet deferred) {
+      BitSet staleResults) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     LongArrayList keys = new LongArrayList();
     for (int position = 0; position < candidates.size(); position++) {
       ReservationRecord record = records.get(position);
       if (candidates.get(position).isEmpty()) {
         counters.increment(Counter.RESTORE_NO_PATH);
-        if (deferred.get(position) || !scanner.isBroken(record)) {
+        if ((staleResults.get(position)
+                && staleViewGrace.recordStaleSearch(record, scheduler.getNanos()))
+            || !scanner.isFreshlyBroken(record)) {
           continue;
         }
       }

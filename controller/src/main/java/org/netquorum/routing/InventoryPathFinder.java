@@ -1,9 +1,11 @@
 package org.netquorum.routing;
 
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 
 /** Runs a search and, if it fails, the further searches that identify the reason. */
@@ -27,7 +29,7 @@ final class InventoryPathFinder implements PathFinder {
     BidirectionalSearch search = acquireSearch();
     boolean wasCurrent = linkStates.isCurrent();
     PathResult result;
-    search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
+    search.getFilter().reset(linkStates::getState, query.hasCapacity(), /* allowStale= */ false);
     if (search.findPath(query)) {
       result = new PathResult.Found(search.getLinks());
     } else {
@@ -39,7 +41,7 @@ final class InventoryPathFinder implements PathFinder {
   }
 
   @Override
-  public int @Nullable [] findLinks(PathQuery query, LinkStateTable linkStates) {
+  public int @Nullable [] findLinks(PathQuery query, IntFunction<LinkState> linkStates) {
     BidirectionalSearch search = acquireSearch();
     search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
     int[] links = search.findPath(query) ? search.getLinks() : null;
@@ -67,7 +69,7 @@ final class InventoryPathFinder implements PathFinder {
     if (fullLinks.length == 0) {
       return NO_PATH;
     }
-    filter.reset(linkStates, null, /* allowStale= */ false);
+    filter.reset(linkStates::getState, null, /* allowStale= */ false);
     if (search.findPath(query)) {
       return new PathResult.NoCapacity(fullLinks);
     }
@@ -83,7 +85,7 @@ final class InventoryPathFinder implements PathFinder {
     if (!search.getFilter().hasExcludedStale()) {
       return false;
     }
-    search.getFilter().reset(linkStates, hasCapacity, /* allowStale= */ true);
+    search.getFilter().reset(linkStates::getState, hasCapacity, /* allowStale= */ true);
     return search.findPath(query);
   }
 }

@@ -2,21 +2,22 @@ package org.netquorum.routing;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.LinkStateTable;
 
 /** Decides which directed links one search may use, and records why it excluded the others. */
 final class LinkFilter {
   private final IntArrayList fullLinks = new IntArrayList();
-  private @Nullable LinkStateTable linkStates;
+  private @Nullable IntFunction<LinkState> linkStates;
   private @Nullable IntPredicate hasCapacity;
   private boolean allowStale;
   private boolean excludedStale;
 
   /** Starts a search; a null {@code hasCapacity} ignores capacity. */
-  void reset(LinkStateTable linkStates, @Nullable IntPredicate hasCapacity, boolean allowStale) {
+  void reset(
+      IntFunction<LinkState> linkStates, @Nullable IntPredicate hasCapacity, boolean allowStale) {
     this.linkStates = linkStates;
     this.hasCapacity = hasCapacity;
     this.allowStale = allowStale;
@@ -25,7 +26,7 @@ final class LinkFilter {
   }
 
   boolean isUsable(int directedLink) {
-    LinkState state = Objects.requireNonNull(linkStates).getState(directedLink);
+    LinkState state = Objects.requireNonNull(linkStates).apply(directedLink);
     // An unreachable link is not known to be down, so it cannot justify a refusal either.
     boolean stale = state == LinkState.STALE || state == LinkState.UNREACHABLE;
     if (state != LinkState.UP && !(allowStale && stale)) {

@@ -14,6 +14,10 @@ import org.netquorum.view.wire.ViewMessage;
 /** The feeds of all owner processes, this one included. Keeps the topology table up to date. */
 final class FeedStore {
   private static final long FORWARDED_AGE_NANOS = 2 * ViewClock.MAX_AGE_NANOS;
+
+  /** The age up to which a feed of a live controller has reported link states. */
+  private static final long LIVE_AGE_NANOS = 4 * ViewClock.MAX_AGE_NANOS;
+
   private static final long RETENTION_TICKS = 20 * ViewClock.MAX_AGE_TICKS;
 
   private final Peers peers;
@@ -142,6 +146,10 @@ final class FeedStore {
       if (feed.fresh && !clock.isFresh(feed.vouchedNanos)) {
         table.setFeedFresh(feed, false);
       }
+      table.setFeedLive(
+          feed,
+          feed.vouchedNanos > clock.getNanos() - LIVE_AGE_NANOS
+              && peers.isAlive(Peers.getControllerId(feed.stream)));
       if (feed.fresh) {
         oldestNanos = Math.min(oldestNanos, feed.vouchedNanos);
       } else if (feed.stream != localFeed.stream

@@ -90,8 +90,9 @@ final class Peers {
     }
   }
 
+  /** Accepts the id of any stream, also one that is not a member. */
   boolean isAlive(int controllerId) {
-    return health.isAlive(controllerId);
+    return regions[controllerId] != null && health.isAlive(controllerId);
   }
 
   long getRoundTripTicks(int controllerId) {

@@ -63,13 +63,18 @@ final class TopologyTable implements LinkStateTable {
   private @Nullable Entry[] entries = new Entry[0];
 
   /**
-   * By directed link: the {@link PortFlags}, and above them the slot of the feed whose watermark
-   * covers them, or 0. A feed thus becomes stale or fresh at no cost per link, which overload would
-   * multiply. An increment of {@link #changeCount} publishes each change.
+   * By directed link: the {@link PortFlags}, and above them the slot of their feed. An excluded
+   * switch has slot 0 while it is fresh, and then the flag {@code STALE}. A feed thus becomes stale
+   * or fresh at no cost per link, which overload would multiply. An increment of {@link
+   * #changeCount} publishes each change.
    */
   private volatile char[] ends = new char[0];
 
   private final boolean[] staleBySlot = new boolean[MAX_FEED_COUNT + 1];
+
+  /** Whether the ends of a slot have a {@linkplain #getReportedState reported state} when stale. */
+  private final boolean[] liveBySlot = new boolean[MAX_FEED_COUNT + 1];
+
   private final BitSet usedSlots = new BitSet();
   private volatile long oldestVouchedNanos;
   private long portEventCount;
@@ -82,6 +87,15 @@ final class TopologyTable implements LinkStateTable {
   @Override
   public LinkState getState(int directedLink) {
     return PortFlags.getLinkState(getLinkFlags(directedLink));
+  }
+
+  @Override
+  public LinkState getReportedState(int directedLink) {
+    char[] current = ends;
+    return directedLink < current.length
+        ? PortFlags.getLinkState(
+            getReportedFlags(current[directedLink]) | getReportedFlags(current[directedLink ^ 1]))
+        : LinkState.STALE;
   }
 
   @Override
@@ -143,7 +157,13 @@ final class TopologyTable implements LinkStateTable {
   }
 
   private int getEndFlags(char end) {
-    return staleBySlot[end >> FLAG_BITS] ? PortFlags.STALE : end & FLAG_MASK;
+    return staleBySlot[end >> FLAG_BITS] || (end & PortFlags.STALE) != 0
+        ? PortFlags.STALE
+        : end & FLAG_MASK;
+  }
+
+  private int getReportedFlags(char end) {
+    return liveBySlot[end >> FLAG_BITS] ? end & FLAG_MASK & ~PortFlags.STALE : getEndFlags(end);
   }
 
   Inventory getInventory() {
@@ -228,6 +248,13 @@ final class TopologyTable implements LinkStateTable {
     changeCount.incrementAndGet();
   }
 
+  void setFeedLive(Feed feed, boolean live) {
+    if (liveBySlot[feed.slot] != live) {
+      liveBySlot[feed.slot] = live;
+      changeCount.incrementAndGet();
+    }
+  }
+
   /** Requires fewer than {@link #MAX_FEED_COUNT} feeds. */
   void addFeed(Feed feed) {
     feed.slot = usedSlots.nextClearBit(1);
@@ -237,6 +264,7 @@ final class TopologyTable implements LinkStateTable {
 
   /** Frees the slot of a stale feed. */
   void removeFeed(Feed feed) {
+    setFeedLive(feed, false);
     usedSlots.clear(feed.slot);
     feed.slot = 0;
     feed.reports.getSwitchIndexes().stream().forEach(this::updateLinks);
@@ -282,13 +310,14 @@ final class TopologyTable implements LinkStateTable {
 
   private void updateLinks(int switchIndex) {
     Entry entry = findEntry(switchIndex);
-    int slot = entry == null || entry.excluded ? 0 : entry.feed.slot;
+    int slot = entry == null || entry.excludedFresh ? 0 : entry.feed.slot;
+    byte staleFlag = entry != null && entry.excluded && !entry.excludedFresh ? PortFlags.STALE : 0;
     byte[] ports =
         entry != null && (slot != 0 || entry.isFresh()) ? entry.ports : ByteArrays.EMPTY_ARRAY;
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < links.length; position++) {
       if (position < ports.length) {
-        updateEnd(links[position], slot, ports[position]);
+        updateEnd(links[position], slot, (byte) (ports[position] | staleFlag));
       } else {
         updateEnd(links[position], 0, PortFlags.STALE);
       }

@@ -335,6 +335,10 @@ final class ScriptedCluster {
     linkStates.suspectController(controllerId);
   }
 
+  void setViewLate(boolean late) {
+    linkStates.setLate(late);
+  }
+
   void setLinkState(int linkIndex, LinkState state) {
     linkStates.setLinkState(linkIndex, state);
   }

@@ -13,6 +13,13 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
   private long changeCount;
+  private boolean late;
+
+  /** While {@code late}, every link is stale and keeps its reported state. */
+  void setLate(boolean late) {
+    this.late = late;
+    changeCount++;
+  }
 
   void suspectController(int controllerId) {
     suspectedIds.add(controllerId);
@@ -25,6 +32,11 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
 
   @Override
   public LinkState getState(int directedLink) {
+    return late ? LinkState.STALE : getReportedState(directedLink);
+  }
+
+  @Override
+  public LinkState getReportedState(int directedLink) {
     return linkStates.getOrDefault(directedLink / 2, LinkState.UP);
   }
 

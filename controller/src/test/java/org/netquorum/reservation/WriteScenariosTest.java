@@ -337,6 +337,35 @@ class WriteScenariosTest {
   }
 
   @Test
+  void everyFailureOfAPathHasItsOwnWaitForAStaleDetour() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.setLinkState(1, LinkState.STALE);
+    for (int count = 0; count < 3; count++) {
+      cluster.setLinkState(0, LinkState.DOWN);
+      cluster.advanceMillis(1000);
+      assertEquals(ReservationRecord.Phase.ACTIVE, cluster.getState().findRecord("r").phase());
+      cluster.setLinkState(0, LinkState.UP);
+      cluster.advanceMillis(1000);
+    }
+  }
+
+  @Test
+  void lateViewMovesWhatFitsAndMarksNothingDown() {
+    IntStream.range(0, 8)
+        .forEach(index -> cluster.await(cluster.reserve(1, "r" + index, "a", "b", 100)));
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.setViewLate(true);
+    cluster.advanceMillis(200);
+    assertEquals(300, cluster.getBookedMbps(1));
+    cluster.assertRefused(Reason.STALE_VIEW, cluster.reserve(1, "new", "b", "a", 1));
+    cluster.advanceMillis(3000);
+    assertEquals(0, cluster.getState().getCounts().down());
+    cluster.setViewLate(false);
+    cluster.advanceMillis(1000);
+    assertEquals(5, cluster.getState().getCounts().down());
+  }
+
+  @Test
   void secondFailureDuringARerouteEndsAsDown() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     cluster.confirmsIngress = false;

@@ -52,7 +52,7 @@ class PathFinderPropertyTest {
         verifyResult(inventory, query, states, result);
         assertArrayEquals(
             result instanceof PathResult.Found(int[] links) ? links : null,
-            finder.findLinks(query, states));
+            finder.findLinks(query, states::getState));
       }
     }
     Statistics.coverage(coverage ->

@@ -90,6 +90,10 @@ final class SimulatedViews {
     return views[controllerId].getLinkStates().getState(2 * link);
   }
 
+  LinkState getReportedState(int controllerId, int link) {
+    return views[controllerId].getLinkStates().getReportedState(2 * link);
+  }
+
   int getHomeId(int switchIndex) {
     return 1 + switchIndex / switchesPerController;
   }

@@ -61,6 +61,36 @@ class TopologyViewTest {
   }
 
   @Test
+  void reportedStatesOfALateOwnerLastTwoSeconds() {
+    cluster.toggleLink(2);
+    network.runMillis(100);
+    network.getNode(1).pause(3000 * MILLISECOND);
+    network.runMillis(1000);
+    assertEquals(LinkState.STALE, cluster.getState(4, 1));
+    assertEquals(LinkState.STALE, cluster.getState(4, 2));
+    assertEquals(LinkState.UP, cluster.getReportedState(4, 1));
+    assertEquals(LinkState.DOWN, cluster.getReportedState(4, 2));
+    network.runMillis(1100);
+    assertEquals(LinkState.STALE, cluster.getReportedState(4, 1));
+    assertEquals(LinkState.STALE, cluster.getReportedState(4, 2));
+  }
+
+  @Test
+  void lateSwitchHasReportedStatesAndADeadOwnerHasNone() {
+    cluster.toggleLink(21);
+    network.runMillis(100);
+    cluster.silenceSwitch(21);
+    cluster.silenceSwitch(22);
+    network.getNode(1).kill();
+    network.runMillis(1000);
+    assertEquals(LinkState.STALE, cluster.getState(4, 20));
+    assertEquals(LinkState.STALE, cluster.getState(4, 21));
+    assertEquals(LinkState.UP, cluster.getReportedState(4, 20));
+    assertEquals(LinkState.DOWN, cluster.getReportedState(4, 21));
+    assertEquals(LinkState.STALE, cluster.getReportedState(4, 1));
+  }
+
+  @Test
   void readWaitsForAPausedOwnerButNotForADeadOne() {
     network.getNode(1).pause(1000 * MILLISECOND);
     network.runMillis(600);

@@ -65,7 +65,7 @@ public final class LinkBookings {
   public boolean hasCapacity(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
     long freeMbps = getFreeMbps(link);
     return freeMbps >= bandwidthMbps
-        || freeMbps + getSharedBookingMbps(link, heldPaths) >= bandwidthMbps;
+        || freeMbps + getSharedBookingMbps(link, heldPaths, heldPaths.size()) >= bandwidthMbps;
   }
 
   public boolean hasCapacity(int[] links, long bandwidthMbps, List<PathVersion> heldPaths) {
@@ -82,10 +82,10 @@ public final class LinkBookings {
     List<PathVersion> paths = record.paths();
     for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {
       PathVersion path = paths.get(pathIndex);
-      List<PathVersion> earlierPaths = pathIndex == 0 ? List.of() : paths.subList(0, pathIndex);
+
       for (int link : path.links()) {
         long additionalMbps =
-            Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, earlierPaths));
+            Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, paths, pathIndex));
         valuesMbps[2 * link + FREE] -= sign * (int) additionalMbps;
       }
     }
@@ -101,9 +101,9 @@ public final class LinkBookings {
    * The ingress feeds one path at a time, so paths of one record share a link at the largest
    * booking.
    */
-  private static long getSharedBookingMbps(int link, List<PathVersion> paths) {
+  private static long getSharedBookingMbps(int link, List<PathVersion> paths, int pathCount) {
     long bookedMbps = 0;
-    for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {
+    for (int pathIndex = 0; pathIndex < pathCount; pathIndex++) {
       PathVersion path = paths.get(pathIndex);
       for (int pathLink : path.links()) {
         if (pathLink == link) {
