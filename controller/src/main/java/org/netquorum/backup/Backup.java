@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.netquorum.consensus.StateMachine;
@@ -36,7 +37,7 @@ public record Backup(
 
   /** Writes the file's content and closes {@code output}. */
   public void writeTo(OutputStream output) throws IOException {
-    try (DataOutputStream data = new DataOutputStream(new GZIPOutputStream(output, 1 << 16))) {
+    try (DataOutputStream data = new DataOutputStream(new FastGzipStream(output))) {
       data.writeInt(MAGIC);
       int version = firstMeterId == MeterIds.MIN_FIRST_ID ? BASE_VERSION : METER_ID_VERSION;
       data.writeInt(version);
@@ -65,6 +66,14 @@ public record Backup(
       } catch (IOException | IllegalArgumentException e) {
         throw new IOException(file + " is not a complete netquorum backup: " + e.getMessage(), e);
       }
+    }
+  }
+
+  /** The default level would take most of the time of an export (journal/large-listings.md). */
+  private static final class FastGzipStream extends GZIPOutputStream {
+    FastGzipStream(OutputStream output) throws IOException {
+      super(output, 1 << 16);
+      def.setLevel(Deflater.BEST_SPEED);
     }
   }
 }
