@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
@@ -270,25 +271,41 @@ public final class NetquorumClient implements AutoCloseable {
     return await(getStatusAsync());
   }
 
-  /** Passes all reservations to {@code consumer}. Each page is linearizable by itself. */
+  /**
+   * Passes all reservations to {@code consumer}. Each page is linearizable by itself, and is
+   * requested before {@code consumer} gets the previous one.
+   */
   public void forEachReservation(Consumer<Reservation> consumer) {
     ListReservationsRequest.Builder request =
         ListReservationsRequest.newBuilder().setPageSize(10_000);
-    do {
-      ListReservationsResponse page = listReservations(request.build());
-      page.getReservationsList().forEach(consumer);
-      request.setPageToken(page.getNextPageToken());
-    } while (!request.getPageToken().isEmpty());
+    forEachPage(
+        "",
+        token -> listReservationsAsync(request.setPageToken(token).build()),
+        ListReservationsResponse::getNextPageToken,
+        page -> page.getReservationsList().forEach(consumer));
   }
 
   /** Passes the link bookings of all pages of {@code firstRequest} to {@code consumer}. */
   public void forEachLink(ListLinksRequest firstRequest, Consumer<LinkBooking> consumer) {
-    ListLinksRequest.Builder request = firstRequest.toBuilder();
-    do {
-      ListLinksResponse page = listLinks(request.build());
-      page.getLinksList().forEach(consumer);
-      request.setPageToken(page.getNextPageToken());
-    } while (!request.getPageToken().isEmpty());
+    forEachPage(
+        firstRequest.getPageToken(),
+        token -> listLinksAsync(firstRequest.toBuilder().setPageToken(token).build()),
+        ListLinksResponse::getNextPageToken,
+        page -> page.getLinksList().forEach(consumer));
+  }
+
+  private static <P> void forEachPage(
+      String firstToken,
+      Function<String, CompletableFuture<P>> requestPage,
+      Function<P, String> getNextToken,
+      Consumer<P> consumer) {
+    CompletableFuture<P> nextPage = requestPage.apply(firstToken);
+    while (nextPage != null) {
+      P page = await(nextPage);
+      String token = getNextToken.apply(page);
+      nextPage = token.isEmpty() ? null : requestPage.apply(token);
+      consumer.accept(page);
+    }
   }
 
   /** Streams the changes after {@code resumeIndex}; 0 starts with all reservations. */

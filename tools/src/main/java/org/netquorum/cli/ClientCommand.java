@@ -2,6 +2,7 @@ package org.netquorum.cli;
 
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +34,10 @@ abstract class ClientCommand<R extends Message> implements Callable<Integer> {
     return options.connect(List.of(URI.create(apiUrl)));
   }
 
+  final boolean printsJson() {
+    return json;
+  }
+
   int getExitCode(R response) {
     return 0;
   }
@@ -43,7 +48,9 @@ abstract class ClientCommand<R extends Message> implements Callable<Integer> {
     try (NetquorumClient client = options.connect()) {
       R response = sendRequest(client);
       if (json) {
-        output.print(new String(JsonMessageWriter.toJson(response), StandardCharsets.UTF_8));
+        new InputStreamReader(
+                JsonMessageWriter.toJsonChunks(response).newInput(), StandardCharsets.UTF_8)
+            .transferTo(output);
       } else {
         printResponse(response, output);
       }

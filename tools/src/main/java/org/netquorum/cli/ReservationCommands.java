@@ -1,7 +1,6 @@
 package org.netquorum.cli;
 
 import java.io.PrintWriter;
-import java.util.List;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.ListReservationsResponse;
@@ -13,6 +12,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.client.NetquorumClient;
+import org.netquorum.server.api.EncodedPage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,7 +46,7 @@ final class ReservationCommands {
 
     @Override
     void printResponse(Reservation reservation, PrintWriter output) {
-      printReservations(List.of(reservation), output);
+      addReservation(createReservationTable(), reservation).print(output);
       if (reservation.getPathCount() > 0) {
         Table hops = new Table("SWITCH", "IN_PORT", "OUT_PORT");
         for (Hop hop : reservation.getPathList()) {
@@ -192,44 +192,47 @@ final class ReservationCommands {
     }
   }
 
+  /** Converts reservations as they arrive, since keeping their objects slows the collector. */
   @Command(name = "list", description = "List all reservations.")
   static final class ListAll extends ClientCommand<ListReservationsResponse> {
+    private final Table table = createReservationTable();
+
     @Override
     ListReservationsResponse sendRequest(NetquorumClient client) {
-      ListReservationsResponse.Builder all = ListReservationsResponse.newBuilder();
-      client.forEachReservation(all::addReservations);
-      return all.build();
+      EncodedPage all = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
+      client.forEachReservation(
+          printsJson() ? all::addElement : reservation -> addReservation(table, reservation));
+      return all.buildMessage(ListReservationsResponse.getDefaultInstance(), "");
     }
 
     @Override
     void printResponse(ListReservationsResponse response, PrintWriter output) {
-      printReservations(response.getReservationsList(), output);
+      table.print(output);
     }
   }
 
-  private static void printReservations(List<Reservation> reservations, PrintWriter output) {
-    Table table =
-        new Table(
-            "ID",
-            "STATE",
-            "SOURCE",
-            "DESTINATION",
-            "BANDWIDTH_MBPS",
-            "DELAY_US",
-            "MAX_DELAY_US",
-            "BINDING_LABEL");
-    for (Reservation reservation : reservations) {
-      table.addRow(
-          reservation.getId(),
-          reservation.getState(),
-          reservation.getSource(),
-          reservation.getDestination(),
-          reservation.getBandwidthMbps(),
-          reservation.getDelayUs(),
-          reservation.getMaxDelayUs(),
-          formatNumber(reservation.getBindingLabel()));
-    }
-    table.print(output);
+  private static Table createReservationTable() {
+    return new Table(
+        "ID",
+        "STATE",
+        "SOURCE",
+        "DESTINATION",
+        "BANDWIDTH_MBPS",
+        "DELAY_US",
+        "MAX_DELAY_US",
+        "BINDING_LABEL");
+  }
+
+  private static Table addReservation(Table table, Reservation reservation) {
+    return table.addRow(
+        reservation.getId(),
+        reservation.getState(),
+        reservation.getSource(),
+        reservation.getDestination(),
+        reservation.getBandwidthMbps(),
+        reservation.getDelayUs(),
+        reservation.getMaxDelayUs(),
+        formatNumber(reservation.getBindingLabel()));
   }
 
   /** Formats an unsigned number of which 0 means none. */

@@ -6,7 +6,11 @@ import java.util.List;
 
 /** Aligned columns of text that is safe to print on a terminal. */
 final class Table {
-  private final List<String[]> rows = new ArrayList<>();
+  private static final int BUFFER_LENGTH = 1 << 16;
+
+  /** The cells of each row, joined by tabs, which no escaped cell contains. */
+  private final List<String> rows = new ArrayList<>();
+
   private final int[] widths;
 
   Table(String... headings) {
@@ -20,19 +24,28 @@ final class Table {
       cells[column] = formatCell(values[column]);
       widths[column] = Math.max(widths[column], cells[column].length());
     }
-    rows.add(cells);
+    rows.add(String.join("\t", cells));
     return this;
   }
 
   void print(PrintWriter output) {
     StringBuilder text = new StringBuilder();
-    for (String[] cells : rows) {
-      for (int column = 0; column < cells.length - 1; column++) {
-        text.append(cells[column]).repeat(' ', widths[column] - cells[column].length() + 2);
+    for (String row : rows) {
+      appendRow(text, row);
+      if (text.length() >= BUFFER_LENGTH) {
+        output.print(text);
+        text.setLength(0);
       }
-      text.append(cells[cells.length - 1]).append('\n');
     }
     output.print(text);
+  }
+
+  private void appendRow(StringBuilder text, String row) {
+    String[] cells = row.split("\t", -1);
+    for (int column = 0; column < cells.length - 1; column++) {
+      text.append(cells[column]).repeat(' ', widths[column] - cells[column].length() + 2);
+    }
+    text.append(cells[cells.length - 1]).append('\n');
   }
 
   static String formatCell(Object value) {
@@ -49,6 +62,9 @@ final class Table {
 
   /** Replaces control, line separator and bidirectional formatting characters with escapes. */
   static String escapeText(String text) {
+    if (isPrintableAscii(text)) {
+      return text;
+    }
     StringBuilder escaped = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
@@ -62,5 +78,14 @@ final class Table {
       }
     }
     return escaped.toString();
+  }
+
+  private static boolean isPrintableAscii(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -3,12 +3,10 @@ package org.netquorum.server.api;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.Set;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.view.ViewReply;
 
@@ -23,23 +21,26 @@ public final class JsonMessageWriter {
 
   /** Returns {@code message} as one line of UTF-8 JSON, with a line feed. */
   public static byte[] toJson(Message message) {
-    return writeLine(generator -> writeMessage(generator, message)).toByteArray();
+    return toJsonChunks(message).toByteArray();
+  }
+
+  /** Returns the same as {@link #toJson(Message)}, without copying it into one array. */
+  public static ByteString toJsonChunks(Message message) {
+    return writeLine(generator -> {
+      generator.writeStartObject();
+      JsonTranscoder.writeFields(generator, message, Set.of());
+      generator.writeEndObject();
+    });
   }
 
   /** Writes {@code age_ms} last. Throws {@code STALE_VIEW} if the reply is then too old. */
   static ByteString toJson(ViewReply view) {
     return writeLine(generator -> {
       generator.writeStartObject();
-      Message otherFields = view.buildOtherFields();
-      for (FieldDescriptor field : otherFields.getDescriptorForType().getFields()) {
-        if (field.getName().equals("links")) {
-          generator.writeArrayFieldStart("links");
-          view.writeLinks(new JsonLinkWriter(view.getInventory(), generator));
-          generator.writeEndArray();
-        } else if (!field.getName().equals("age_ms")) {
-          writeField(generator, otherFields, field);
-        }
-      }
+      JsonTranscoder.writeFields(generator, view.buildOtherFields(), Set.of("links", "age_ms"));
+      generator.writeArrayFieldStart("links");
+      view.writeLinks(new JsonLinkWriter(view.getInventory(), generator));
+      generator.writeEndArray();
       generator.writeNumberField("age_ms", view.checkAgeMillis());
       generator.writeEndObject();
     });
@@ -70,39 +71,5 @@ public final class JsonMessageWriter {
       throw new UncheckedIOException(failure);
     }
     return output.toByteString();
-  }
-
-  private static void writeMessage(JsonGenerator generator, Message message) throws IOException {
-    generator.writeStartObject();
-    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      writeField(generator, message, field);
-    }
-    generator.writeEndObject();
-  }
-
-  private static void writeField(JsonGenerator generator, Message message, FieldDescriptor field)
-      throws IOException {
-    if (field.isRepeated()) {
-      generator.writeArrayFieldStart(field.getName());
-      for (Object element : (List<?>) message.getField(field)) {
-        writeValue(generator, field, element);
-      }
-      generator.writeEndArray();
-    } else if (!field.hasPresence() || message.hasField(field)) {
-      generator.writeFieldName(field.getName());
-      writeValue(generator, field, message.getField(field));
-    }
-  }
-
-  private static void writeValue(JsonGenerator generator, FieldDescriptor field, Object value)
-      throws IOException {
-    switch (field.getType()) {
-      case UINT32, FIXED32 -> generator.writeNumber(Integer.toUnsignedLong((Integer) value));
-      case UINT64, FIXED64 -> generator.writeNumber(Long.toUnsignedString((Long) value));
-      case ENUM -> generator.writeString(((EnumValueDescriptor) value).getName());
-      case MESSAGE -> writeMessage(generator, (Message) value);
-      case BYTES -> generator.writeBinary(((ByteString) value).toByteArray());
-      default -> generator.writeObject(value);
-    }
   }
 }

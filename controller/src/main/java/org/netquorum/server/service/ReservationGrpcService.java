@@ -21,6 +21,7 @@ import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationReader;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.WriteRequest;
+import org.netquorum.server.api.EncodedPage;
 import org.netquorum.server.watch.ReservationFeed;
 
 /** The API of reservations. */
@@ -110,11 +111,11 @@ public final class ReservationGrpcService
   }
 
   private static ListReservationsResponse encodePage(ReservationReader.Page page) {
-    ListReservationsResponse.Builder response =
-        ListReservationsResponse.newBuilder()
-            .setNextPageToken(page.nextSlot() == 0 ? "" : Integer.toString(page.nextSlot()));
+    EncodedPage response = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
     page.reservations()
-        .forEach(view -> response.addReservations(ReservationEncoder.encodeReservation(view)));
-    return response.build();
+        .forEach(view -> response.addElement(ReservationEncoder.encodeReservation(view)));
+    return response.buildMessage(
+        ListReservationsResponse.getDefaultInstance(),
+        page.nextSlot() == 0 ? "" : Integer.toString(page.nextSlot()));
   }
 }
