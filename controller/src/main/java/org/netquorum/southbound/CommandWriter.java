@@ -25,8 +25,6 @@ final class CommandWriter {
   private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long BACKLOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final class SentCommand {
     final int xid;
@@ -53,7 +51,6 @@ final class CommandWriter {
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<TableEntry> queued = new ArrayDeque<>();
   private final ArrayDeque<TableEntry> deferred = new ArrayDeque<>();
-  private final ArrayDeque<TableEntry> held = new ArrayDeque<>(0);
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final List<TableEntry> refused = new ArrayList<>();
   private int window = INITIAL_WINDOW;
@@ -61,7 +58,6 @@ final class CommandWriter {
   private long batchCount;
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private long retryNanos;
-  private long holdStartNanos;
   private boolean metersDiffer;
   private boolean mayHaveProblem = true;
   private boolean flushScheduled;
@@ -98,18 +94,6 @@ final class CommandWriter {
     }
   }
 
-  /**
-   * Defers the deletion of a moved path's rule only after a delay, or once the switch refuses a
-   * command. Such deletions are nearly half of the commands of a mass restoration.
-   */
-  void hold(TableEntry entry) {
-    if (entry.stage == Stage.IDLE) {
-      entry.stage = Stage.DEFERRED;
-      holdStartNanos = held.isEmpty() ? scheduler.getNanos() : holdStartNanos;
-      held.add(entry);
-    }
-  }
-
   void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
@@ -137,12 +121,6 @@ final class CommandWriter {
   }
 
   void tick(long nowNanos) {
-    if (!held.isEmpty()
-        && (!refused.isEmpty()
-            || nowNanos - holdStartNanos >= (queued.isEmpty() ? HOLD_NANOS : BACKLOG_HOLD_NANOS))) {
-      deferred.addAll(held);
-      held.clear();
-    }
     if (!refused.isEmpty() && nowNanos - retryNanos >= 0) {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
       if (metersDiffer && retryDelayNanos >= MAX_RETRY_NANOS / 2) {

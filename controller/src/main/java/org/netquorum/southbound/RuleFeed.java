@@ -185,7 +185,6 @@ final class RuleFeed implements ReservationTable.Listener {
           () -> switches.getRules(before.demand().source()).removeIngress(before));
     }
     Inventory inventory = reservations.getInventory();
-    boolean isMoved = after != null && after.phase() == ReservationRecord.Phase.ACTIVE;
     for (PathVersion path : before.paths()) {
       if (isSameReservation(before, after) && hasPath(after, path)) {
         continue;
@@ -195,7 +194,7 @@ final class RuleFeed implements ReservationTable.Listener {
         if (owned.incomingLinks.get(link)) {
           int switchIndex = inventory.getTarget(link);
           long key = RuleLayout.getHopKey(inventory, link, path.labels()[hop]);
-          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(key, isMoved));
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(key));
         }
       }
     }

@@ -46,12 +46,11 @@ final class RuleTable {
     enqueue(entry);
   }
 
-  /** {@code isMoved} tells whether the reservation continues on another path. */
-  void removeHop(long key, boolean isMoved) {
+  void removeHop(long key) {
     HopEntry entry = hops.get(key);
     if (entry != null) { // Otherwise the scan of the records has not reached this rule.
       entry.setCommitted(null, false);
-      updateHop(key, entry, isMoved);
+      updateHop(key, entry);
     }
   }
 
@@ -71,7 +70,7 @@ final class RuleTable {
     HopEntry entry = hops.get(key);
     if (entry != null && predicted.equals(entry.getPredicted())) {
       entry.setPredicted(null);
-      updateHop(key, entry, /* isMoved= */ false);
+      updateHop(key, entry);
     }
   }
 
@@ -212,13 +211,11 @@ final class RuleTable {
     return match.isMpls() && match.inPort() != 0;
   }
 
-  private void updateHop(long key, HopEntry entry, boolean isMoved) {
+  private void updateHop(long key, HopEntry entry) {
     if (entry.getTarget() != null) {
       enqueue(entry);
     } else if (writer == null) {
       hops.remove(key);
-    } else if (isMoved) {
-      writer.hold(entry);
     } else {
       writer.defer(entry);
     }

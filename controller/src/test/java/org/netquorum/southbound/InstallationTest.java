@@ -57,30 +57,13 @@ class InstallationTest {
   }
 
   @Test
-  void moveAtTheSameRateKeepsTheMeterAndDeletesTheOldPathLater() {
+  void moveAtTheSameRateKeepsTheMeter() {
     int slot = fixture.reserve(MATCH, 100, 0, 1, 2);
     awaitConvergence();
-    int commandCount = fixture.countExecutedCommands();
+    int commandCount = source.executed.size();
     fixture.reroute(slot, 100, 0, 3, 2);
-    fixture.events.runFor(900);
-    assertTrue(isSettled(slot));
-    assertEquals(commandCount + 3, fixture.countExecutedCommands());
-    fixture.events.runFor(400);
-    assertEquals(commandCount + 5, fixture.countExecutedCommands());
-    fixture.invariants.checkConverged();
-  }
-
-  @Test
-  void fullTableEndsTheHoldOfDeletions() {
-    int moved = fixture.reserve(MATCH, 100, 0, 1, 2);
     awaitConvergence();
-    FakeSwitch transit = fixture.getSwitch(1);
-    transit.refusal = command -> command instanceof AddRule && !transit.rules.isEmpty();
-    fixture.reroute(moved, 100, 0, 3, 2);
-    fixture.events.runFor(50);
-    int slot = fixture.reserve(null, 100, 0, 1, 2);
-    fixture.events.runFor(700);
-    assertTrue(isSettled(slot));
+    assertEquals(commandCount + 1, source.executed.size());
   }
 
   @Test

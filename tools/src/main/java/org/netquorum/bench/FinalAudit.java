@@ -34,11 +34,8 @@ final class FinalAudit {
   /** How long the number of pending reservations must be constant if it does not reach 0. */
   private static final long STABLE_MICROS = 10_000_000;
 
-  /**
-   * How long the cluster must be idle, so that it has noticed the last failure or repair, and has
-   * begun to delete the rules of moved paths.
-   */
-  private static final long IDLE_MICROS = 2_000_000;
+  /** How long the cluster must be idle, so that it has noticed the last failure or repair. */
+  private static final long IDLE_MICROS = 1_500_000;
 
   private static final int TRACE_BATCH_SIZE = 10_000;
 
@@ -63,29 +60,25 @@ final class FinalAudit {
     this.history = history;
   }
 
-  /**
-   * Waits until no reservation is pending, or those that are make no progress, and the number of
-   * rules is constant.
-   */
+  /** Waits until no reservation is pending, or those that are make no progress. */
   void waitUntilIdle() throws InterruptedException {
     long deadlineMicros = MicrosClock.getMicros() + SETTLE_TIMEOUT_MICROS;
-    List<Number> previous = List.of();
+    List<Integer> previous = List.of();
     long changeMicros = 0;
     while (MicrosClock.getMicros() < deadlineMicros) {
       ClusterStatus status = client.getStatus();
       if (status.getReady()) {
-        List<Number> counts =
+        List<Integer> counts =
             List.of(
                 status.getPendingReservationCount(),
                 status.getDownReservationCount(),
-                status.getReservationCount(),
-                emulators.getStatus().getRuleCount());
+                status.getReservationCount());
         if (!counts.equals(previous)) {
           previous = counts;
           changeMicros = MicrosClock.getMicros();
         }
         if (MicrosClock.getMicros() - changeMicros
-            > (status.getPendingReservationCount() == 0 ? IDLE_MICROS : STABLE_MICROS)) {
+            > (counts.getFirst() == 0 ? IDLE_MICROS : STABLE_MICROS)) {
           return;
         }
       }
