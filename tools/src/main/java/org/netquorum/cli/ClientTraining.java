@@ -26,7 +26,7 @@ public final class ClientTraining {
 
   /** Takes cluster directories. */
   public static void main(String[] arguments) {
-    LibraryInitializer.start(true, true).awaitCompletion();
+    LibraryInitializer.start(true).awaitCompletion();
     for (String directory : arguments) {
       runCommands(directory);
     }

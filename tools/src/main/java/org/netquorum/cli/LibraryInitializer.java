@@ -1,7 +1,6 @@
 package org.netquorum.cli;
 
 import com.fasterxml.jackson.core.JsonParser;
-import io.grpc.netty.GrpcSslContexts;
 import io.netty.channel.DefaultChannelId;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -38,9 +37,9 @@ final class LibraryInitializer {
 
   private LibraryInitializer() {}
 
-  static LibraryInitializer start(boolean expectsTls, boolean expectsJson) {
+  static LibraryInitializer start(boolean expectsJson) {
     LibraryInitializer initializer = new LibraryInitializer();
-    initializer.tasks.add(startTask(() -> initializeTransport(expectsTls)));
+    initializer.tasks.add(startTask(LibraryInitializer::initializeTransport));
     initializer.tasks.add(startTask(LibraryInitializer::initializeJackson));
     // Jackson needs this class, whose initializer computes powers of five.
     startTask(() -> {
@@ -51,9 +50,6 @@ final class LibraryInitializer {
           startTask(() -> {
             var _ = Reservation.getDescriptor();
           }));
-    }
-    if (expectsTls) {
-      startSecurityProviders();
     }
     return initializer;
   }
@@ -75,13 +71,10 @@ final class LibraryInitializer {
     startTask(SSLContext::getDefault);
   }
 
-  private static void initializeTransport(boolean expectsTls) {
+  private static void initializeTransport() {
     // A client resolves and connects only at its first call.
     NetquorumClient.newBuilder(List.of(URI.create("http://unused.invalid:1"))).build().close();
     DefaultChannelId.newInstance();
-    if (expectsTls) {
-      var _ = GrpcSslContexts.forClient();
-    }
   }
 
   private static void initializeJackson() throws IOException {

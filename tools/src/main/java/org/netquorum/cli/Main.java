@@ -60,13 +60,9 @@ public final class Main {
     System.exit(parser.execute(arguments));
   }
 
-  /** Returns a parser, and initializes meanwhile the libraries that {@code arguments} suggest. */
+  /** Returns a parser, and initializes the client's libraries in parallel. */
   private static CommandLine prepareClientCommand(String[] arguments) {
-    List<String> words = List.of(arguments);
-    LibraryInitializer libraries =
-        LibraryInitializer.start(
-            System.getenv("NETQUORUM_AUTHORITY") != null || words.contains("--authority"),
-            words.contains("--json"));
+    LibraryInitializer libraries = LibraryInitializer.start(List.of(arguments).contains("--json"));
     CommandLine parser = createCommandLine(arguments);
     libraries.awaitCompletion();
     return parser;

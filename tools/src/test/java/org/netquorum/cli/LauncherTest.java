@@ -90,9 +90,6 @@ class LauncherTest {
   void clientCacheHasTheParserAndTlsButNoServer(String line) throws Exception {
     ProcessBuilder launcher = createLauncher(createArguments(line, tlsDirectory));
     launcher.environment().put("NETQUORUM_JAVA_OPTIONS", "-Xlog:class+load:stderr");
-    launcher
-        .environment()
-        .put("NETQUORUM_AUTHORITY", tlsDirectory.resolve("authority.pem").toString());
 
     Result result = runLauncher(launcher);
 
