@@ -40,3 +40,4 @@ training run, which include the API server. Medians of 9 alternating runs in mil
 
 Of the 400 ms of CPU time in `main`, picocli takes 200, Jackson 90 and the client's construction 66.
 The HTTP read of the whole topology is in [wide-reads.md](wide-reads.md).
+The third attempt, which does adopt a second cache and parallel initialization, is in [cli-startup.md](cli-startup.md).
