@@ -57,7 +57,7 @@ public final class InitialState {
         config.clusterId(),
         config.id(),
         (storage, onDurable) ->
-            ClusterBootstrap.initializeFromSnapshot(
+            ClusterBootstrap.storeFirstSnapshot(
                 storage, config.members(), index, states, onDurable));
   }
 }

@@ -16,13 +16,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.consensus.ClusterBootstrap;
 import org.netquorum.consensus.LogEntry;
 import org.netquorum.consensus.LogStorage;
 import org.netquorum.consensus.SnapshotInfo;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.Vote;
-import org.netquorum.model.Member;
 import org.netquorum.storage.wire.Manifest;
 import org.netquorum.storage.wire.SnapshotRecord;
 import org.netquorum.storage.wire.StoredCondition;
@@ -112,18 +110,10 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
     return new FileLogStorage(directory, clusterId, controllerId, logThread, segmentBytes);
   }
 
-  /** Stores the first state of a founding member, and returns once it is durable. */
-  public static void initialize(
-      Path dataDirectory, String clusterId, int controllerId, List<Member> members)
-      throws IOException {
-    initialize(
-        dataDirectory,
-        clusterId,
-        controllerId,
-        (storage, onDurable) -> ClusterBootstrap.initialize(storage, members, onDurable));
-  }
-
-  /** Returns once {@code bootstrap} has called its second argument. */
+  /**
+   * Stores the first state of a founding member, and returns once {@code bootstrap} has called its
+   * second argument.
+   */
   public static void initialize(
       Path dataDirectory,
       String clusterId,

@@ -86,6 +86,13 @@ final class ReservationWorkload implements Workload {
     return List.of(addChecks(state), ownershipWorkload.createStateMachines(controller).getLast());
   }
 
+  @Override
+  public List<StateMachine.Snapshot> createInitialStates() {
+    return List.of(
+        new ReservationStateMachine(1).captureSnapshot(),
+        ownershipWorkload.createInitialStates().getLast());
+  }
+
   private static void confirmIngresses(
       ReplicatedLog log, ReservationStateMachine state, ReservationManager manager) {
     for (ReservationRecord record : state.copyRecords().toList()) {

@@ -28,6 +28,15 @@ class FileLogStorageTest {
 
   @TempDir Path directory;
 
+  private void initializeDirectory() throws IOException {
+    FileLogStorage.initialize(
+        directory,
+        "cluster",
+        1,
+        (storage, onDurable) ->
+            ClusterBootstrap.storeFirstSnapshot(storage, MEMBERS, 1, List.of(), onDurable));
+  }
+
   @Test
   void missingDirectoryIsEmptyUntilMarkedRepaired() throws Exception {
     Path missing = directory.resolve("missing");
@@ -44,19 +53,21 @@ class FileLogStorageTest {
   }
 
   @Test
-  void initializeStoresTheFirstEntryOnlyOnce() throws Exception {
-    FileLogStorage.initialize(directory, "cluster", 1, MEMBERS);
-    assertThrows(
-        IOException.class, () -> FileLogStorage.initialize(directory, "cluster", 1, MEMBERS));
+  void initializeStoresTheFirstSnapshotOnlyOnce() throws Exception {
+    initializeDirectory();
+    assertThrows(IOException.class, () -> initializeDirectory());
     try (var harness = new StorageHarness(directory)) {
       assertEquals(Condition.CLEAN, harness.recovery.condition());
-      assertEquals(List.of(ClusterBootstrap.createFirstEntry(MEMBERS)), harness.recovery.entries());
+      assertEquals(new Vote(1, 0, 0), harness.recovery.vote());
+      assertEquals(1, harness.recovery.snapshot().index());
+      assertEquals(1, harness.recovery.snapshot().term());
+      assertEquals(List.of(), harness.recovery.entries());
     }
   }
 
   @Test
   void directoryOfAnotherClusterOrControllerIsRefused() throws Exception {
-    FileLogStorage.initialize(directory, "cluster", 1, MEMBERS);
+    initializeDirectory();
     var failure =
         assertThrows(IOException.class, () -> FileLogStorage.open(directory, "other", 1, _ -> {}));
     assertTrue(failure.getMessage().contains("expected c1 of cluster other"));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.consensus.ClusterBootstrap;
 import org.netquorum.model.Member;
 import org.netquorum.storage.FileLogStorage;
 
@@ -29,8 +30,13 @@ class VerifyCommandTest {
 
   @Test
   void intactDirectoryPassesAndADamagedOneNamesTheFile() throws IOException {
+    List<Member> members = List.of(new Member(1, "a", "127.0.0.1", 1, 2, 3));
     FileLogStorage.initialize(
-        directory, "west", 1, List.of(new Member(1, "a", "127.0.0.1", 1, 2, 3)));
+        directory,
+        "west",
+        1,
+        (storage, onDurable) ->
+            ClusterBootstrap.storeFirstSnapshot(storage, members, 1, List.of(), onDurable));
     assertResult(0, "CLEAN", "verify", directory.toString());
     assertResult(0, "\"last_index\"", "verify", "--json", directory.toString());
     Files.writeString(directory.resolve("manifest"), "damaged content");

@@ -19,6 +19,12 @@ final class CommittedLogAgreement implements Invariant {
   private final NavigableMap<Long, List<Integer>> memberIdsByIndex =
       new TreeMap<>(Map.of(0L, List.of()));
   private final Map<Long, Long> checkedIndexByIncarnation = new HashMap<>();
+  private final LogEntry firstEntry;
+
+  /** {@code firstEntry} has the founding members, and represents a snapshot at index 1. */
+  CommittedLogAgreement(LogEntry firstEntry) {
+    this.firstEntry = firstEntry;
+  }
 
   long getLastIndex() {
     return entries.size();
@@ -41,7 +47,7 @@ final class CommittedLogAgreement implements Invariant {
     for (long index = checkedIndex + 1; index <= log.getAppliedIndex(); index++) {
       LogEntry entry = controller.getWrittenEntry(index);
       if (index > entries.size()) {
-        addEntry(entry);
+        addEntry(index == 1 && entry == null ? firstEntry : entry);
       } else if (entry != null) {
         LogEntry expected = getEntry(index);
         InvariantViolation.check(

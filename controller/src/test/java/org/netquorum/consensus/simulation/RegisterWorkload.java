@@ -38,6 +38,12 @@ public final class RegisterWorkload implements Workload {
   }
 
   @Override
+  public List<StateMachine.Snapshot> createInitialStates() {
+    StateMachine.Snapshot empty = new RegisterMachine(hashesByIndex).captureSnapshot();
+    return List.of(empty, empty);
+  }
+
+  @Override
   public void startOperation(SimulatedController controller, RandomGenerator random) {
     StateClass stateClass = CLASSES.get(random.nextInt(4) / 3);
     long key = random.nextInt(RegisterMachine.KEY_COUNT + 1);

@@ -32,7 +32,8 @@ final class Scenario {
   }
 
   Scenario(ClusterSettings settings) {
-    cluster = new SimulatedCluster(settings, workload, new SplittableRandom(1));
+    cluster =
+        new SimulatedCluster(settings, BootstrapMode.LOG_ENTRY, workload, new SplittableRandom(1));
     network = cluster.getNetwork();
     waitUntil(cluster::areMembersReady);
     runFor(300);

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.FirstEntries;
+import org.netquorum.consensus.LogEntry;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 
@@ -17,17 +19,24 @@ public final class SimulatedCluster {
   private final RandomGenerator random;
   private final EventQueue events = new EventQueue();
   private final DurableCopies copies = new DurableCopies();
-  private final CommittedLogAgreement committedLog = new CommittedLogAgreement();
+  private final CommittedLogAgreement committedLog;
   private final List<SimulatedController> controllers = new ArrayList<>();
   private final SimulatedNetwork network;
   private List<Invariant> invariants;
 
-  public SimulatedCluster(ClusterSettings settings, Workload workload, RandomGenerator random) {
+  public SimulatedCluster(
+      ClusterSettings settings,
+      BootstrapMode bootstrapMode,
+      Workload workload,
+      RandomGenerator random) {
     this.settings = settings;
     this.workload = workload;
     this.random = random;
     int controllerCount = settings.memberCount() + settings.spareCount();
     network = new SimulatedNetwork(this, controllerCount);
+    List<Member> founders = settings.createMembers(listIds(1, settings.memberCount()));
+    LogEntry firstEntry = FirstEntries.createEntry(founders);
+    committedLog = new CommittedLogAgreement(firstEntry);
     invariants =
         List.of(
             new SingleLeader(),
@@ -39,7 +48,10 @@ public final class SimulatedCluster {
       SimulatedController controller = new SimulatedController(this, id);
       controllers.add(controller);
       if (id <= settings.memberCount()) {
-        controller.initializeDisk(settings.createMembers(listIds(1, settings.memberCount())));
+        switch (bootstrapMode) {
+          case LOG_ENTRY -> controller.storeFirstEntry(firstEntry);
+          case SNAPSHOT -> controller.storeFirstSnapshot(founders);
+        }
       }
       controller.takeBackup();
     }

@@ -20,6 +20,7 @@ import org.netquorum.model.PeerChannel;
 /** One controller across its boots. */
 public final class SimulatedController {
   private static final long DISK_DELAY_NANOS = 2 * EventQueue.MILLISECOND;
+  private static final long BOOTSTRAP_TIMEOUT_MILLIS = 100;
 
   private final SimulatedCluster cluster;
   private final int id;
@@ -133,10 +134,25 @@ public final class SimulatedController {
     return rolledBack;
   }
 
-  void initializeDisk(List<Member> members) {
-    disk.entries.add(ClusterBootstrap.createFirstEntry(members));
+  void storeFirstEntry(LogEntry entry) {
+    disk.entries.add(entry);
     disk.vote = new Vote(1, 0, 0);
     disk.condition = LogStorage.Condition.CLEAN;
+  }
+
+  /** Runs {@link ClusterBootstrap} in a process of its own, which takes simulated time. */
+  void storeFirstSnapshot(List<Member> members) {
+    thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom());
+    ClusterBootstrap.storeFirstSnapshot(
+        new SimulatedStorage(cluster, this, disk),
+        members,
+        1,
+        cluster.getWorkload().createInitialStates(),
+        thread::kill);
+    InvariantViolation.check(
+        cluster.getEvents().runUntil(BOOTSTRAP_TIMEOUT_MILLIS, () -> !thread.isRunning()),
+        this,
+        () -> "the first snapshot of c" + id + " did not become durable");
   }
 
   LogEntry getWrittenEntry(long index) {

@@ -15,25 +15,31 @@ public final class Simulation {
   private final RandomGenerator random;
   private boolean faultPhase = true;
 
-  private Simulation(ClusterSettings settings, Workload workload, RandomGenerator random) {
+  private Simulation(
+      ClusterSettings settings,
+      BootstrapMode bootstrapMode,
+      Workload workload,
+      RandomGenerator random) {
     this.random = random;
-    cluster = new SimulatedCluster(settings, workload, random);
+    cluster = new SimulatedCluster(settings, bootstrapMode, workload, random);
   }
 
   /** Runs {@code seed} with a cluster size that it determines, and returns the traffic hash. */
-  public static long runSeed(long seed, Workload workload) {
+  public static long runSeed(long seed, BootstrapMode bootstrapMode, Workload workload) {
     RandomGenerator random = new SplittableRandom(seed);
     int percentile = random.nextInt(100);
     int memberCount =
         percentile < 92
             ? random.nextInt(3, 8)
             : percentile < 99 ? random.nextInt(8, 17) : random.nextInt(17, 49);
-    return runSeed(seed, memberCount, workload);
+    return runSeed(seed, memberCount, bootstrapMode, workload);
   }
 
-  public static long runSeed(long seed, int memberCount, Workload workload) {
+  public static long runSeed(
+      long seed, int memberCount, BootstrapMode bootstrapMode, Workload workload) {
     RandomGenerator random = new SplittableRandom(seed).split();
-    return new Simulation(drawSettings(memberCount, random), workload, random).runPhases();
+    return new Simulation(drawSettings(memberCount, random), bootstrapMode, workload, random)
+        .runPhases();
   }
 
   private static ClusterSettings drawSettings(int memberCount, RandomGenerator random) {

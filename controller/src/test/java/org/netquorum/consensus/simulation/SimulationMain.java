@@ -4,7 +4,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs a range of seeds: {@code FIRST_SEED SEED_COUNT THREAD_COUNT}. Exits with 1 on a failure. */
+/**
+ * Runs a range of seeds in each {@link BootstrapMode}: {@code FIRST_SEED SEED_COUNT THREAD_COUNT}.
+ * Exits with 1 on a failure.
+ */
 public final class SimulationMain {
   private static final int MAX_FAILURES = 20;
 
@@ -29,7 +32,7 @@ public final class SimulationMain {
       }
     }
     System.out.printf(
-        "%s seeds passed, %s failed; %s operations checked%n",
+        "%s runs passed, %s failed; %s operations checked%n",
         runner.passedCount, runner.failedCount, runner.operationCount);
     System.exit(runner.failedCount.get() == 0 ? 0 : 1);
   }
@@ -40,15 +43,22 @@ public final class SimulationMain {
       if (seed >= endSeed) {
         return;
       }
-      RegisterWorkload workload = new RegisterWorkload();
-      try {
-        Simulation.runSeed(seed, workload);
-        passedCount.incrementAndGet();
-      } catch (RuntimeException | AssertionError failure) {
-        failedCount.incrementAndGet();
-        new AssertionError("seed " + seed + " failed", failure).printStackTrace(System.out);
+      for (BootstrapMode bootstrapMode : BootstrapMode.values()) {
+        runSeed(seed, bootstrapMode);
       }
-      operationCount.addAndGet(workload.getCompletedCount());
     }
+  }
+
+  private void runSeed(long seed, BootstrapMode bootstrapMode) {
+    RegisterWorkload workload = new RegisterWorkload();
+    try {
+      Simulation.runSeed(seed, bootstrapMode, workload);
+      passedCount.incrementAndGet();
+    } catch (RuntimeException | AssertionError failure) {
+      failedCount.incrementAndGet();
+      new AssertionError("seed " + seed + " failed with " + bootstrapMode, failure)
+          .printStackTrace(System.out);
+    }
+    operationCount.addAndGet(workload.getCompletedCount());
   }
 }

@@ -10,6 +10,9 @@ public interface Workload {
   /** Returns the reservation and the ownership state machine of a new boot. */
   List<StateMachine> createStateMachines(SimulatedController controller);
 
+  /** Returns the snapshots of those state machines before their first command. */
+  List<StateMachine.Snapshot> createInitialStates();
+
   /** Starts one random operation at a running controller. */
   void startOperation(SimulatedController controller, RandomGenerator random);
 
