@@ -2,6 +2,7 @@ package org.netquorum.view;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +24,12 @@ final class TopologyTable implements LinkStateTable {
   private static final int FLAG_BITS = 4;
   private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
 
+  /**
+   * How long an excluded report has a reported state. It exceeds the time after which an owner
+   * reports a silent switch as unreachable; a previous owner sends no further report.
+   */
+  private static final long EXCLUDED_REPORT_TICKS = 20 * ViewClock.MAX_AGE_TICKS;
+
   /** The effective report of one switch. */
   static final class Entry {
     Feed feed;
@@ -36,6 +43,7 @@ final class TopologyTable implements LinkStateTable {
     private long excludedVouchedNanos = ViewClock.NEVER;
 
     private boolean excludedFresh;
+    private long excludedTick;
 
     private Entry(Feed feed) {
       this.feed = feed;
@@ -56,6 +64,10 @@ final class TopologyTable implements LinkStateTable {
 
   private final ViewClock clock;
   private final IntOpenHashSet freshExcludedSwitches = new IntOpenHashSet();
+
+  /** The excluded switches that still have a reported state, oldest report first. */
+  private final IntLinkedOpenHashSet reportedExcludedSwitches = new IntLinkedOpenHashSet();
+
   private final AtomicLong changeCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private final AtomicIntegerArray recentFailedLinks = new AtomicIntegerArray(1 << 14);
@@ -236,6 +248,12 @@ final class TopologyTable implements LinkStateTable {
     } else {
       freshExcludedSwitches.remove(switchIndex);
     }
+    if (report.excluded) {
+      entry.excludedTick = clock.getTick();
+      reportedExcludedSwitches.addAndMoveToLast(switchIndex);
+    } else {
+      reportedExcludedSwitches.remove(switchIndex);
+    }
     updateLinks(switchIndex);
   }
 
@@ -285,6 +303,17 @@ final class TopologyTable implements LinkStateTable {
       }
     }
     oldestVouchedNanos = oldestNanos;
+    expireExcludedReports();
+  }
+
+  private void expireExcludedReports() {
+    while (!reportedExcludedSwitches.isEmpty()) {
+      Entry oldest = Objects.requireNonNull(entries[reportedExcludedSwitches.firstInt()]);
+      if (clock.getTicksSince(oldest.excludedTick) <= EXCLUDED_REPORT_TICKS) {
+        return;
+      }
+      updateLinks(reportedExcludedSwitches.removeFirstInt());
+    }
   }
 
   private void recordSupersession(Feed feed, boolean overlapping) {
@@ -310,7 +339,9 @@ final class TopologyTable implements LinkStateTable {
 
   private void updateLinks(int switchIndex) {
     Entry entry = findEntry(switchIndex);
-    int slot = entry == null || entry.excludedFresh ? 0 : entry.feed.slot;
+    boolean isExpired =
+        entry != null && entry.excluded && !reportedExcludedSwitches.contains(switchIndex);
+    int slot = entry == null || entry.excludedFresh || isExpired ? 0 : entry.feed.slot;
     byte staleFlag = entry != null && entry.excluded && !entry.excludedFresh ? PortFlags.STALE : 0;
     byte[] ports =
         entry != null && (slot != 0 || entry.isFresh()) ? entry.ports : ByteArrays.EMPTY_ARRAY;

@@ -91,6 +91,19 @@ class TopologyViewTest {
   }
 
   @Test
+  void reportedStatesOfAReleasedSwitchExpireWhileItsNewOwnerIsUnreachable() {
+    cluster.toggleLink(1);
+    network.runMillis(100);
+    network.setPartition(id -> id == 9);
+    cluster.assignOwner(1, 9);
+    network.runMillis(100);
+    cluster.toggleLink(1);
+    network.runMillis(11_000);
+    assertEquals(LinkState.STALE, cluster.getReportedState(4, 1));
+    assertEquals(LinkState.STALE, cluster.getReportedState(4, 0));
+  }
+
+  @Test
   void readWaitsForAPausedOwnerButNotForADeadOne() {
     network.getNode(1).pause(1000 * MILLISECOND);
     network.runMillis(600);
