@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.netquorum.api.Reason;
@@ -83,24 +84,27 @@ abstract class ChangeFeed<T, M> {
     ServerCallStreamObserver<M> stream = (ServerCallStreamObserver<M>) observer;
     // Without a handler, sending to a cancelled stream throws.
     stream.setOnCancelHandler(() -> {});
-    Thread.ofVirtual()
-        .name("watch")
-        .start(() -> {
-          try {
-            sendChanges(resumeIndex, stream);
-            stream.onError(
-                new NetquorumException(
-                        Reason.NO_QUORUM,
-                        "this controller has no quorum; resume the watch on another one")
-                    .toStatusException());
-          } catch (NetquorumException e) {
-            stream.onError(e.toStatusException());
-          } catch (InterruptedException e) {
-            stream.onError(e);
-          } finally {
-            permits.release();
-          }
-        });
+    Thread watcher =
+        Thread.ofVirtual()
+            .name("watch")
+            .unstarted(() -> {
+              try {
+                sendChanges(resumeIndex, stream);
+                stream.onError(
+                    new NetquorumException(
+                            Reason.NO_QUORUM,
+                            "this controller has no quorum; resume the watch on another one")
+                        .toStatusException());
+              } catch (NetquorumException e) {
+                stream.onError(e.toStatusException());
+              } catch (InterruptedException e) {
+                stream.onError(e);
+              } finally {
+                permits.release();
+              }
+            });
+    stream.setOnReadyHandler(() -> LockSupport.unpark(watcher));
+    watcher.start();
   }
 
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
@@ -147,7 +151,7 @@ abstract class ChangeFeed<T, M> {
         if (logThread.getNanos() > deadlineNanos) {
           throw StallTimeout.createError();
         }
-        Thread.sleep(POLL_INTERVAL);
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
       List<T> changes = new ArrayList<>();
       while (remaining.hasNext() && (!update.reset() || changes.size() < MESSAGE_CHANGE_COUNT)) {
