@@ -1,11 +1,9 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +41,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private static final long SCAN_BURST_NANOS = 30_000_000L;
   private static final int SLOTS_PER_TASK = 4096;
 
-  /** Below 1, since releases also reduce the affected records of a share that has stalled. */
+  /** Below 1, since requests also change the affected records of a share that has stalled. */
   private static final double STALLED_RATIO = 0.9;
 
   /** The slots equal to {@code rank} modulo {@code count}. */
@@ -70,8 +68,8 @@ final class FailureScanner implements ReservationTable.Listener {
   /** The slots of the records that are down, in all shares. */
   private final BitSet downSlots = new BitSet();
 
-  /** The affected slots that the last rescan found in another controller's share. */
-  private final IntList suspectedSlots = new IntArrayList();
+  /** The affected records that the last rescan found in another controller's share. */
+  private final List<ReservationRecord> suspectedRecords = new ArrayList<>();
 
   private Share share = new Share(0, 1);
   private long polledFailureCount;
@@ -279,28 +277,29 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   /**
-   * Scans a random share, and reports its affected records in the next rescan if nearly all still
-   * are. Otherwise its own controller is restoring them, and a second proposal would only delay it.
+   * Scans a random share, and reports its affected records in the next rescan if nearly all are
+   * unchanged. Otherwise its own controller is restoring them, and a second proposal would only
+   * delay it.
    */
   private void sampleOtherShare() {
-    if (suspectedSlots.isEmpty()) {
+    if (suspectedRecords.isEmpty()) {
       Share sampled = new Share(random.nextInt(share.count()), share.count());
       if (!sampled.equals(share)) {
-        startScan(sampled, record -> suspectedSlots.add(record.slot()));
+        startScan(sampled, suspectedRecords::add);
       }
       return;
     }
-    List<ReservationRecord> remaining =
-        suspectedSlots
-            .intStream()
-            .mapToObj(state::getRecord)
-            .filter(Objects::nonNull)
-            .filter(this::needsPath)
-            .toList();
-    if (remaining.size() >= STALLED_RATIO * suspectedSlots.size()) {
-      remaining.forEach(sink::addAffected);
+    List<ReservationRecord> unchanged = new ArrayList<>();
+    for (ReservationRecord suspected : suspectedRecords) {
+      ReservationRecord record = state.getRecord(suspected.slot());
+      if (record != null && record.revision() == suspected.revision()) {
+        unchanged.add(record);
+      }
     }
-    suspectedSlots.clear();
+    if (unchanged.size() >= STALLED_RATIO * suspectedRecords.size()) {
+      unchanged.stream().filter(this::needsPath).forEach(sink::addAffected);
+    }
+    suspectedRecords.clear();
   }
 
   private void startScan(Share scanned, Consumer<ReservationRecord> onFound) {

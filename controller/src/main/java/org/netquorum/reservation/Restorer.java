@@ -92,7 +92,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
           window.checkTimeouts();
           requestBatch();
         });
-    scheduler.repeat(STALE_RETRY_PERIOD_NANOS, () -> staleViewGrace.retainIf(this::retryIfBroken));
+    scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
     log.addLeaderListener(window::clearProposals);
   }
 
@@ -104,13 +104,19 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     }
   }
 
-  private boolean retryIfBroken(ReservationRecord waiting) {
-    ReservationRecord record = state.getRecord(waiting.slot());
-    if (record == null || record.revision() != waiting.revision() || !scanner.isBroken(record)) {
-      return false;
-    }
-    addAffected(record);
-    return true;
+  /** Adds nothing to a backlog, which would otherwise never end, and which suspends the scanner. */
+  private void retryWaitingRecords() {
+    boolean mayRetry = !hasBacklog();
+    staleViewGrace.retainIf(waiting -> {
+      ReservationRecord record = state.getRecord(waiting.slot());
+      if (record == null || record.revision() != waiting.revision() || !scanner.isBroken(record)) {
+        return false;
+      }
+      if (mayRetry) {
+        addAffected(record);
+      }
+      return true;
+    });
   }
 
   @Override

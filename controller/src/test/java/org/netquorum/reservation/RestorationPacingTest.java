@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +71,55 @@ class RestorationPacingTest {
     assertEquals(20, cluster.getBookedMbps(1));
     cluster.advanceMillis(10_000);
     assertEquals(30, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void stalledShareIsTakenOverWhileOtherLinksFlap() {
+    // Links 2n and 2n + 1 are the path and the detour between a<n> and b<n>.
+    ScriptedCluster cluster =
+        new ScriptedCluster(
+            IntStream.range(0, 82)
+                .mapToObj(link -> "a%d b%d 1000 %d".formatted(link / 2, link / 2, 1 + link % 2))
+                .toArray(String[]::new));
+    for (int slot = 0; slot < 123; slot++) {
+      cluster.await(cluster.reserve(1, "r" + slot, "a" + slot / 3, "b" + slot / 3, 1));
+    }
+    cluster.replicas.get(1).withholdsProposals = true;
+    Random random = new Random(1);
+    cluster.scheduler.repeat(
+        70_000_000,
+        () ->
+            IntStream.rangeClosed(1, 40)
+                .forEach(pair ->
+                    cluster.setLinkState(
+                        2 * pair, random.nextBoolean() ? LinkState.DOWN : LinkState.DAMPED)));
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(60_000);
+    assertEquals(3, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void recordsWithoutAPathInALateViewDoNotDelayANewFailure() {
+    // Link 1 is a detour of link 0 through an unreachable switch; link 3 is a detour of link 2.
+    ScriptedCluster cluster =
+        new ScriptedCluster("a b 100000 1", "a b 100000 2", "c d 10 1", "c d 10 2");
+    cluster.await(cluster.reserve(1, "movable", "c", "d", 1));
+    for (int index = 0; index < 1500; index++) {
+      cluster.reserve(1 + index % 3, "r" + index, "a", "b", 1);
+      cluster.advanceMillis(index % 500 == 0 ? 1 : 0);
+    }
+    cluster.advanceMillis(1000);
+    cluster.setLookupsPerMillisecond(20);
+    cluster.setLinkState(1, LinkState.UNREACHABLE);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.setViewLate(true);
+    cluster.advanceMillis(3000);
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.advanceMillis(10_000);
+    assertEquals(
+        1,
+        cluster.getBookedMbps(3),
+        () -> cluster.sumCounter(Counter.RESTORE_NO_PATH) + " failed searches");
   }
 
   /**

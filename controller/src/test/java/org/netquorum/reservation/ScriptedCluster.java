@@ -335,6 +335,12 @@ final class ScriptedCluster {
     linkStates.suspectController(controllerId);
   }
 
+  /** Makes every {@code lookupCount} lookups of link states take 1 ms. */
+  void setLookupsPerMillisecond(int lookupCount) {
+    long[] count = {0};
+    linkStates.lookupListener = () -> pauseMillis(++count[0] % lookupCount == 0 ? 1 : 0);
+  }
+
   void setViewLate(boolean late) {
     linkStates.setLate(late);
   }

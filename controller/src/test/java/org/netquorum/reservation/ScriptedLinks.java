@@ -15,6 +15,9 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
   private long changeCount;
   private boolean late;
 
+  /** Runs at each lookup, so that a test can give searches a cost. */
+  Runnable lookupListener = () -> {};
+
   /** While {@code late}, every link is stale and keeps its reported state. */
   void setLate(boolean late) {
     this.late = late;
@@ -37,6 +40,7 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
 
   @Override
   public LinkState getReportedState(int directedLink) {
+    lookupListener.run();
     return linkStates.getOrDefault(directedLink / 2, LinkState.UP);
   }
 
