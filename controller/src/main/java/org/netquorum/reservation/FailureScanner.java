@@ -1,7 +1,6 @@
 package org.netquorum.reservation;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,10 +8,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
-import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -59,6 +56,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final LinkStateTable linkStates;
+  private final PathHealth paths;
   private final PeerHealth health;
   private final RandomGenerator random;
   private final Sink sink;
@@ -100,6 +98,7 @@ final class FailureScanner implements ReservationTable.Listener {
     this.state = state;
     this.scheduler = scheduler;
     this.linkStates = linkStates;
+    paths = new PathHealth(state, linkStates);
     this.health = health;
     this.random = random;
     this.sink = sink;
@@ -108,45 +107,12 @@ final class FailureScanner implements ReservationTable.Listener {
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
+  PathHealth getPathHealth() {
+    return paths;
+  }
+
   int getLiveControllerCount() {
     return share.count();
-  }
-
-  /** Returns whether the record's path cannot carry its traffic as promised. */
-  boolean isBroken(ReservationRecord record) {
-    PathVersion path = record.getCurrentPath();
-    return path != null && (hasLinkInState(path, LinkState.DOWN) || isBrokenByInventory(record));
-  }
-
-  /** Returns whether the record is broken by evidence within the age bound. */
-  boolean isFreshlyBroken(ReservationRecord record) {
-    PathVersion path = record.getCurrentPath();
-    return isBrokenByInventory(record)
-        || (path != null
-            && Arrays.stream(path.links())
-                .anyMatch(link -> linkStates.getState(link) == LinkState.DOWN));
-  }
-
-  private boolean isBrokenByInventory(ReservationRecord record) {
-    PathVersion path = record.getCurrentPath();
-    Inventory inventory = state.getInventory();
-    return path != null
-        && inventory.getRevision() > path.revision()
-        && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
-            || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
-  }
-
-  /**
-   * Returns whether the record is down, broken, or cannot be installed since a switch is
-   * unreachable.
-   */
-  boolean needsPath(ReservationRecord record) {
-    PathVersion path = record.getCurrentPath();
-    return record.phase() == Phase.DOWN
-        || isBroken(record)
-        || (path != null
-            && path.revision() > record.retiredRevision()
-            && hasLinkInState(path, LinkState.UNREACHABLE));
   }
 
   @Override
@@ -161,7 +127,7 @@ final class FailureScanner implements ReservationTable.Listener {
         && after.slot() % share.count() == share.rank()
         && after.phase() == Phase.ACTIVE
         && !after.isSettled()
-        && needsPath(after)) {
+        && paths.needsPath(after)) {
       foundAffected = true;
       sink.addAffected(after);
     }
@@ -252,15 +218,8 @@ final class FailureScanner implements ReservationTable.Listener {
     return false;
   }
 
-  private boolean isFailed(int link) {
-    LinkState linkState = linkStates.getReportedState(link);
-    return linkState == LinkState.DOWN
-        || linkState == LinkState.UNREACHABLE
-        || state.getInventory().isLinkRemoved(link);
-  }
-
   private boolean isFailedAndReserved(LinkBookings bookings, int link) {
-    return isFailed(link)
+    return paths.isFailed(link)
         && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 
@@ -297,7 +256,7 @@ final class FailureScanner implements ReservationTable.Listener {
       }
     }
     if (unchanged.size() >= STALLED_RATIO * suspectedRecords.size()) {
-      unchanged.stream().filter(this::needsPath).forEach(sink::addAffected);
+      unchanged.stream().filter(paths::needsPath).forEach(sink::addAffected);
     }
     suspectedRecords.clear();
   }
@@ -313,11 +272,11 @@ final class FailureScanner implements ReservationTable.Listener {
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
       if (checksInventory
           || downSlots.get(slot)
-          || (checksLinks && state.usesAny(slot, _ -> false, this::isFailed))) {
+          || (checksLinks && state.usesAny(slot, _ -> false, paths::isFailed))) {
         ReservationRecord record = state.getRecord(slot);
-        if (record != null && needsPath(record)) {
+        if (record != null && paths.needsPath(record)) {
           foundAffected |= record.phase() != Phase.DOWN;
-          foundBrokenByInventory |= checksInventory && isBrokenByInventory(record);
+          foundBrokenByInventory |= checksInventory && paths.isBrokenByInventory(record);
           onFound.accept(record);
         }
       }
@@ -330,14 +289,5 @@ final class FailureScanner implements ReservationTable.Listener {
     } else {
       runningScanCount--;
     }
-  }
-
-  private boolean hasLinkInState(PathVersion path, LinkState expected) {
-    for (int link : path.links()) {
-      if (linkStates.getReportedState(link) == expected) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -80,6 +80,17 @@ final class PathPlanner {
         : candidates;
   }
 
+  /** Returns whether a fresh view might show a path for {@code record}. */
+  boolean mayHavePath(LinkBookings bookings, ReservationRecord record) {
+    IntFunction<LinkState> optimisticStates =
+        link -> {
+          LinkState state = linkStates.getState(link);
+          return state == LinkState.STALE || state == LinkState.UNREACHABLE ? LinkState.UP : state;
+        };
+    return !linkStates.isCurrent()
+        || !findCandidates(bookings, record, _ -> 0, optimisticStates).isEmpty();
+  }
+
   private List<Route> findCandidates(
       LinkBookings bookings,
       ReservationRecord record,

@@ -1,10 +1,8 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -13,14 +11,13 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.RestorationPlanner.Plan;
 import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Restore;
-import org.netquorum.reservation.wire.Route;
-import org.netquorum.routing.PathResult;
 
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
@@ -29,22 +26,19 @@ import org.netquorum.routing.PathResult;
 final class Restorer implements CommandListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
-  /** One batch at a time uses the search pool, so a new request waits about this long at most. */
-  private static final long BATCH_NANOS = 2_000_000L;
-
   /** Searches for records that had no path before get a fifth of the time when they fail again. */
   private static final int RETRY_SHARE_DIVISOR = 5;
 
   private static final long RETRY_BURST_NANOS = 20_000_000L;
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
-  private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final Executor searchPool;
-  private final PathPlanner planner;
+  private final RestorationPlanner planner;
+  private final PathHealth paths;
   private final FailureScanner scanner;
   private final ReservationCounters counters;
   private final TimeBudget retryBudget;
@@ -56,14 +50,8 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   /** Records that are down, or cannot be installed since a switch is unreachable. */
   private final IntLinkedOpenHashSet retrySlots = new IntLinkedOpenHashSet();
 
-  /**
-   * Estimates by directed link what all controllers are about to book; used by one batch at a time.
-   */
-  private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
-
   private final StaleViewGrace staleViewGrace = new StaleViewGrace();
 
-  private long contentionExpiryNanos;
   private boolean isPlanning;
 
   Restorer(
@@ -78,14 +66,14 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     this.state = state;
     this.scheduler = scheduler;
     this.searchPool = searchPool;
-    this.planner = planner;
+    this.planner = new RestorationPlanner(scheduler, planner);
     this.counters = counters;
     retryBudget = new TimeBudget(scheduler, RETRY_SHARE_DIVISOR, RETRY_BURST_NANOS);
     scanner = createScanner.apply(this);
+    paths = scanner.getPathHealth();
     window = new RestorationWindow(scheduler, scanner::getLiveControllerCount);
     state.addListener(scanner);
 
-    contentionExpiryNanos = scheduler.getNanos();
     scheduler.repeat(
         EXPIRY_PERIOD_NANOS,
         () -> {
@@ -99,7 +87,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   @Override
   public void addAffected(ReservationRecord record) {
     if (!window.isProposed(record.slot())) {
-      (scanner.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
+      (paths.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
       requestBatch();
     }
   }
@@ -109,7 +97,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     boolean mayRetry = !hasBacklog();
     staleViewGrace.retainIf(waiting -> {
       ReservationRecord record = state.getRecord(waiting.slot());
-      if (record == null || record.revision() != waiting.revision() || !scanner.isBroken(record)) {
+      if (record == null || record.revision() != waiting.revision() || !paths.isBroken(record)) {
         return false;
       }
       if (mayRetry) {
@@ -146,10 +134,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     for (int limit = getBatchLimit(); !queue.isEmpty() && records.size() < limit; ) {
       int slot = queue.removeFirstInt();
       ReservationRecord record = state.getRecord(slot);
-      if (record != null
-          && log.isReady()
-          && !window.isProposed(slot)
-          && scanner.needsPath(record)) {
+      if (record != null && log.isReady() && !window.isProposed(slot) && paths.needsPath(record)) {
         records.add(record);
       }
     }
@@ -157,34 +142,21 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
       finishBatch();
       return;
     }
-    if (scheduler.getNanos() >= contentionExpiryNanos) {
-      contentionExpiryNanos = scheduler.getNanos() + CONTENTION_WINDOW_NANOS;
-      contendedMbps.clear();
-    }
     LinkBookings bookings = state.getBookings();
     int controllerCount = scanner.getLiveControllerCount();
     searchPool.execute(() -> {
       long startNanos = scheduler.getNanos();
-      List<List<Route>> candidates = new ArrayList<>();
-      BitSet staleResults = new BitSet();
-      do {
-        ReservationRecord record = records.get(candidates.size());
-        List<Route> routes = planRecord(bookings, record, controllerCount);
-        staleResults.set(
-            candidates.size(), routes.isEmpty() && !isRetry && mayHavePath(bookings, record));
-        candidates.add(routes);
-      } while (candidates.size() < records.size()
-          && scheduler.getNanos() - startNanos < BATCH_NANOS);
+      List<Plan> plans = planner.planBatch(bookings, records, controllerCount, isRetry);
       long searchNanos = scheduler.getNanos() - startNanos;
       scheduler.execute(() -> {
         if (isRetry) {
-          retryBudget.charge(
-              searchNanos * candidates.stream().filter(List::isEmpty).count() / candidates.size());
+          long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
+          retryBudget.charge(searchNanos * failureCount / plans.size());
         }
         records
-            .subList(candidates.size(), records.size())
+            .subList(plans.size(), records.size())
             .forEach(record -> queue.addAndMoveToFirst(record.slot()));
-        proposeBatch(bookings.getInventory().getRevision(), records, candidates, staleResults);
+        proposeBatch(bookings.getInventory().getRevision(), plans);
         finishBatch();
       });
     });
@@ -195,47 +167,21 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     requestBatch();
   }
 
-  private List<Route> planRecord(
-      LinkBookings bookings, ReservationRecord record, int controllerCount) {
-    if (!record.canAddPath()) {
-      return List.of();
-    }
-    List<Route> candidates = planner.planRestoration(bookings, record, contendedMbps::get);
-    if (!candidates.isEmpty()) {
-      // The other controllers restore similar reservations onto the same links at the same time.
-      Route route = candidates.getLast();
-      for (int hop = 0; hop < route.getLinksCount(); hop++) {
-        contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
-      }
-    }
-    return candidates;
+  /** Returns whether the record of a plan without candidates is to be marked down now. */
+  private boolean shouldMarkDown(Plan plan) {
+    boolean waits =
+        plan.mayHavePath() && staleViewGrace.recordStaleSearch(plan.record(), scheduler.getNanos());
+    return !waits && paths.isFreshlyBroken(plan.record());
   }
 
-  private boolean mayHavePath(LinkBookings bookings, ReservationRecord record) {
-    PathResult result =
-        planner.findBestPath(bookings, record.demand(), record.bandwidthMbps(), record.paths());
-    // A path is found if the view has become fresh since the first search.
-    return result instanceof PathResult.StaleView || result instanceof PathResult.Found;
-  }
-
-  /**
-   * Proposes the first records, one for each element of {@code candidates}. {@code staleResults}
-   * has the positions of those for which stale links might hold a path.
-   */
-  private void proposeBatch(
-      long inventoryRevision,
-      List<ReservationRecord> records,
-      List<List<Route>> candidates,
-      BitSet staleResults) {
+  private void proposeBatch(long inventoryRevision, List<Plan> plans) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     LongArrayList keys = new LongArrayList();
-    for (int position = 0; position < candidates.size(); position++) {
-      ReservationRecord record = records.get(position);
-      if (candidates.get(position).isEmpty()) {
+    for (Plan plan : plans) {
+      ReservationRecord record = plan.record();
+      if (plan.candidates().isEmpty()) {
         counters.increment(Counter.RESTORE_NO_PATH);
-        if ((staleResults.get(position)
-                && staleViewGrace.recordStaleSearch(record, scheduler.getNanos()))
-            || !scanner.isFreshlyBroken(record)) {
+        if (!shouldMarkDown(plan)) {
           continue;
         }
       }
@@ -243,7 +189,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
           Restore.Change.newBuilder()
               .setSlot(record.slot())
               .setExpectedRevision(record.revision())
-              .addAllCandidates(candidates.get(position)));
+              .addAllCandidates(plan.candidates()));
       keys.add(ReservationKeys.hashId(record.id()));
       window.recordProposal(record.slot());
     }
@@ -267,7 +213,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
               ? Counter.RESTORE_MOVED
               : isConflict ? Counter.RESTORE_CONFLICT : Counter.RESTORE_OUTDATED);
       // True if the change lost a race, or its new path has failed already.
-      boolean needsPath = scanner.needsPath(record);
+      boolean needsPath = paths.needsPath(record);
       window.recordApplied(record.slot(), isMoved && !needsPath);
       if (needsPath) {
         addAffected(record);

@@ -1,0 +1,77 @@
+package org.netquorum.reservation;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.wire.Route;
+
+/** Searches for the paths of one batch of restorations at a time, on any thread. */
+final class RestorationPlanner {
+  /** One batch at a time uses the search pool, so a new request waits about this long at most. */
+  private static final long BATCH_NANOS = 2_000_000L;
+
+  private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
+
+  /** {@code mayHavePath} is true if there are no candidates, but stale links might hold one. */
+  record Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {}
+
+  private final Scheduler scheduler;
+  private final PathPlanner planner;
+
+  /** Estimates by directed link what all controllers are about to book. */
+  private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
+
+  private long contentionExpiryNanos;
+
+  RestorationPlanner(Scheduler scheduler, PathPlanner planner) {
+    this.scheduler = scheduler;
+    this.planner = planner;
+    contentionExpiryNanos = scheduler.getNanos();
+  }
+
+  /**
+   * Plans the first of {@code records}, and as many others as fit the time of a batch. With {@code
+   * isRetry}, no plan has {@code mayHavePath}.
+   */
+  List<Plan> planBatch(
+      LinkBookings bookings,
+      List<ReservationRecord> records,
+      int controllerCount,
+      boolean isRetry) {
+    long startNanos = scheduler.getNanos();
+    if (startNanos >= contentionExpiryNanos) {
+      contentionExpiryNanos = startNanos + CONTENTION_WINDOW_NANOS;
+      contendedMbps.clear();
+    }
+    List<Plan> plans = new ArrayList<>();
+    do {
+      ReservationRecord record = records.get(plans.size());
+      List<Route> candidates = findCandidates(bookings, record, controllerCount);
+      plans.add(
+          new Plan(
+              record,
+              candidates,
+              candidates.isEmpty() && !isRetry && planner.mayHavePath(bookings, record)));
+    } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < BATCH_NANOS);
+    return plans;
+  }
+
+  private List<Route> findCandidates(
+      LinkBookings bookings, ReservationRecord record, int controllerCount) {
+    if (!record.canAddPath()) {
+      return List.of();
+    }
+    List<Route> candidates = planner.planRestoration(bookings, record, contendedMbps::get);
+    if (!candidates.isEmpty()) {
+      // The other controllers restore similar reservations onto the same links at the same time.
+      Route route = candidates.getLast();
+      for (int hop = 0; hop < route.getLinksCount(); hop++) {
+        contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
+      }
+    }
+    return candidates;
+  }
+}
