@@ -214,7 +214,7 @@ public final class BenchRun {
       scheduleFailures(failures, networkEvents, healthyWrites, faultThread);
 
       if (options.watchEvents) {
-        int direction = flappingLinks.getCalmDirection();
+        int direction = flappingLinks.getNonFlappingDirection();
         try (VisibilityProbe probe =
                 new VisibilityProbe(
                     clients,
@@ -263,7 +263,7 @@ public final class BenchRun {
         emulators.setRuleLimit(0);
       }
     }
-    healthyWrites.finish();
+    healthyWrites.recordDeferredWrites();
     Map<String, Object> report = measurements.toReport();
     report.put("origin_epoch_ms", originMicros / 1000);
     report.put("events", events);
@@ -282,7 +282,7 @@ public final class BenchRun {
       flappingLinks.getLinks().forEach(healthyWrites::excludeLink);
     }
     if (options.watchEvents) {
-      healthyWrites.excludeLink(flappingLinks.getCalmDirection() / 2);
+      healthyWrites.excludeLink(flappingLinks.getNonFlappingDirection() / 2);
     }
   }
 

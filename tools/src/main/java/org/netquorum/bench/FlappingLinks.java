@@ -48,7 +48,7 @@ final class FlappingLinks {
   }
 
   /** Returns a direction of the link that would be the last to join a storm. */
-  int getCalmDirection() {
+  int getNonFlappingDirection() {
     return 2 * shuffledLinks.getLast();
   }
 }

@@ -42,7 +42,7 @@ final class HealthyWrites {
     }
     for (int direction = 0; direction < network.getDirectionCount(); direction++) {
       if (network.getSource(direction) == switchIndex) {
-        disturbedLinks.set(direction / 2);
+        excludeLink(direction / 2);
       }
     }
   }
@@ -79,7 +79,7 @@ final class HealthyWrites {
   }
 
   /** Classifies the retained writes. Call it after the timed workload, which it would delay. */
-  synchronized void finish() {
+  synchronized void recordDeferredWrites() {
     deferredWrites.stream()
         .filter(write -> isHealthy(write.directions()))
         .forEach(this::recordWrite);

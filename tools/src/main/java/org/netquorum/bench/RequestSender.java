@@ -1,10 +1,10 @@
 package org.netquorum.bench;
 
+import com.google.common.primitives.Ints;
 import io.grpc.MethodDescriptor;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -271,14 +271,10 @@ final class RequestSender {
       return switch (operation.kind()) {
         case RESERVE -> pathAfter;
         case RELEASE -> pathBefore;
-        case RESIZE -> {
-          if (pathBefore.length == 0 || pathAfter.length == 0) {
-            yield IntArrays.EMPTY_ARRAY;
-          }
-          int[] both = Arrays.copyOf(pathBefore, pathBefore.length + pathAfter.length);
-          System.arraycopy(pathAfter, 0, both, pathBefore.length, pathAfter.length);
-          yield both;
-        }
+        case RESIZE ->
+            pathBefore.length == 0 || pathAfter.length == 0
+                ? IntArrays.EMPTY_ARRAY
+                : Ints.concat(pathBefore, pathAfter);
         default -> IntArrays.EMPTY_ARRAY;
       };
     }

@@ -98,6 +98,7 @@ public final class ClusterInitializer {
     throw new InvalidFileException(directory, "contains no controller directory written by init");
   }
 
+  /** A null {@code state} leaves the data directory empty, for a controller that joins later. */
   private static Path createController(
       Path directory,
       String clusterId,

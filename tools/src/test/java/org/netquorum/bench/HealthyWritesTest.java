@@ -34,7 +34,7 @@ class HealthyWritesTest {
   }
 
   private JsonNode finishReport() {
-    writes.finish();
+    writes.recordDeferredWrites();
     return new ObjectMapper().valueToTree(measurements.toReport());
   }
 
