@@ -36,8 +36,13 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the bearer token; null sends none. */
+  /** Sets the bearer token, which must be printable ASCII; null sends none. */
   public ClientBuilder setToken(@Nullable String token) {
+    // gRPC would omit such a header and log its value.
+    if (token != null && token.chars().anyMatch(character -> character < ' ' || character > '~')) {
+      throw new IllegalArgumentException(
+          "token must be one line of printable ASCII, without a byte order mark");
+    }
     this.token = token;
     return this;
   }

@@ -1,5 +1,8 @@
 package org.netquorum.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -57,7 +60,21 @@ public final class Main {
         Boolean.getBoolean("netquorum.clientCommand")
             ? prepareClientCommand(arguments)
             : createCommandLine(arguments);
-    System.exit(parser.execute(arguments));
+    int exitCode = parser.execute(arguments);
+    // The reader of a pipe may close it early, as head does.
+    if (exitCode == CommandLine.ExitCode.OK && System.out.checkError() && isOutputSeekable()) {
+      printError(parser, "cannot write to stdout; the output is incomplete");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
+  }
+
+  private static boolean isOutputSeekable() {
+    try {
+      return new FileOutputStream(FileDescriptor.out).getChannel().position() >= 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Returns a parser, and initializes the client's libraries in parallel. */

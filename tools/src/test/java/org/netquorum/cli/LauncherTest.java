@@ -86,6 +86,48 @@ class LauncherTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"secret\n# comment", "\ufeffsecret"})
+  void malformedTokenIsRefusedWithoutBeingLogged(String content) throws Exception {
+    Path token = Files.writeString(outputDirectory.resolve("token"), content);
+
+    assertEquals(
+        new Result(
+            1,
+            "",
+            "netquorum: token must be one line of printable ASCII, without a byte order mark\n"),
+        runLauncher(createLauncher(createArguments("get r --token-file " + token, tlsDirectory))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG=xx_XX.UTF-8", "LC_CTYPE=UTF-8", "LANG=C.utf8 LC_TIME=xx_XX"})
+  void argumentsAreUtf8IfTheLocaleIsNotInstalled(String variables) throws Exception {
+    // The shell encodes the argument, since this JVM's own locale may be ASCII.
+    ProcessBuilder shell = createLauncher();
+    shell.command(
+        "bash", "-c", "env " + variables + " \"$0\" $'\\xc3\\xa9'", shell.command().getFirst());
+    shell.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+
+    String error = runLauncher(shell).error();
+
+    assertTrue(error.contains("'é'"), error);
+  }
+
+  @Test
+  void failedWriteToAFileFailsTheCommand() throws Exception {
+    ProcessBuilder launcher = createLauncher(createArguments("list --json", plaintextDirectory));
+
+    assertEquals(1, launcher.redirectOutput(Path.of("/dev/full").toFile()).start().waitFor());
+  }
+
+  @Test
+  void closedPipeDoesNotFailTheCommand() throws Exception {
+    Process process = createLauncher(createArguments("list", plaintextDirectory)).start();
+    process.getInputStream().close();
+
+    assertEquals(0, process.waitFor());
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"get r", "topology"})
   void clientCacheHasTheParserAndTlsButNoServer(String line) throws Exception {
     ProcessBuilder launcher = createLauncher(createArguments(line, tlsDirectory));
