@@ -32,8 +32,8 @@ If the others lose both, they cannot tell an installed path from a stuck one unt
 
 ## Relaxed probes, and their review
 
-Three probes first demanded more and were relaxed by their author. A reviewer who had written neither the product nor
-the probes compared each with the design and the documents.
+Three probes first demanded more and were relaxed by their author. A review, independent of the product and of
+the probes, compared each with the design and the documents.
 
 | Probe | Relaxation | Verdict | Now |
 |---|---|---|---|
@@ -41,7 +41,7 @@ the probes compared each with the design and the documents.
 | Raised `delay_us` | It demanded a refusal or `DOWN` in the next read, and then waited 10 s for `DOWN` | **Right in kind, not as strict.** Restoration is asynchronous by design, and refusing the change would not shorten the fiber. But it no longer looked at the reads in between, where an old `delay_us` would violate P2 | Every controller must show the raised `delay_us` at once. A second probe demands the best detour. The product passes both |
 | `PUT /v1/reservations/%ff` | The message had to name the value and no longer the field | **It hid a fault.** Errors promise both. The probe was also weaker than it looked: it searched for the substring `id`, which `a%0Ab` passed with "Inval**id** request path" | Whole words. Both messages name `id`. The second cannot quote the value, which the HTTP library withholds |
 
-A second reviewer, who had written none of this, checked the two replacements.
+A second independent review checked the two replacements.
 
 | Replacement | Verdict | Change |
 |---|---|---|
