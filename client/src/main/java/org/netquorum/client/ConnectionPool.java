@@ -17,6 +17,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -60,6 +62,10 @@ final class ConnectionPool {
       return TlsChannelCredentials.create();
     }
     try {
+      if (!Files.readString(authority, StandardCharsets.ISO_8859_1).contains("CERTIFICATE-----")) {
+        throw new IllegalArgumentException(
+            "authority certificate " + authority + " is not in PEM format");
+      }
       return TlsChannelCredentials.newBuilder().trustManager(authority.toFile()).build();
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot read authority certificate " + authority, failure);

@@ -56,7 +56,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final LinkStateTable linkStates;
-  private final PathHealth paths;
+  private final PathHealth pathHealth;
   private final PeerHealth health;
   private final RandomGenerator random;
   private final Sink sink;
@@ -91,6 +91,7 @@ final class FailureScanner implements ReservationTable.Listener {
       ReservationStateMachine state,
       Scheduler scheduler,
       LinkStateTable linkStates,
+      PathHealth pathHealth,
       PeerHealth health,
       RandomGenerator random,
       Sink sink) {
@@ -98,17 +99,13 @@ final class FailureScanner implements ReservationTable.Listener {
     this.state = state;
     this.scheduler = scheduler;
     this.linkStates = linkStates;
-    paths = new PathHealth(state, linkStates);
+    this.pathHealth = pathHealth;
     this.health = health;
     this.random = random;
     this.sink = sink;
     nextRescanNanos = scheduler.getNanos();
     scanBudget = new TimeBudget(scheduler, SCAN_SHARE_DIVISOR, SCAN_BURST_NANOS);
     scheduler.repeat(POLL_NANOS, this::poll);
-  }
-
-  PathHealth getPathHealth() {
-    return paths;
   }
 
   int getLiveControllerCount() {
@@ -127,7 +124,7 @@ final class FailureScanner implements ReservationTable.Listener {
         && after.slot() % share.count() == share.rank()
         && after.phase() == Phase.ACTIVE
         && !after.isSettled()
-        && paths.needsPath(after)) {
+        && pathHealth.needsPath(after)) {
       foundAffected = true;
       sink.addAffected(after);
     }
@@ -219,7 +216,7 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private boolean isFailedAndReserved(LinkBookings bookings, int link) {
-    return paths.isFailed(link)
+    return pathHealth.isFailed(link)
         && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 
@@ -256,7 +253,7 @@ final class FailureScanner implements ReservationTable.Listener {
       }
     }
     if (unchanged.size() >= STALLED_RATIO * suspectedRecords.size()) {
-      unchanged.stream().filter(paths::needsPath).forEach(sink::addAffected);
+      unchanged.stream().filter(pathHealth::needsPath).forEach(sink::addAffected);
     }
     suspectedRecords.clear();
   }
@@ -272,11 +269,11 @@ final class FailureScanner implements ReservationTable.Listener {
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
       if (checksInventory
           || downSlots.get(slot)
-          || (checksLinks && state.usesAny(slot, _ -> false, paths::isFailed))) {
+          || (checksLinks && state.usesAny(slot, _ -> false, pathHealth::isFailed))) {
         ReservationRecord record = state.getRecord(slot);
-        if (record != null && paths.needsPath(record)) {
+        if (record != null && pathHealth.needsPath(record)) {
           foundAffected |= record.phase() != Phase.DOWN;
-          foundBrokenByInventory |= checksInventory && paths.isBrokenByInventory(record);
+          foundBrokenByInventory |= checksInventory && pathHealth.isBrokenByInventory(record);
           onFound.accept(record);
         }
       }

@@ -75,17 +75,26 @@ public final class ReservationManager {
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);
+    PathHealth pathHealth = new PathHealth(state, routing.linkStates());
     Restorer restorer =
         new Restorer(
             log,
             state,
             scheduler,
             routing.searchPool(),
-            planner,
+            new RestorationPlanner(scheduler, planner),
+            pathHealth,
             counters,
             sink ->
                 new FailureScanner(
-                    replicatedLog, state, scheduler, routing.linkStates(), health, random, sink));
+                    replicatedLog,
+                    state,
+                    scheduler,
+                    routing.linkStates(),
+                    pathHealth,
+                    health,
+                    random,
+                    sink));
     state.addListener(restorer);
     state.addCommandListener(restorer);
   }

@@ -38,7 +38,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   private final Scheduler scheduler;
   private final Executor searchPool;
   private final RestorationPlanner planner;
-  private final PathHealth paths;
+  private final PathHealth pathHealth;
   private final FailureScanner scanner;
   private final ReservationCounters counters;
   private final TimeBudget retryBudget;
@@ -50,7 +50,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   /** Records that are down, or cannot be installed since a switch is unreachable. */
   private final IntLinkedOpenHashSet retrySlots = new IntLinkedOpenHashSet();
 
-  private final StaleViewGrace staleViewGrace = new StaleViewGrace();
+  private final StaleViewWaits staleViewWaits = new StaleViewWaits();
 
   private boolean isPlanning;
 
@@ -59,18 +59,20 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
       ReservationStateMachine state,
       Scheduler scheduler,
       Executor searchPool,
-      PathPlanner planner,
+      RestorationPlanner planner,
+      PathHealth pathHealth,
       ReservationCounters counters,
       Function<FailureScanner.Sink, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
     this.searchPool = searchPool;
-    this.planner = new RestorationPlanner(scheduler, planner);
+    this.planner = planner;
+    this.pathHealth = pathHealth;
     this.counters = counters;
     retryBudget = new TimeBudget(scheduler, RETRY_SHARE_DIVISOR, RETRY_BURST_NANOS);
     scanner = createScanner.apply(this);
-    paths = scanner.getPathHealth();
+
     window = new RestorationWindow(scheduler, scanner::getLiveControllerCount);
     state.addListener(scanner);
 
@@ -87,24 +89,22 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   @Override
   public void addAffected(ReservationRecord record) {
     if (!window.isProposed(record.slot())) {
-      (paths.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
+      (pathHealth.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
       requestBatch();
     }
   }
 
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends the scanner. */
   private void retryWaitingRecords() {
-    boolean mayRetry = !hasBacklog();
-    staleViewGrace.retainIf(waiting -> {
-      ReservationRecord record = state.getRecord(waiting.slot());
-      if (record == null || record.revision() != waiting.revision() || !paths.isBroken(record)) {
-        return false;
-      }
-      if (mayRetry) {
-        addAffected(record);
-      }
-      return true;
-    });
+    staleViewWaits.retainIf(this::isStillBroken);
+    if (!hasBacklog()) {
+      staleViewWaits.forEachRecord(this::addAffected);
+    }
+  }
+
+  private boolean isStillBroken(ReservationRecord earlier) {
+    ReservationRecord record = state.getRecord(earlier.slot());
+    return record != null && record.revision() == earlier.revision() && pathHealth.isBroken(record);
   }
 
   @Override
@@ -134,7 +134,10 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     for (int limit = getBatchLimit(); !queue.isEmpty() && records.size() < limit; ) {
       int slot = queue.removeFirstInt();
       ReservationRecord record = state.getRecord(slot);
-      if (record != null && log.isReady() && !window.isProposed(slot) && paths.needsPath(record)) {
+      if (record != null
+          && log.isReady()
+          && !window.isProposed(slot)
+          && pathHealth.needsPath(record)) {
         records.add(record);
       }
     }
@@ -170,8 +173,8 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   /** Returns whether the record of a plan without candidates is to be marked down now. */
   private boolean shouldMarkDown(Plan plan) {
     boolean waits =
-        plan.mayHavePath() && staleViewGrace.recordStaleSearch(plan.record(), scheduler.getNanos());
-    return !waits && paths.isFreshlyBroken(plan.record());
+        plan.mayHavePath() && staleViewWaits.recordStaleSearch(plan.record(), scheduler.getNanos());
+    return !waits && pathHealth.isFreshlyBroken(plan.record());
   }
 
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
@@ -213,7 +216,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
               ? Counter.RESTORE_MOVED
               : isConflict ? Counter.RESTORE_CONFLICT : Counter.RESTORE_OUTDATED);
       // True if the change lost a race, or its new path has failed already.
-      boolean needsPath = paths.needsPath(record);
+      boolean needsPath = pathHealth.needsPath(record);
       window.recordApplied(record.slot(), isMoved && !needsPath);
       if (needsPath) {
         addAffected(record);

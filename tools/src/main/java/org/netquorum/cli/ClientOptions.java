@@ -2,7 +2,7 @@ package org.netquorum.cli;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumClient;
+import org.netquorum.config.InputFiles;
 import org.netquorum.emulator.ClusterFile;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -91,12 +92,18 @@ final class ClientOptions {
     return NetquorumClient.newBuilder(selectedUrls)
         .setThreadCount(1)
         .setAuthorityCertificate(authorityFile)
-        .setToken(tokenFile == null ? null : Files.readString(tokenFile).strip())
+        .setToken(tokenFile == null ? null : readToken(tokenFile))
         .build()
         .withTimeout(Duration.ofMillis(Math.round(timeoutSeconds * 1_000)));
   }
 
   private static @Nullable Path getPath(@Nullable Path option, @Nullable String fallback) {
     return option != null || fallback == null ? option : Path.of(fallback);
+  }
+
+  private static String readToken(Path file) throws IOException {
+    return new String(InputFiles.read(file, 1), StandardCharsets.UTF_8)
+        .replace("\ufeff", "")
+        .strip();
   }
 }

@@ -86,7 +86,7 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"secret\n# comment", "\ufeffsecret"})
+  @ValueSource(strings = {"secret\n# comment", "s\u00e9cret"})
   void malformedTokenIsRefusedWithoutBeingLogged(String content) throws Exception {
     Path token = Files.writeString(outputDirectory.resolve("token"), content);
 
@@ -96,6 +96,32 @@ class LauncherTest {
             "",
             "netquorum: token must be one line of printable ASCII, without a byte order mark\n"),
         runLauncher(createLauncher(createArguments("get r --token-file " + token, tlsDirectory))));
+  }
+
+  @Test
+  void tokenFileMayHaveAByteOrderMarkAndALineEnd() throws Exception {
+    Path token =
+        Files.writeString(
+            outputDirectory.resolve("token"),
+            "\ufeff" + Files.readString(tlsDirectory.resolve("token")) + "\r\n");
+
+    assertEquals(
+        runInProcess(createArguments("get r", tlsDirectory)),
+        runLauncher(createLauncher(createArguments("get r --token-file " + token, tlsDirectory))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get r --token-file ", "get r --authority "})
+  void unusableCredentialFileIsNamed(String command) throws Exception {
+    Path file =
+        command.contains("token")
+            ? outputDirectory
+            : Files.writeString(outputDirectory.resolve("authority.pem"), "text");
+
+    String error =
+        runLauncher(createLauncher(createArguments(command + file, tlsDirectory))).error();
+
+    assertTrue(error.contains(file.toString()), error);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.netquorum.model.ReservationRecord;
 
@@ -8,8 +9,8 @@ import org.netquorum.model.ReservationRecord;
  * Bounds the time for which a restoration waits for links without a reported state. A reservation
  * that is marked down loses its bookings to new requests, so a failover must not cause that.
  */
-final class StaleViewGrace {
-  private static final long GRACE_NANOS = AttemptPlanner.STALE_VIEW_TIMEOUT_NANOS;
+final class StaleViewWaits {
+  private static final long TIMEOUT_NANOS = AttemptPlanner.STALE_VIEW_TIMEOUT_NANOS;
 
   private record Wait(ReservationRecord record, long startNanos) {}
 
@@ -22,7 +23,11 @@ final class StaleViewGrace {
       wait = new Wait(record, nowNanos);
       waitsBySlot.put(record.slot(), wait);
     }
-    return nowNanos - wait.startNanos() < GRACE_NANOS;
+    return nowNanos - wait.startNanos() < TIMEOUT_NANOS;
+  }
+
+  void forEachRecord(Consumer<ReservationRecord> action) {
+    waitsBySlot.values().forEach(wait -> action.accept(wait.record()));
   }
 
   /** Ends the waits of the other records, so that their next failure has its own. */
