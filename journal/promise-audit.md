@@ -349,3 +349,9 @@ These findings were read, not reproduced. Neither commit can break P1 to P6, and
 ### Gaps
 
 Those of the previous audit remain. The simulator runs were not repeated.
+
+## Repetition on a66f2ba
+
+**Large topology and load replies have no body over HTTP/1.1 with TLS.** The controller sends status 200, logs
+`IllegalReferenceCountException: refCnt: 0`, and closes the connection. `curl --http1.1 https://HOST:7500/v1/topology`
+reproduces it on a healthy cluster of 720 switches. The buffer is the composite one of `HttpGateway.convertResponse`.
