@@ -355,3 +355,44 @@ Those of the previous audit remain. The simulator runs were not repeated.
 **Large topology and load replies have no body over HTTP/1.1 with TLS.** The controller sends status 200, logs
 `IllegalReferenceCountException: refCnt: 0`, and closes the connection. `curl --http1.1 https://HOST:7500/v1/topology`
 reproduces it on a healthy cluster of 720 switches. The buffer is the composite one of `HttpGateway.convertResponse`.
+It dates from 6b76eff. With 60 switches, a reply of 27 KB fails and one of 9 KB arrives; the probable threshold is the TLS record of 16 KiB, at
+which the HTTP library splits a body. HTTP/2, gRPC, plain HTTP and large listings work. **No check reports it:** `audit/run` reads one
+switch at a time, and a truncated body counts as `NO_REPLY`, which every check accepts. Run 9801 had 937 such replies.
+
+No run violated P1 to P6, and none was repeated. `test_checks.py` passed.
+
+- **Separate machines, seed 9801.** 5 controllers with TLS on 2-core machines in 3 sites (round trips of 24, 44 and 66 ms, jitter, 0.2% loss
+  on one pair) and 720 switches, for 310 s, with quorum changes, drains and link failures throughout. Three more sessions read regions and the
+  whole topology, and got 1,032 replies. The faults were 5 partitions (one one-way, one 2/2/1; the leader lacked a majority in 4), 3 pauses (one of
+  all 5) and 6 power losses (two of all 5; four followed by old or empty disks). Once, 2 controllers returned with the directories that `init`
+  had written, beside 2 lagging ones, while the only current one was paused. None of 183 strong requests succeeded in those 17 s.
+- **One machine, seed 9802.** A complete `audit/run` with 5 controllers.
+- **`bench` on the same separate machines, seed 9803.** A new cluster with 600 switches, 700 requests/s and 30 port events/s for 160 s.
+  4 switches and 3 links failed around two pauses of 12 s; the paused controllers owned at least 2 of those switches and 2 of those ports.
+  Another switch failed while its owner, the leader, was cut off. All 5 then lost power, and one its disk. `check` found no violation in 116,528 calls
+  and 323,126 packet traces, and no orphan rule or meter; P5 had 373 writes of evidence. No reservation stayed unrestored; 2,755 restorations
+  had p99 1.2 s and at most 5.7 s. The longest gap in writes was 10.4 s.
+- **Backup and restore, on one machine without load,** after a rehearsal without controller faults (seed 9800). All 291 reservations and all link
+  bookings were equal, and 5 of 5 packets were delivered.
+- **4 bursts of 900 reads of 2,400 links** at one controller, with R = 5. 1,238 replies were complete and labeled at most 499.8 ms. The other 2,362
+  were `STALE_VIEW`, although the cluster was healthy. Whether the budget per tick was reached is unknown.
+
+| Evidence count | 9801 | 9802 |
+|---|---:|---:|
+| P1 acknowledged reservations survive | 446,130 | 155,831 |
+| P1 a write waits for the syncs | none | 18 |
+| P2 linearizable; capacity | 37,251; 1,364,474 | 23,239; 68,125 |
+| P3 one owner per epoch; fencing | 40,980; 2,788 | 6,193; 1,584 |
+| P4 age label; link states | 15,396; 18,076 | 9,570; 3,679 |
+| P4 a switch's pause; sessions | 1,603; 25,978 | 869; 9,523 |
+| P5 minority writes; owners | 1,052; 422 | 705; 265 |
+| P6 catch-up | 56,248 | 12,330 |
+| Probes and final state | 13 | 638 |
+
+### Gaps
+
+- No check requires that a request to a healthy controller gets a complete reply.
+- Not asserted: only a fresh report causes `DOWN`; restoration's limits of 2 s and 10 s for stale reports; a move keeps its meter id; a region read
+  does not wait for an outside switch.
+- Not run: a backup under load or of format 1, `--first-meter-id`, the rolling upgrade, and the simulator.
+- The other [promises without an independent check](#promises-without-an-independent-check) remain.
