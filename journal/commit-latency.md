@@ -110,3 +110,18 @@ Round trips of 1 ms inside a region should meet it, which is not measured.
 With 30,000 switches at 20,600 writes/s, and reservation records in flat pages, the controllers had 0.60 to 0.73 GiB resident and peaks of up to 0.77. Five restarts
 under that load were ready after 5.0, 5.2, 6.0, 7.0 and 7.3 s. Earlier measurements had bypassed the launcher's AOT cache; at a third of the load, restarts took 3.3 and about 3.8 s with it, and 6.3 and
 about 6.5 s without.
+
+## ZGC again, with flat records
+
+8 controllers with `wan.json` on 28 cores of one machine, 6,000 switches, 200,000 reservations, 20,000 writes/s, one run of 15 s each:
+
+| Collector | Pauses | Commit p50, p99 | Installed p50, p99 | Proportional set size |
+|---|---|---|---|---|
+| G1 with the launcher's options | 6 to 34 | 63, 118 | 129, 207 | 0.54 to 0.58 GB |
+| ZGC, soft limit 600 MB | Few above 3 | 60, 118 | 123, 210 | 0.79 to 0.84 GB |
+
+I expected the p99 to fall by a pause. It did not: on this machine the log threads wait for a processor half as long as they run. G1 stays.
+
+The leader's profile is still flat: applying 28%, ordering and predicting 26%, the kernel 24%, and no Java method above 6% by itself. The same cluster shape with the serial
+collector at 9,000 writes/s had a commit p99 of 73 to 87 and an installed p99 of 139 to 150. With 48 controllers at 440 writes/s they were 66 and 130, so the
+protocol alone misses the targets of 60 and 120 by a tenth, and the rest of the gap is queueing.

@@ -96,3 +96,65 @@ met a stale link. That run was not saturated, and I did not repeat it at the ful
 
 The stale case was a defect anyway, since a `DOWN` reservation loses its bookings. It now waits up to 1.5 s. The first version had one timer per controller,
 so a second failure inherited the time that the first had used; each record has its own now. The effect on the time to restore is not measured.
+
+## The burst makes its own view stale
+
+Polling the counters at the reference size (8 controllers, `wan.json`, 28 cores) settled the open cause. Within 0.2 s of a spine failure a quarter of the links
+were stale. At 2,000 requests/s, 21,000 searches then failed for 22,000 affected reservations, and 2,400 proposals were duplicates. At 22,500 requests/s
+half of the links were stale, and 5,664 reservations went `DOWN`. A stale feed also hid the failure itself, so queued records were dropped until a later scan,
+and scans get 1% of the thread on a host that is short of CPU.
+
+Restoration now acts on the last reports of live owners. Other options, by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Use the last reports first, without a search on fresh links | Saves a failed search, but chooses a silent switch although a fresh path exists |
+| Use last reports of any age | A path through the other side of a partition would stay `COMMITTED` instead of `DOWN`, and need its own retry rule |
+| The same for new requests | Not done. A new request loses nothing by waiting, and a broken reservation carries no traffic |
+
+A temporary patch switched each change between failures in one cluster. The busiest switch differs between failures, so the cells are the restored p99 in ms
+per 1,000 affected reservations (21,000 to 39,000). The host withheld up to 15% of the time.
+
+| Reference Clos, 2,000 requests/s | Fresh states only | Last reports |
+|---|---|---|
+| With the window | 186; 108 | 153; 110 |
+| Without it | 94; 82 | 91; 76 |
+
+| Clos of 6,000 switches with 200,000 reservations | First round; second; third | At 2,000 rule changes/s |
+|---|---|---|
+| Fresh states only | 47; 48; 44 | 273; 395 |
+| Last reports | 53; 44; 43 | |
+| And a move keeps its meter | 60; 45; 30 | |
+| And the old path's rules are deleted 1 s later (ceca7fd) | 68; 45; 38 | 389; 402 |
+
+The first round ran from the last row to the first on cold JVMs. At this light load no change is clear of the noise by itself. I expected the delayed deletions to gain
+30%, since they are nearly half of the commands. They gained nothing and were removed. The likely reason is that most minimum-delay detours use one remaining spine, which gets only
+additions: 20,000 of them at 2,000/s are the 10 s measured. Keeping the meter stays, as one command at the ingress instead of three.
+
+Two smaller changes were not timed by themselves. Another controller's share is taken over only if 90% of its affected records are unchanged, after which a mesh failure
+had about 10 duplicates. A rescan that only retries `DOWN` records no longer tests the links of all others.
+
+All of them together, 5961150 against ba01a8b, alternately on an otherwise idle machine of 32 cores, with a new cluster per run (reference Clos, seed 97, 8 controllers, `wan.json`, no history):
+
+| | Before | After |
+|---|---|---|
+| 22,500 requests/s, 30,000 affected: restored p99 | 3,704; 3,770; 4,159 | 2,680; 2,510; 2,746 |
+| Its p50 | 1,317; 1,767; 2,375 | 1,278; 1,268; 1,576 |
+| New requests, installed p99 | 799; 549; 915 | 470; 508; 544 |
+| 5,000 requests/s, 25,000 affected, the first failure: restored p99 | 2,744; 2,631; 2,607 | 2,285; 2,453; 2,414 |
+| Its p50 | 1,161; 977; 1,086 | 1,274; 1,168; 1,140 |
+| New requests, installed p99 | 934; 610; 754 | 952; 790; 998 |
+| Before any failure, at 22,500 requests/s: commit p99 | 104; 129; 153 | 95; 104; 308 |
+
+At the lower load the shorter tail costs some of the median, and new requests wait longer. The first run of 5961150 was disturbed by its host.
+
+An independent review found three liveness defects in the first version, each now with a test: retries in a late view suspended the scanner, flapping links looked like progress
+of a stalled share, and the last report of a released switch never expired.
+
+### What limits it now
+
+Without the window, all 22,000 moves commit within 0.45 s. The rest is switch I/O: the failed spine's region has one owner here, whose switch thread and emulator are both
+about 90% busy, half of it in system calls. With 48 controllers that region has six owners, but the remaining spine still has one.
+
+The first failure of a cluster is slower than the second (mesh: 2,244 and 2,375 against 1,506 and 1,654). I blamed deoptimization. With
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` the first took 2,107 and 1,896, and the second 1,662 and 1,758, so the options are not used.
