@@ -44,3 +44,8 @@ A region read also waited for the far ends of its border links, although it tole
 Such an end still counts in the age until it is stale at 475 ms, so that reply has only 25 ms for its encoding, as a partial one does.
 
 Visiting the switches once instead of twice gained nothing measurable: 491, 542 and 353 us per read before, and 409, 431 and 439 after, alternating on shared cores.
+
+## Large replies over HTTP/1.1 with TLS
+
+To avoid a copy after the age label, the JSON chunks went to Armeria as one composite buffer. Above one TLS record, such a reply arrived without a body over HTTP/1.1,
+which [the audit](promise-audit.md) found. The reply is now two arrays: all other fields, copied first, and then `age_ms`. `LargeViewReplyTest` failed before that change.

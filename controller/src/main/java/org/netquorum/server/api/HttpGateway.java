@@ -8,13 +8,12 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.stream.StreamMessage;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -130,7 +129,7 @@ final class HttpGateway implements HttpService {
                     () -> parseRequest(prototype, body.content().array(), parameters)))
             .thenComposeAsync(message -> startCall(context, method, message), context.eventLoop())
             .thenCompose(response -> convertResponse(context, response))
-            .thenApply(json -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, json)));
+            .thenApply(HttpGateway::createResponse));
   }
 
   /** The call is cancelled if the connection closes first. */
@@ -141,25 +140,27 @@ final class HttpGateway implements HttpService {
     return call.getResult();
   }
 
-  private static CompletableFuture<HttpData> convertResponse(
+  private static CompletableFuture<List<byte[]>> convertResponse(
       ServiceRequestContext context, Object response) {
     if (response instanceof ViewReply view) {
-      // A copy of the chunks would come after the age label.
       return convertMessage(
           context,
           VIEW_LINK_BYTES * view.getLinkCount(),
-          () ->
-              HttpData.wrap(
-                  Unpooled.wrappedBuffer(
-                      JsonMessageWriter.toJson(view)
-                          .asReadOnlyByteBufferList()
-                          .toArray(ByteBuffer[]::new))));
+          () -> JsonMessageWriter.toJsonParts(view));
     }
     Message message = (Message) response;
     return convertMessage(
-        context,
-        message.getSerializedSize(),
-        () -> HttpData.wrap(JsonMessageWriter.toJson(message)));
+        context, message.getSerializedSize(), () -> List.of(JsonMessageWriter.toJson(message)));
+  }
+
+  /** Takes arrays, since Armeria fails to send a large {@code ByteBuf} over HTTP/1.1 with TLS. */
+  private static HttpResponse createResponse(List<byte[]> jsonParts) {
+    return HttpResponse.of(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(MediaType.JSON)
+            .contentLength(jsonParts.stream().mapToLong(part -> part.length).sum())
+            .build(),
+        StreamMessage.of(jsonParts.stream().map(HttpData::wrap).toArray(HttpData[]::new)));
   }
 
   /** Converts a small message at once, and a large one off the event loop. */

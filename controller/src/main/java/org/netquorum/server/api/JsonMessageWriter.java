@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Set;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.view.ViewReply;
@@ -16,6 +18,7 @@ import org.netquorum.view.ViewReply;
  */
 public final class JsonMessageWriter {
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final String LINE_END = "}\n";
 
   private JsonMessageWriter() {}
 
@@ -33,17 +36,23 @@ public final class JsonMessageWriter {
     });
   }
 
-  /** Writes {@code age_ms} last. Throws {@code STALE_VIEW} if the reply is then too old. */
-  static ByteString toJson(ViewReply view) {
-    return writeLine(generator -> {
-      generator.writeStartObject();
-      JsonTranscoder.writeFields(generator, view.buildOtherFields(), Set.of("links", "age_ms"));
-      generator.writeArrayFieldStart("links");
-      view.writeLinks(new JsonLinkWriter(view.getInventory(), generator));
-      generator.writeEndArray();
-      generator.writeNumberField("age_ms", view.checkAgeMillis());
-      generator.writeEndObject();
-    });
+  /**
+   * Returns the line in two parts, so that {@code age_ms}, the second, includes the time to copy
+   * the first. Throws {@code STALE_VIEW} if the reply is then too old.
+   */
+  static List<byte[]> toJsonParts(ViewReply view) {
+    ByteString withoutAge =
+        writeLine(generator -> {
+          generator.writeStartObject();
+          JsonTranscoder.writeFields(generator, view.buildOtherFields(), Set.of("links", "age_ms"));
+          generator.writeArrayFieldStart("links");
+          view.writeLinks(new JsonLinkWriter(view.getInventory(), generator));
+          generator.writeEndArray();
+          generator.writeEndObject();
+        });
+    return List.of(
+        withoutAge.substring(0, withoutAge.size() - LINE_END.length()).toByteArray(),
+        (",\"age_ms\":" + view.checkAgeMillis() + LINE_END).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the body of an error response. */
