@@ -396,3 +396,42 @@ No run violated P1 to P6, and none was repeated. `test_checks.py` passed.
   does not wait for an outside switch.
 - Not run: a backup under load or of format 1, `--first-meter-id`, the rolling upgrade, and the simulator.
 - The other [promises without an independent check](#promises-without-an-independent-check) remain.
+
+## Repetition on ac3182a
+
+No run violated P1 to P6, and none was repeated. Large replies now arrive complete. `test_checks.py` passed.
+
+- **Separate machines, seed 9901.** 5 controllers with TLS on 2-core machines in 3 sites (round trips of 20, 42 and 60 ms, jitter) and
+  720 switches, for 290 s, with quorum changes, drains, link failures and wide topology reads throughout. The faults were 6 partitions
+  (the leader lacked a majority in the 2/2/1 one), 3 pauses (one of all 5) and 4 power losses (two of all 5; two followed by an old and an empty disk).
+  Once, those two disks and 2 lagging controllers were cut off from the only current one; all 357 strong requests that they answered got `NO_QUORUM`.
+  Minority sides completed 15 strong reads with `OK`, all within 0.45 s of the partition, which is less than a lease.
+- **One 4-core machine, seed 9902.** A complete `audit/run` with 5 controllers.
+- **`bench` on the separate machines, seed 9903.** A new cluster with 600 switches, 700 requests/s and 30 port events/s for 160 s, with 5 switch
+  and 3 link failures, 2 partitions (one with the leader on the side of 2), a pause of 12 s, and power losses of 2 and of all 5 controllers, the last followed by an old
+  and an empty disk. `check` found no violation in 124,747 calls and 268,627 packet traces; P5 had 742 writes of evidence. No reservation stayed
+  unrestored; 4,722 restorations had p99 553 ms and at most 6.1 s. Writes stopped for 14.7 s at the full power loss, 12 s of them after the restart.
+- **Complete bodies.** After the faults of 9901 and 9903, curl fetched topology, load, reservations, links, inventory, status, quorums, `/metrics`, and the
+  page with its assets from every controller, over HTTP/1.1 and HTTP/2 with TLS, with 60 or 120 requests per connection. All 2,160 replies were complete, without a reconnection.
+  Topology had up to 300 KB, load 829 KB and reservations 2.3 MB. The controllers' logs of both runs contain no exception.
+- **`NO_REPLY` in 9901.** 334 of 339 overlap a fault. The other 5, among 35,580 requests outside faults, were closed connections within 0.7 s
+  of the restart after a full power loss, probably opened before it.
+
+| Evidence count | 9901 | 9902 |
+|---|---:|---:|
+| P1 acknowledged reservations survive | 311,407 | 351,285 |
+| P1 a write waits for the syncs | none | 20 |
+| P2 linearizable; capacity | 26,845; 851,093 | 31,738; 132,016 |
+| P3 one owner per epoch; fencing | 42,734; 2,027 | 7,438; 2,224 |
+| P4 age label; link states | 11,457; 22,046 | 10,728; 4,666 |
+| P4 a switch's pause; sessions | 1,165; 27,844 | 1,007; 10,958 |
+| P5 minority writes; owners | 788; 358 | 818; 333 |
+| P6 catch-up | 10,025 | 14,123 |
+| Probes and final state | 13 | 640 |
+
+### Gaps
+
+- `audit/run` still accepts `NO_REPLY` from a healthy controller; the body checks and the count above used scripts outside the repository.
+  The 406 `NO_REPLY` outcomes of 9902 were not classified, and its logs, which a passing run deletes, were not searched.
+- The `cluster_history` of 9903 has no entry for the full power loss, although its `timeline` shows the outage.
+- Not run: one-way partitions, packet loss, and backup and restore. The other gaps of the previous audit remain.
