@@ -1,5 +1,20 @@
 # Comparison with the tag `baseline`
 
+## Commit `a66f2ba`
+
+Alternately, three times each, with the commands and the machine type of the [first comparison](#commit-a71b0e4), and its limits.
+
+| Commit | Seed | Install p50, ms | Install p99, ms | Commit p99, ms | `OUTCOME_UNKNOWN` | `STALE_VIEW` | CPU time, s |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 7 | 454 | 9,142 | 9,158 | 441 | 891 | 5,005 |
+| `baseline` | 8 | 360 | 8,065 | 7,446 | 126 | 199 | 4,265 |
+| `baseline` | 9 | 76 | 961 | 687 | 0 | 0 | 3,589 |
+| `a66f2ba` | 7 | 57 | 104 | 61 | 0 | 0 | 3,187 |
+| `a66f2ba` | 8 | 39 | 72 | 42 | 0 | 0 | 2,792 |
+| `a66f2ba` | 9 | 41 | 72 | 40 | 0 | 0 | 2,585 |
+
+The median install p99 fell from 8,065 to 72 ms. The baseline's first run was disturbed: its virtual CPUs waited 186 s for the host, against at most 5 s in the others.
+
 ## Commit `73ca52a`
 
 `baseline` (`a58db24`) and `73ca52a` ran alternately, three times each, with the commands and the machine type of the
