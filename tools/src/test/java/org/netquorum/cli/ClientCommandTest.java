@@ -137,7 +137,7 @@ class ClientCommandTest {
     "get r1 --url localhost:1,1,localhost:1",
     "get r1 --timeout 0 URL,2,--timeout",
     "get r1 --directory /nonexistent,1,cluster.json",
-    "get r1 --token-file /nonexistent URL,1,/nonexistent: no such file",
+    "get r1 --token-file /nonexistent URL,1,/nonexistent: cannot be read (No such file or directory)",
     "resize r1 --bandwidth-mbps fast URL,2,fast",
     "quorum reservation --write-quorum 3 URL,2,--read-quorum",
     "quorum --adaptive URL,2,CLASS",
