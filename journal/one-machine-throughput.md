@@ -173,3 +173,12 @@ An echo still costs about 55 us on both ends together, two thirds of it in the k
 - Holding restoration back while the view is late.
 - `io_uring` for the switch connections.
 - One cache line per link for bookings and labels together.
+
+## Repeated comparisons
+
+| Commit | netquorum, 48 | etcd, 48 | ZooKeeper, 48 | etcd, 5 | ZooKeeper, 5 |
+|---|---|---|---|---|---|
+| 73ca52a | 9,276 writes/s at p99 219 ms | 405 | 405 | 1,470 | 4,007 |
+| ac3182a | 9,950 at 177 ms | 508 | 475 | 1,069 | 4,001 |
+
+The write path hardly changed between them, so the difference is probably variation. Another cluster, just before 73ca52a, reached p99 250 ms already at 8,702/s.

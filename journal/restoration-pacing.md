@@ -158,3 +158,6 @@ about 90% busy, half of it in system calls. With 48 controllers that region has 
 
 The first failure of a cluster is slower than the second (mesh: 2,244 and 2,375 against 1,506 and 1,654). I blamed deoptimization. With
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` the first took 2,107 and 1,896, and the second 1,662 and 1,758, so the options are not used.
+
+On the shared machine at 22,500 requests/s with a history, single runs at ac3182a had a restored p99 of 4.8 s (Clos), 7.1 s (rings) and 7.7 s (mesh). At 73ca52a, with other seeds,
+they were 5.8, 7.2 and 7.4 s. So the change shows no gain for rings and mesh on a saturated machine. The unrestored counts fell from 12, 142 and 3 to 3, 0 and 2.
