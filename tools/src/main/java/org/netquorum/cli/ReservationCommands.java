@@ -1,5 +1,6 @@
 package org.netquorum.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
@@ -194,20 +195,19 @@ final class ReservationCommands {
 
   /** Converts reservations as they arrive, since keeping their objects slows the collector. */
   @Command(name = "list", description = "List all reservations.")
-  static final class ListAll extends ClientCommand<ListReservationsResponse> {
-    private final Table table = createReservationTable();
-
+  static final class ListAll extends ConnectedCommand {
     @Override
-    ListReservationsResponse sendRequest(NetquorumClient client) {
-      EncodedPage all = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
-      client.forEachReservation(
-          printsJson() ? all::addElement : reservation -> addReservation(table, reservation));
-      return all.buildMessage(ListReservationsResponse.getDefaultInstance(), "");
-    }
-
-    @Override
-    void printResponse(ListReservationsResponse response, PrintWriter output) {
-      table.print(output);
+    int runCommand(NetquorumClient client, PrintWriter output) throws IOException {
+      if (printsJson()) {
+        EncodedPage all = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
+        client.forEachReservation(all::addElement);
+        printJson(all.buildMessage(ListReservationsResponse.getDefaultInstance(), ""), output);
+      } else {
+        Table table = createReservationTable();
+        client.forEachReservation(reservation -> addReservation(table, reservation));
+        table.print(output);
+      }
+      return 0;
     }
   }
 
