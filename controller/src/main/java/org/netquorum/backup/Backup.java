@@ -3,6 +3,7 @@ package org.netquorum.backup;
 import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -64,7 +65,8 @@ public record Backup(
         int firstMeterId = version == METER_ID_VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
         return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
       } catch (IOException | IllegalArgumentException e) {
-        throw new IOException(file + " is not a complete netquorum backup: " + e.getMessage(), e);
+        String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();
+        throw new IOException(file + " is not a complete netquorum backup: " + cause, e);
       }
     }
   }

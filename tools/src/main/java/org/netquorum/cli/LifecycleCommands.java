@@ -3,11 +3,15 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
@@ -202,18 +206,46 @@ final class LifecycleCommands {
 
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
+      try {
+        saveBackup(client);
+      } catch (IOException failure) {
+        throw new IOException(file + ": " + describeCause(failure), failure);
+      }
+      return Done.getDefaultInstance();
+    }
+
+    /** Omits the path in {@code failure}, which is that of the temporary file. */
+    private static String describeCause(IOException failure) {
+      String cause =
+          switch (failure) {
+            case NoSuchFileException _ -> "no such file or directory";
+            case AccessDeniedException _ -> "permission denied";
+            case FileSystemException error -> error.getReason();
+            default -> failure.getMessage();
+          };
+      return Objects.requireNonNullElse(cause, failure.getClass().getSimpleName());
+    }
+
+    private void saveBackup(NetquorumClient client) throws IOException {
+      if (Files.isDirectory(file)) {
+        throw new IOException("is a directory");
+      }
       Path temporary =
           Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", ".tmp");
       try {
         try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.SYNC)) {
           client.exportBackup(output);
         }
-        Backup.read(temporary);
+        try {
+          Backup.read(temporary);
+        } catch (IOException failure) {
+          throw new IOException(
+              describeCause(failure).replace(temporary.toString(), "the export"), failure);
+        }
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(temporary);
       }
-      return Done.getDefaultInstance();
     }
 
     @Override

@@ -3,19 +3,21 @@ package org.netquorum.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.cli.CommandResult.runInProcess;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,12 +32,6 @@ import org.netquorum.server.api.ApiServer;
 class ClientCommandTest {
   private final StubServices services = new StubServices();
   private ApiServer server;
-
-  private record Result(int exitCode, String output, String error) {
-    JsonNode parseJson() throws IOException {
-      return new ObjectMapper().readTree(output);
-    }
-  }
 
   @BeforeAll
   void startServer() throws IOException {
@@ -53,22 +49,14 @@ class ClientCommandTest {
     server.close();
   }
 
-  private Result runCommand(String line) {
-    String[] arguments =
-        line.replace("URL", "--url http://127.0.0.1:" + server.getPort()).split(" ");
-    StringWriter output = new StringWriter();
-    StringWriter error = new StringWriter();
-    int exitCode =
-        Main.createCommandLine(arguments)
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(error))
-            .execute(arguments);
-    return new Result(exitCode, output.toString(), error.toString());
+  private CommandResult runCommand(String line) {
+    return runInProcess(
+        line.replace("URL", "--url http://127.0.0.1:" + server.getPort()).split(" "));
   }
 
   @Test
   void reserveSendsItsOptions() throws IOException {
-    Result result =
+    CommandResult result =
         runCommand(
             "reserve @r1 --source a --destination b --bandwidth-mbps 10 --max-delay-us 20 --vlan 7 --wait-for committed --json URL");
     assertEquals("@r1", result.parseJson().get("id").textValue());
@@ -95,7 +83,7 @@ class ClientCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"get r1 URL", "links URL", "status URL"})
   void tablesEscapeControlCharacters(String line) {
-    Result result = runCommand(line);
+    CommandResult result = runCommand(line);
     assertEquals(0, result.exitCode(), result.error());
     assertTrue(result.output().contains("<img src=x>\\u001b[31m"), result.output());
     assertFalse(result.output().contains("\u001b"));
@@ -103,17 +91,62 @@ class ClientCommandTest {
 
   @Test
   void refusalIsOneLineOnStderrAndJsonOnStdout() throws IOException {
-    Result result = runCommand("get missing\nid --json URL");
+    CommandResult result = runCommand("get missing\nid --json URL");
     assertEquals(1, result.exitCode());
     assertEquals(
         "netquorum: NOT_FOUND: no reservation has the id missing\\u000aid\n", result.error());
     assertEquals("NOT_FOUND", result.parseJson().get("reason").textValue());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "missing/output.json,no such file or directory",
+    "topology.json/output.json,not a directory",
+    "directory,is a directory"
+  })
+  void unwritableOutputFileIsReportedWithItsPathAndCause(
+      String name, String cause, @TempDir Path directory) throws IOException {
+    Path topology = directory.resolve("topology.json");
+    assertEquals(
+        0, runCommand("topology generate --switches 20 --regions 1 " + topology).exitCode());
+    Files.createDirectory(directory.resolve("directory"));
+    Path file = directory.resolve(name);
+    for (String command :
+        List.of(
+            "backup URL",
+            "topology generate --switches 20 --regions 1",
+            "topology convert " + topology,
+            "bench trace --duration 1 --rate 10 --topology " + topology + " --output")) {
+      CommandResult result = runCommand(command + " " + file);
+      assertEquals(1, result.exitCode(), command);
+      assertTrue(
+          result
+              .error()
+              .matches(
+                  "(?i)netquorum: " + Pattern.quote(file.toString()) + "[: (]+" + cause + "\\)?\n"),
+          result.error());
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      assertEquals(2, files.count(), "a temporary file remains");
+    }
+  }
+
+  @Test
+  void truncatedBackupIsReportedWithItsPathAndKeepsTheOldFile(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("saved"), "old");
+    assertEquals(
+        "netquorum: "
+            + file
+            + ": the export is not a complete netquorum backup: unexpected end of file\n",
+        runCommand("backup URL " + file).error());
+    assertEquals("old", Files.readString(file));
+  }
+
   @Test
   void statusFailsWithoutAQuorum() {
     services.hasQuorum = false;
-    Result result = runCommand("status URL");
+    CommandResult result = runCommand("status URL");
     assertEquals(1, result.exitCode());
     assertTrue(result.output().contains("c1 (not ready)"), result.output());
   }
@@ -144,7 +177,7 @@ class ClientCommandTest {
     "reserv,2,reserv"
   })
   void badArgumentsGiveOneLineAndSendNothing(String line, int exitCode, String text) {
-    Result result = runCommand(line);
+    CommandResult result = runCommand(line);
     assertEquals(exitCode, result.exitCode(), result.error());
     assertEquals(1, result.error().lines().count(), result.error());
     assertTrue(result.error().contains(text), result.error());

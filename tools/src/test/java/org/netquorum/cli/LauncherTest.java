@@ -3,10 +3,9 @@ package org.netquorum.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.cli.CommandResult.runInProcess;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,8 +26,6 @@ class LauncherTest {
   @TempDir static Path tlsDirectory;
   private static List<ApiServer> servers;
   @TempDir Path outputDirectory;
-
-  private record Result(int exitCode, String output, String error) {}
 
   @BeforeAll
   static void buildAndStartServers() throws Exception {
@@ -64,7 +61,7 @@ class LauncherTest {
         List.of(
             createArguments(line, plaintextDirectory),
             createArguments(line + " --json", tlsDirectory))) {
-      Result expected = runInProcess(arguments);
+      CommandResult expected = runInProcess(arguments);
       assertEquals("", expected.error());
       assertEquals(expected, runLauncher(createLauncher(arguments)));
     }
@@ -79,7 +76,7 @@ class LauncherTest {
             createArguments("get", tlsDirectory),
             createArguments("get r", outputDirectory),
             createArguments("get r --json --token-file " + token, tlsDirectory))) {
-      Result expected = runInProcess(arguments);
+      CommandResult expected = runInProcess(arguments);
       assertEquals(1, expected.error().lines().count());
       assertEquals(expected, runLauncher(createLauncher(arguments)));
     }
@@ -91,7 +88,7 @@ class LauncherTest {
     Path token = Files.writeString(outputDirectory.resolve("token"), content);
 
     assertEquals(
-        new Result(
+        new CommandResult(
             1,
             "",
             "netquorum: token must be one line of printable ASCII, without a byte order mark\n"),
@@ -159,7 +156,7 @@ class LauncherTest {
     ProcessBuilder launcher = createLauncher(createArguments(line, tlsDirectory));
     launcher.environment().put("NETQUORUM_JAVA_OPTIONS", "-Xlog:class+load:stderr");
 
-    Result result = runLauncher(launcher);
+    CommandResult result = runLauncher(launcher);
 
     assertEquals(0, result.exitCode());
     for (String name : List.of("picocli.CommandLine", "io.netty.handler.ssl.SslHandler")) {
@@ -178,22 +175,12 @@ class LauncherTest {
     return new ProcessBuilder(Stream.concat(Stream.of(launcher), Stream.of(arguments)).toList());
   }
 
-  private Result runLauncher(ProcessBuilder launcher) throws IOException, InterruptedException {
+  private CommandResult runLauncher(ProcessBuilder launcher)
+      throws IOException, InterruptedException {
     Path output = outputDirectory.resolve("stdout");
     Path error = outputDirectory.resolve("stderr");
     int exitCode =
         launcher.redirectOutput(output.toFile()).redirectError(error.toFile()).start().waitFor();
-    return new Result(exitCode, Files.readString(output), Files.readString(error));
-  }
-
-  private static Result runInProcess(String[] arguments) {
-    StringWriter output = new StringWriter();
-    StringWriter error = new StringWriter();
-    int exitCode =
-        Main.createCommandLine(arguments)
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(error))
-            .execute(arguments);
-    return new Result(exitCode, output.toString(), error.toString());
+    return new CommandResult(exitCode, Files.readString(output), Files.readString(error));
   }
 }

@@ -44,6 +44,7 @@ final class StubServices {
     List<BindableService> services =
         List.of(
             bindMethod(ClusterServiceGrpc.getGetStatusMethod(), request -> createStatus()),
+            bindTruncatedBackup(),
             bindMethod(QuorumServiceGrpc.getGetQuorumsMethod(), request -> createQuorums()),
             bindMethod(
                 QuorumServiceGrpc.getSetQuorumMethod(),
@@ -78,6 +79,15 @@ final class StubServices {
                   observer.onNext(handler.apply(request));
                   observer.onCompleted();
                 }))
+            .build();
+  }
+
+  private static BindableService bindTruncatedBackup() {
+    return () ->
+        ServerServiceDefinition.builder(ClusterServiceGrpc.SERVICE_NAME)
+            .addMethod(
+                ClusterServiceGrpc.getExportBackupMethod(),
+                ServerCalls.asyncServerStreamingCall((_, observer) -> observer.onCompleted()))
             .build();
   }
 
