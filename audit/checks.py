@@ -318,6 +318,20 @@ def check_errors(events):
             yield event["status"] in statuses and bool(event["reply"].get("message")), event
 
 
+@register_check("API a healthy cluster sends complete replies")
+def check_replies(events):
+    """Skips timeouts, which a busy machine can cause, and connections that an earlier fault may have closed."""
+    requests = [event for event in events if "status" in event]
+    for interval in select_events(events, "healthy"):
+        for event in requests:
+            if event["url"] not in interval["urls"] or not is_within(event, interval):
+                continue
+            if event["outcome"] not in ("NO_REPLY", "NOT_SENT"):
+                yield True, event
+            elif not event["timed_out"] and event["connection_time"] > interval["start"]:
+                yield False, event
+
+
 @register_check("API quorums of strong classes intersect")
 def check_quorums(events):
     for event in select_events(events, "quorums"):

@@ -22,6 +22,8 @@ class Recorder:
 
     An event has `op`, `url`, `id`, `request`, `start`, `end`, `status`, `reply` and `outcome`.
     The outcome is OK, an error reason, NOT_SENT (no connection) or NO_REPLY (it may take effect).
+    The last two have `timed_out`, and `connection_time`: the start of the last request that opened
+    the connection or received a part of a reply on it.
     With a `grpc_client`, a random half of the requests that have a gRPC method use it; their `status`
     is the name of the gRPC status.
     """
@@ -66,21 +68,26 @@ class Recorder:
         event = {"op": op, "url": url, "request": request or {}, "start": get_time(),
                  "outcome": "NOT_SENT", "status": 0, "reply": {}, **fields}
         connections = vars(self._thread_state)
-        connection, last_use = connections.pop(url, (None, 0))
+        connection, connection_time = connections.pop(url, (None, 0))
         try:
-            if event["start"] - last_use > 5:
+            if event["start"] - connection_time > 5:
+                connection_time = event["start"]
                 connection = self._open_connection(url)
             event["outcome"] = "NO_REPLY"
             connection.request(method, path, body, self._headers)
             response = connection.getresponse()
+            connection_time = event["start"]
             text = response.read().decode()
             is_json = "json" in response.getheader("Content-Type", "")
             reply = json.loads(text) if is_json else {"text": text[:200]}
             event.update(status=response.status, reply=reply,
                          outcome="OK" if response.status == 200 else reply.get("reason", "NO_REASON"))
-            connections[url] = connection, get_time()
+            connections[url] = connection, connection_time
         except (OSError, http.client.HTTPException) as error:
-            event["reply"] = {"message": repr(error)}
+            if connection:
+                connection.close()
+            event.update(reply={"message": repr(error)}, timed_out=isinstance(error, TimeoutError),
+                         connection_time=connection_time)
         event["end"] = get_time()
         self.events.append(event)
         return event

@@ -15,6 +15,8 @@ import grpc
 from google.protobuf import descriptor_pb2, json_format, message_factory
 from grpc_tools import protoc
 
+from client import get_time
+
 SCHEMA_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent / "client/src/main/protobuf"
 METHODS = {
     "reserve": "ReservationService/Reserve", "resize": "ReservationService/Resize",
@@ -57,6 +59,7 @@ class GrpcClient:
         self._metadata = [("authorization", f"Bearer {token}")] if token else []
         self._credentials = grpc.ssl_channel_credentials(authority and pathlib.Path(authority).read_bytes())
         self._channels = {}
+        self._connection_times = {}
         self._channel_lock = threading.Lock()
 
     @staticmethod
@@ -64,16 +67,23 @@ class GrpcClient:
         return op in METHODS
 
     def call_method(self, op, url, request, timeout_seconds):
-        """Returns the fields `outcome`, `status` and `reply` of an event."""
+        """Returns the fields `outcome`, `status` and `reply` of an event, and those of a missing reply."""
+        start, connection_time = get_time(), self._connection_times.get(url, 0)
         try:
             reply = self._start_call(self._get_channel(url).unary_unary, op, request, timeout_seconds)
+            self._connection_times[url] = start
             return {"outcome": "OK", "status": "OK", "reply": convert_message(reply)}
         except grpc.RpcError as error:
             reply = {"message": error.details()}
             if reason := dict(error.trailing_metadata() or ()).get("netquorum-reason"):
+                self._connection_times[url] = start
                 return {"outcome": reason, "status": error.code().name, "reply": reply}
             is_unsent = error.details().startswith("failed to connect to all addresses")
-            return {"outcome": "NOT_SENT" if is_unsent else "NO_REPLY", "status": 0, "reply": reply}
+            # The server also ends a call at its deadline, which can give another status code.
+            timed_out = (error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                         or get_time() - start > 0.9 * timeout_seconds)
+            return {"outcome": "NOT_SENT" if is_unsent else "NO_REPLY", "status": 0, "reply": reply,
+                    "timed_out": timed_out, "connection_time": connection_time}
 
     def read_stream(self, op, url, request, timeout_seconds):
         """Yields the messages of a watch until it fails or times out."""

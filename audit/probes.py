@@ -4,28 +4,37 @@ import concurrent.futures
 import json
 import time
 
+import checks
 import interface_probes
 import network
 import oracle
 import switch
-from client import Recorder, wait_until
+from client import Recorder, get_time, wait_until
 
 
 def run_probes(cluster, generator, grpc_client):
     """Returns the expectation events; the probes leave the cluster empty and its inventory unchanged."""
     recorder = Recorder(cluster.get_urls(), grpc_client=grpc_client)
     probes = Probes(cluster, recorder, generator)
+    fault_probes = (probes.delay_first_attempts, interface_probes.probe_benchmark_files)
+
+    def run_probe(probe, *arguments):
+        print(f"probe: {probe.__name__}", flush=True)
+        start = get_time()
+        probe(*arguments)
+        probes.release_all()
+        if probe not in fault_probes:
+            recorder.record_event("healthy", start=start, urls=cluster.get_urls())
+
     for probe in (probes.compare_with_oracle, probes.race_for_last_capacity, probes.repeat_requests,
                   probes.delay_first_attempts, probes.page_during_writes,
                   probes.change_inventory_under_load, probes.raise_delay_with_detour):
-        print(f"probe: {probe.__name__}", flush=True)
-        probe()
-        probes.release_all()
+        run_probe(probe)
     recorder.grpc_client = None  # The remaining probes concern the HTTP names and the command line.
     for probe in interface_probes.PROBES:
-        print(f"probe: {probe.__name__}", flush=True)
-        probe(probes)
-        probes.release_all()
+        run_probe(probe, probes)
+    recorder.record_expectation("probes without faults get complete replies", [
+        event for holds, event in checks.check_replies(recorder.events) if not holds], [])
     return [event for event in recorder.events if event["op"] == "expectation"]
 
 

@@ -34,11 +34,11 @@ class FaultScenarios:
         self.majority = len(self.ids) // 2 + 1
 
     def run_until(self, deadline, names):
-        """Runs every named scenario at least once, in random order."""
+        """Runs every named scenario at least once, in random order. Returns whether the cluster recovered."""
         names = self.generator.sample(names, len(names))
         for index in itertools.count():
             if index >= len(names) and get_time() > deadline:
-                break
+                return True
             name = names[index % len(names)]
             print(f"scenario: {name}", flush=True)
             self.recorder.record_event("scenario", name=name)
@@ -48,8 +48,10 @@ class FaultScenarios:
             is_ready = self.cluster.wait_until_ready(self.recorder)
             self.recorder.record_expectation(f"all controllers are ready after {name}", is_ready, True)
             if not is_ready:
-                break  # Further faults would exceed a minority.
+                return False  # Further faults would exceed a minority.
+            start = get_time()
             time.sleep(0.5)
+            self.recorder.record_event("healthy", start=start, urls=self.cluster.get_urls())
 
     def inject_fault(self, fault, ids=(), seconds=0):
         self.cluster.inject_fault(self.recorder, fault, ids)

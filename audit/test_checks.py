@@ -1,11 +1,20 @@
 """Shows that each check accepts a correct history and rejects a corrupted one."""
 
+import concurrent.futures
 import itertools
+import os
 import random
+import socketserver
+import threading
 import unittest
+from unittest import mock
+
+import grpc
 
 import checks
+import client
 import linearizability
+from grpc_client import GrpcClient
 
 LINK = {"source": "a", "target": "b", "source_port": 1, "target_port": 1,
         "capacity_mbps": 100, "delay_us": 10}
@@ -23,6 +32,8 @@ def create_history():
     change = {"op": "network", "switch": "a", "port": 1, "directions": [["a", 1], ["b", 1]]}
     watch = {"op": "watch", "watcher": 0, "reply": {
         "reset": False, "changed": [RESERVATION], "released_ids": [], "resume_index": 5}}
+    unanswered = {"op": "status", "outcome": "NO_REPLY", "status": 0, "start": 102, "end": 110,
+                  "timed_out": False, "connection_time": 101}
     events = {
         "inventory": {"op": "inventory", "reply": {"links": [LINK]}},
         "refused": {"op": "reserve", "id": "x", "outcome": "NO_PATH", "status": 409,
@@ -56,6 +67,11 @@ def create_history():
         "slow_get": {"op": "get", "id": "r", "reply": RESERVATION, "end": 99},
         "quorums": {"op": "quorums", "controller_count": 5, "reply": {
             "quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]}},
+        "healthy": {"op": "healthy", "urls": ["c1"], "start": 100, "end": 120},
+        "timeout": {**unanswered, "timed_out": True},
+        "old_connection": {**unanswered, "connection_time": 99},
+        "during_fault": {**unanswered, "end": 121},
+        "answered": {**unanswered, "outcome": "OK", "status": 200},
         "expectation": {"op": "expectation", "actual": 1, "expected": 1}}
     return {label: {"start": index, "end": index + 0.5, "outcome": "OK", "url": "c1", "request": {}, **event}
             for index, (label, event) in enumerate(events.items())}
@@ -105,6 +121,11 @@ CORRUPTIONS = [
     (checks.check_no_path, "refused.request.max_delay_us", 10),
     (checks.check_paging, "listing.reply.reservations", [RESERVATION] * 2),
     (checks.check_errors, "refused.status", 500),
+    (checks.check_replies, "answered.outcome", "NO_REPLY"),
+    (checks.check_replies, "answered.outcome", "NOT_SENT"),
+    (checks.check_replies, "timeout.timed_out", False),
+    (checks.check_replies, "old_connection.connection_time", 101),
+    (checks.check_replies, "during_fault.end", 119),
     (checks.check_quorums, "quorums.reply.quorums.0.read_quorum", 2),
     (checks.check_expectations, "expectation.actual", 2)]
 
@@ -151,5 +172,65 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual(verdicts, {True, False})
 
 
+class MissingReplyTest(unittest.TestCase):
+    """Runs both clients against loopback servers that send incomplete replies."""
+
+    def start_http_server(self, closes_connection):
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                while self.rfile.readline().strip():
+                    pass
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 20000\r\n\r\n")
+                if not closes_connection:
+                    self.rfile.read()
+
+        server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return server.server_address[1]
+
+    def start_grpc_server(self, cancels_call):
+        stopped = threading.Event()
+        handler = grpc.unary_unary_rpc_method_handler(
+            lambda _, context: context.cancel() if cancels_call else stopped.wait(), None, lambda _: b"")
+        server = grpc.server(concurrent.futures.ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler(
+            "netquorum.v1.ViewService",
+            {"GetLoad": grpc.unary_unary_rpc_method_handler(lambda *_: b""), "GetTopology": handler})])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        self.addCleanup(stopped.set)
+        self.addCleanup(server.stop, None)
+        return port
+
+    def count_violations(self, port, timeout_seconds, grpc_client=None):
+        url, start = f"http://127.0.0.1:{port}", client.get_time()
+        recorder = client.Recorder([url], grpc_client=grpc_client)
+        with mock.patch("client.TIMEOUT_SECONDS", timeout_seconds):
+            if grpc_client:
+                self.assertEqual(grpc_client.call_method("load", url, {}, 60)["outcome"], "OK")
+                event = recorder.call_grpc("topology", url, {})
+            else:
+                event = recorder.read_path("topology", url, "/v1/topology")
+        self.assertEqual(event["status"], 0, event)
+        recorder.record_event("healthy", start=start - 1, end=event["end"] + 1, urls=[url])
+        return sum(not holds for holds, _ in checks.check_replies(recorder.events))
+
+    def test_http_reply_without_a_body_is_a_violation(self):
+        self.assertEqual(self.count_violations(self.start_http_server(closes_connection=True), 60), 1)
+
+    def test_http_timeout_is_no_violation(self):
+        self.assertEqual(self.count_violations(self.start_http_server(closes_connection=False), 0.2), 0)
+
+    def test_cancelled_grpc_call_is_a_violation(self):
+        self.assertEqual(self.count_violations(self.start_grpc_server(cancels_call=True), 60, GrpcClient()), 1)
+
+    def test_grpc_timeout_is_no_violation(self):
+        self.assertEqual(self.count_violations(self.start_grpc_server(cancels_call=False), 0.2, GrpcClient()), 0)
+
+
 if __name__ == "__main__":
-    unittest.main()
+    result = unittest.main(exit=False).result
+    # As in audit/run, grpcio could block the interpreter's shutdown.
+    os._exit(0 if result.wasSuccessful() else 1)

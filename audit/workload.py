@@ -34,7 +34,7 @@ class Workload:
         return event["outcome"] == "OK" and event["reply"]
 
     def run_clients(self, run_faults):
-        """Runs the clients until `run_faults` returns."""
+        """Runs the clients until `run_faults` returns, and returns its result."""
         steps = [(self.change_hot_id, None)] * 6 + [(self.read_owner, None)] * 2
         steps += [(self.read_view, None)] * 3 + [(self.read_class, None)]
         steps += [(step, url) for url in self.recorder.urls
@@ -43,11 +43,12 @@ class Workload:
         with concurrent.futures.ThreadPoolExecutor(len(steps)) as pool:
             clients = [pool.submit(self.repeat_step, index, *step) for index, step in enumerate(steps)]
             try:
-                run_faults()
+                result = run_faults()
             finally:
                 self.stopped.set()
             for client in clients:
                 client.result()
+        return result
 
     def repeat_step(self, index, step, fixed_url):
         """A step returns the seconds to sleep."""
