@@ -19,6 +19,7 @@ import org.netquorum.api.Quorums;
  */
 final class QuorumRecorder {
   private static final int SAMPLES_PER_STATUS = 4;
+  private static final long STATUS_TIMEOUT_MILLIS = 500;
 
   private record Setting(String controllerId, Quorum quorum) {}
 
@@ -32,21 +33,61 @@ final class QuorumRecorder {
   private final RandomGenerator random = new SplittableRandom(0);
   private int sampleCount;
 
+  /** The time of the first status request since a controller last answered as ready, or 0. */
+  private long unansweredSinceMillis;
+
+  /** The time of the last status request to all controllers since that answer, or 0. */
+  private long broadcastMillis;
+
   QuorumRecorder(ClusterClients clients, Measurements measurements) {
     this.clients = clients;
     this.measurements = measurements;
     controllerIds = clients.getControllerIds();
   }
 
-  /** Asks the next controller in round-robin order. One that does not answer adds nothing. */
+  /** Asks the next controller in round-robin order. */
   synchronized void sampleNextController() {
     var _ = fetchQuorums(controllerIds.get(sampleCount % controllerIds.size()));
     if (sampleCount % SAMPLES_PER_STATUS == 0) {
-      // In id order, all controllers of a lost region would be asked in a row.
-      String id = controllerIds.get(random.nextInt(controllerIds.size()));
-      clients.getControllerClient(id).getStatusAsync().thenAccept(this::recordStatus);
+      sampleStatus();
     }
     sampleCount++;
+  }
+
+  /**
+   * Asks one controller. After a timeout without a ready one it asks all, since the samples may
+   * have hit only a failed minority. After a second timeout it records an outage.
+   */
+  private void sampleStatus() {
+    long nowMillis = MicrosClock.getMicros() / 1000;
+    if (unansweredSinceMillis == 0) {
+      unansweredSinceMillis = nowMillis;
+    }
+    if (nowMillis - Math.max(unansweredSinceMillis, broadcastMillis) < STATUS_TIMEOUT_MILLIS) {
+      // In id order, all controllers of a lost region would be asked in a row.
+      fetchFirstReadyStatus(List.of(controllerIds.get(random.nextInt(controllerIds.size()))));
+      return;
+    }
+    if (broadcastMillis != 0) {
+      addSample(new ClusterSample(unansweredSinceMillis, "", 0));
+    }
+    broadcastMillis = nowMillis;
+    fetchFirstReadyStatus(controllerIds);
+  }
+
+  private void fetchFirstReadyStatus(List<String> ids) {
+    CompletableFuture<ClusterStatus> firstReady = new CompletableFuture<>();
+    firstReady.thenAccept(this::recordReadyStatus);
+    for (String id : ids) {
+      clients
+          .getControllerClient(id)
+          .getStatusAsync()
+          .thenAccept(status -> {
+            if (status.getReady()) {
+              firstReady.complete(status);
+            }
+          });
+    }
   }
 
   /** Asks all controllers for their last changes, and returns the keys of the report. */
@@ -70,19 +111,21 @@ final class QuorumRecorder {
     quorums.getHistoryList().forEach(quorum -> settings.add(new Setting(controllerId, quorum)));
   }
 
-  private synchronized void recordStatus(ClusterStatus status) {
-    if (!status.getReady()) {
-      return;
-    }
+  private synchronized void recordReadyStatus(ClusterStatus status) {
+    unansweredSinceMillis = 0;
+    broadcastMillis = 0;
     long liveCount =
         status.getControllersList().stream()
             .filter(controller -> controller.getAlive() && controller.getConfirmed())
             .count();
+    addSample(new ClusterSample(MicrosClock.getMicros() / 1000, status.getLeader(), liveCount));
+  }
+
+  private void addSample(ClusterSample sample) {
     if (clusterSamples.isEmpty()
-        || clusterSamples.getLast().liveCount() != liveCount
-        || !clusterSamples.getLast().leaderId().equals(status.getLeader())) {
-      clusterSamples.add(
-          new ClusterSample(MicrosClock.getMicros() / 1000, status.getLeader(), liveCount));
+        || clusterSamples.getLast().liveCount() != sample.liveCount()
+        || !clusterSamples.getLast().leaderId().equals(sample.leaderId())) {
+      clusterSamples.add(sample);
     }
   }
 

@@ -2,7 +2,6 @@ package org.netquorum.bench;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -25,7 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReserveRequest;
@@ -42,6 +42,7 @@ import org.netquorum.local.FaultInjector.Fault;
 import org.netquorum.local.LocalCluster;
 import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFiles;
+import org.netquorum.topologyfile.TopologyFixture;
 import org.netquorum.topologyfile.TopologyGenerator;
 
 /** Runs {@code bench} and the checker against controller and emulator processes. */
@@ -134,6 +135,34 @@ class BenchClusterTest {
         report.at("/operations/get/read_ms/count").asLong(),
         report.at("/phases/0/operations/get/read_ms/count").asLong(-1));
     assertTrue(evidenceCounts.get("P5 minority refuses writes") > 0, evidenceCounts::toString);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kill,restart", "pause,resume"})
+  void clusterHistoryShowsAFullOutageAndItsEnd(String fault, String repair) throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
+    Path faultsFile =
+        Files.writeString(
+            directory.resolve("faults.json"),
+            """
+            [{"at_ms": 2000, "fault": "%s", "targets": {"group": "all", "count": 3}},
+             {"at_ms": 6000, "fault": "%s", "targets": {"group": "all"}}]
+            """
+                .formatted(fault, repair));
+    JsonNode history =
+        runCheckedBench(
+                "--faults=" + faultsFile, "--bandwidth-mbps=1", "--rate=10", "--duration=25")
+            .get("cluster_history");
+    assertTrue(
+        history
+            .valueStream()
+            .anyMatch(row ->
+                row.get("live_count").asInt() == 0
+                    && row.get("leader").asText().isEmpty()
+                    && row.get("at_ms").asLong() > 1000
+                    && row.get("at_ms").asLong() < 6000),
+        history::toString);
+    assertTrue(history.get(history.size() - 1).get("live_count").asInt() > 0, history::toString);
   }
 
   @Test
@@ -260,11 +289,9 @@ class BenchClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"zoo-Geant2012.graphml", "zoo-Kdl.graphml"})
-  void reservationsWorkOnPublicTopology(String name) throws IOException {
-    Path topologyFile = Path.of(System.getProperty("netquorum.home"), "../shared/topologies", name);
-    assumeTrue(Files.exists(topologyFile), topologyFile + " is absent");
-    startCluster(topologyFile, 3);
+  @EnumSource(names = {"MIXED_SPEEDS", "LONG_PATHS"})
+  void reservationsWorkOnImportedTopology(TopologyFixture fixture) throws IOException {
+    startCluster(fixture.writeFile(directory), 3);
     JsonNode report =
         runCheckedBench(
             "--preload=100",
