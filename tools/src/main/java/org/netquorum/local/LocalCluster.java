@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
@@ -140,7 +141,8 @@ public final class LocalCluster {
                 directory.resolve("start.lock"),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE);
-        PortBlock ports = new PortBlock(3 * options.controllerCount + emulatorCount)) {
+        PortBlock ports =
+            new PortBlock(3 * options.controllerCount + emulatorCount, readControllerPorts())) {
       if (lock.tryLock() == null || !processes.listRunningIds().isEmpty()) {
         throw new IOException(
             "the cluster in " + directory + " is running; stop it with \"local down\"");
@@ -255,6 +257,17 @@ public final class LocalCluster {
     }
     progress.accept("restarting the cluster in " + directory + " with its data");
     return cluster.controllers();
+  }
+
+  /** Returns the ports of the controllers that an earlier start created, if any. */
+  private List<Integer> readControllerPorts() throws IOException {
+    Path configFile = LocalController.getConfigFile(directory, "c1");
+    return !Files.exists(configFile)
+        ? List.of()
+        : ConfigFile.read(configFile).members().stream()
+            .flatMap(
+                member -> Stream.of(member.peerPort(), member.apiPort(), member.openflowPort()))
+            .toList();
   }
 
   private List<ControllerEntry> createControllers(List<String> regions, PortBlock ports)

@@ -28,7 +28,10 @@ final class PortBlock implements AutoCloseable {
   private final List<ServerSocket> guards = new ArrayList<>();
   private final ArrayDeque<Integer> freePorts = new ArrayDeque<>();
 
-  PortBlock(int portCount) throws IOException {
+  /**
+   * {@code assignedPorts} are those of a restarting cluster, which look free until it binds them.
+   */
+  PortBlock(int portCount, List<Integer> assignedPorts) throws IOException {
     String[] range =
         Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
             .getFirst()
@@ -38,6 +41,12 @@ final class PortBlock implements AutoCloseable {
         IntStream.iterate(MIN_PORT, port -> port <= 0xffff, port -> port + BLOCK_SIZE)
             .boxed()
             .collect(Collectors.toCollection(ArrayList::new));
+    for (int port : assignedPorts) {
+      Integer start = port - port % BLOCK_SIZE;
+      if (starts.remove(/* element */ start)) {
+        guardBlock(start);
+      }
+    }
     Collections.shuffle(starts);
     // Blocks inside the ephemeral range come last; they matter only if that range covers all ports.
     starts.sort(
@@ -49,7 +58,10 @@ final class PortBlock implements AutoCloseable {
         close();
         throw new IOException("fewer than " + portCount + " loopback ports are free");
       }
-      claimBlock(iterator.next());
+      int start = iterator.next();
+      if (guardBlock(start)) {
+        IntStream.range(start + 1, start + BLOCK_SIZE).forEach(freePorts::add);
+      }
     }
   }
 
@@ -64,15 +76,16 @@ final class PortBlock implements AutoCloseable {
     }
   }
 
-  private void claimBlock(int start) throws IOException {
+  /** Holds the first port of the block, and returns whether all its ports were free. */
+  private boolean guardBlock(int start) throws IOException {
     try {
       guards.add(new ServerSocket(start, 1, InetAddress.getLoopbackAddress()));
       for (int port = start + 1; port < start + BLOCK_SIZE; port++) {
         new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
       }
-      IntStream.range(start + 1, start + BLOCK_SIZE).forEach(freePorts::add);
+      return true;
     } catch (BindException inUse) {
-      // Another program or cluster uses the block; the caller tries the next one.
+      return false;
     }
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,13 +24,29 @@ class LocalSetupTest {
 
   @Test
   void concurrentClustersGetDisjointPorts() throws IOException {
-    try (PortBlock first = new PortBlock(5000);
-        PortBlock second = new PortBlock(5000)) {
+    try (PortBlock first = new PortBlock(5000, List.of());
+        PortBlock second = new PortBlock(5000, List.of())) {
       assertEquals(
           10_000,
           Stream.of(first, second)
               .flatMap(block -> Stream.generate(block::takePort).limit(5000))
               .distinct()
+              .count());
+    }
+  }
+
+  @Test
+  void restartingClusterGetsNoPortOfItsStoppedControllers() throws IOException {
+    List<Integer> controllerPorts;
+    try (PortBlock first = new PortBlock(5000, List.of())) {
+      controllerPorts = Stream.generate(first::takePort).limit(5000).toList();
+    }
+    try (PortBlock second = new PortBlock(5000, controllerPorts)) {
+      assertEquals(
+          0,
+          Stream.generate(second::takePort)
+              .limit(5000)
+              .filter(Set.copyOf(controllerPorts)::contains)
               .count());
     }
   }

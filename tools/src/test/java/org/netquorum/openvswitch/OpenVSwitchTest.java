@@ -12,18 +12,14 @@ import static org.netquorum.openvswitch.DiamondTopology.VLAN_UDP_PORT;
 import static org.netquorum.openvswitch.OpenVSwitchNetwork.SWITCHES;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,6 +43,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.init.ClusterInitializer;
+import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
 /** Three controller processes program real Open vSwitch bridges, which carry real packets. */
@@ -75,7 +72,7 @@ class OpenVSwitchTest {
     OpenVSwitchNetwork.requirePrerequisites();
     network = new OpenVSwitchNetwork(directory);
     relay = new OpenFlowRelay();
-    List<Member> members = createMembers(3);
+    List<Member> members = TestMembers.createMembers(3, "west");
     List<Path> configFiles =
         ClusterInitializer.initialize(directory.resolve("cluster"), members, false);
     List<String> targets = new ArrayList<>();
@@ -245,7 +242,7 @@ class OpenVSwitchTest {
   @Test
   void bridgeConnectsWithTheTlsCredentialsThatInitCreates() throws IOException {
     Path secure = directory.resolve("secure");
-    List<Member> members = createMembers(1);
+    List<Member> members = TestMembers.createMembers(1, "west");
     startController(
         SWITCHES, "secure", ClusterInitializer.initialize(secure, members, true).get(0));
     network.addBridge("tls", 99);
@@ -257,21 +254,6 @@ class OpenVSwitchTest {
     waitUntil(
         "the controller has requested the standby role",
         () -> network.run(SWITCHES, "ovs-vsctl get controller tls role").contains("slave"));
-  }
-
-  private static List<Member> createMembers(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < 3 * count; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    Iterator<Integer> ports = sockets.stream().map(ServerSocket::getLocalPort).toList().iterator();
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return IntStream.rangeClosed(1, count)
-        .mapToObj(
-            id -> new Member(id, "west", "127.0.0.1", ports.next(), ports.next(), ports.next()))
-        .toList();
   }
 
   private static Process startController(String namespace, String name, Path configFile) {

@@ -3,8 +3,6 @@ package org.netquorum.operations;
 import static org.netquorum.operations.Polling.waitUntil;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +33,7 @@ import org.netquorum.init.ClusterDescription;
 import org.netquorum.local.FaultInjector;
 import org.netquorum.local.FaultInjector.Fault;
 import org.netquorum.local.LocalCluster;
+import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
 /** A local cluster of three controllers, with the actions of its operator. */
@@ -97,21 +96,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Writes {@code init}'s description of one controller on free loopback ports. */
   static Path writeDescription(Path directory) throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket peer = new ServerSocket(0, 1, loopback);
-        ServerSocket api = new ServerSocket(0, 1, loopback);
-        ServerSocket openflow = new ServerSocket(0, 1, loopback)) {
-      return writeDescription(
-          directory,
-          List.of(
-              new Member(
-                  1,
-                  "east",
-                  "127.0.0.1",
-                  peer.getLocalPort(),
-                  api.getLocalPort(),
-                  openflow.getLocalPort())));
-    }
+    return writeDescription(directory, TestMembers.createMembers(1, "east"));
   }
 
   private static Path writeDescription(Path directory, List<Member> members) throws IOException {
