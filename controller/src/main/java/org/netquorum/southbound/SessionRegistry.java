@@ -28,6 +28,7 @@ final class SessionRegistry {
       new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet unknownDpids = new LongOpenHashSet();
   private boolean isolated;
+  private boolean caughtUp;
 
   SessionRegistry(
       SwitchContext context,
@@ -74,14 +75,29 @@ final class SessionRegistry {
       session.close("dpid " + Long.toUnsignedString(dpid) + " has too many connections");
     } else if (siblings.size() == 1 && !adopt(dpid)) {
       unknownDpids.add(dpid);
-      context
-          .problems()
-          .report(
-              dpid,
-              Problems.Kind.UNKNOWN_SWITCH,
-              "the switch with dpid %s (0x%016x) is connected but is not in the inventory"
-                  .formatted(Long.toUnsignedString(dpid), dpid));
+      if (caughtUp) {
+        reportUnknown(dpid);
+      }
     }
+  }
+
+  /** Until the first call, the local inventory may lack switches that the cluster knows. */
+  void onCaughtUp() {
+    if (!caughtUp) {
+      caughtUp = true;
+      onInventoryChanged();
+      unknownDpids.forEach(this::reportUnknown);
+    }
+  }
+
+  private void reportUnknown(long dpid) {
+    context
+        .problems()
+        .report(
+            dpid,
+            Problems.Kind.UNKNOWN_SWITCH,
+            "the switch with dpid %s (0x%016x) is connected but is not in the inventory"
+                .formatted(Long.toUnsignedString(dpid), dpid));
   }
 
   void onInventoryChanged() {

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
@@ -27,6 +28,7 @@ public final class Southbound {
   private final OwnedSwitches ownedSwitches;
   private final SessionRegistry sessions;
   private final RuleFeed feed;
+  private final ReplicatedLog log;
 
   /** {@code hopChannel} must be bound to the thread of {@code switchScheduler}. */
   public Southbound(
@@ -42,6 +44,7 @@ public final class Southbound {
       SwitchObserver observer) {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
+    this.log = log;
     Executor toLogThread = new ThreadHandoff(switchScheduler, logScheduler);
     Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
     HopExchange hopExchange =
@@ -88,7 +91,16 @@ public final class Southbound {
       ownedSwitches.start();
       sessions.start();
     });
-    logScheduler.execute(feed::start);
+    logScheduler.execute(() -> {
+      feed.start();
+      logScheduler.repeat(TimeUnit.SECONDS.toNanos(1), this::checkReadiness);
+    });
+  }
+
+  private void checkReadiness() {
+    if (log.isReady()) {
+      switchScheduler.execute(sessions::onCaughtUp);
+    }
   }
 
   /**

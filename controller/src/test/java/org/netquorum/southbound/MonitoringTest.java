@@ -165,7 +165,11 @@ class MonitoringTest {
   void unknownSwitchIsReportedAndAdoptedWhenTheInventoryListsIt() {
     DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE);
     FakeController controller = empty.getController(1);
+    controller.partitioned = true;
     empty.getSwitch(4).connect(controller);
+    empty.events.runFor(2000);
+    assertEquals(List.of(), controller.southbound.getProblems(), "before the controller is ready");
+    controller.partitioned = false;
     empty.events.runFor(2000);
     assertEquals(
         List.of(
