@@ -10,5 +10,10 @@ public enum LinkState {
   /** Up, but it flapped recently. */
   DAMPED,
   /** Not down, and the owner of an end cannot reach its switch. */
-  UNREACHABLE
+  UNREACHABLE;
+
+  /** Returns whether the link may be up although it is unusable, so it justifies no refusal. */
+  public boolean isUncertain() {
+    return this == STALE || this == UNREACHABLE;
+  }
 }

@@ -12,6 +12,12 @@ public interface ReservationTable {
   /** Decodes the record, so two calls return distinct objects and arrays. */
   @Nullable ReservationRecord getRecord(int slot);
 
+  /** Returns the current record in the slot of {@code earlier}, if it has the same revision. */
+  default @Nullable ReservationRecord findSameRevision(ReservationRecord earlier) {
+    ReservationRecord record = getRecord(earlier.slot());
+    return record != null && record.revision() == earlier.revision() ? record : null;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

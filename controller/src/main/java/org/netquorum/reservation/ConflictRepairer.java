@@ -167,7 +167,7 @@ final class ConflictRepairer implements ReservationTable.Listener {
       }
       List<Route> routes =
           searchWithinBudget(
-              () -> planner.planRestoration(projection.getBookings(), record, _ -> 0),
+              () -> planner.planRestoration(projection.getBookings(), record, _ -> 0).candidates(),
               RESTORATION_CREDIT_NANOS);
       if (routes != null && !routes.isEmpty()) {
         counters.increment(Counter.REPAIR_PATH);

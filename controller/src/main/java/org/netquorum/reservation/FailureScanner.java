@@ -247,8 +247,8 @@ final class FailureScanner implements ReservationTable.Listener {
     }
     List<ReservationRecord> unchanged = new ArrayList<>();
     for (ReservationRecord suspected : suspectedRecords) {
-      ReservationRecord record = state.getRecord(suspected.slot());
-      if (record != null && record.revision() == suspected.revision()) {
+      ReservationRecord record = state.findSameRevision(suspected);
+      if (record != null) {
         unchanged.add(record);
       }
     }

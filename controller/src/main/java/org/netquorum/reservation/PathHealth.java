@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
@@ -22,16 +23,16 @@ final class PathHealth {
   /** Returns whether the record's path cannot carry its traffic as promised. */
   boolean isBroken(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
-    return path != null && (hasLinkInState(path, LinkState.DOWN) || isBrokenByInventory(record));
+    return path != null
+        && (hasLinkInState(path, linkStates::getReportedState, LinkState.DOWN)
+            || isBrokenByInventory(record));
   }
 
   /** Returns whether the record is broken by evidence within the age bound. */
   boolean isFreshlyBroken(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
     return isBrokenByInventory(record)
-        || (path != null
-            && Arrays.stream(path.links())
-                .anyMatch(link -> linkStates.getState(link) == LinkState.DOWN));
+        || (path != null && hasLinkInState(path, linkStates::getState, LinkState.DOWN));
   }
 
   boolean isBrokenByInventory(ReservationRecord record) {
@@ -53,7 +54,7 @@ final class PathHealth {
         || isBroken(record)
         || (path != null
             && path.revision() > record.retiredRevision()
-            && hasLinkInState(path, LinkState.UNREACHABLE));
+            && hasLinkInState(path, linkStates::getReportedState, LinkState.UNREACHABLE));
   }
 
   /** Returns whether a path that crosses {@code link} may need a replacement. */
@@ -64,9 +65,10 @@ final class PathHealth {
         || state.getInventory().isLinkRemoved(link);
   }
 
-  private boolean hasLinkInState(PathVersion path, LinkState expected) {
+  private static boolean hasLinkInState(
+      PathVersion path, IntFunction<LinkState> states, LinkState expected) {
     for (int link : path.links()) {
-      if (linkStates.getReportedState(link) == expected) {
+      if (states.apply(link) == expected) {
         return true;
       }
     }

@@ -7,7 +7,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
@@ -18,6 +17,7 @@ import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinder;
+import org.netquorum.routing.PathFinder.SearchResult;
 import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
 
@@ -28,6 +28,9 @@ final class PathPlanner {
    * @param candidates the best path and possibly an alternative; empty unless a path was found
    */
   record Plan(long inventoryRevision, PathResult result, List<Route> candidates) {}
+
+  /** {@code excludedUncertain} is that of the search in the fresh view. */
+  record Restoration(List<Route> candidates, boolean excludedUncertain) {}
 
   /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
   static final int MAX_REFUSAL_LINKS = 1024;
@@ -72,45 +75,51 @@ final class PathPlanner {
    * path is fresh, they may cross links whose last report is late: such a path can at worst be
    * broken too, and is then restored in turn.
    */
-  List<Route> planRestoration(
+  Restoration planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
-    List<Route> candidates = findCandidates(bookings, record, contendedMbps, linkStates::getState);
-    return candidates.isEmpty()
-        ? findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
-        : candidates;
+    Restoration fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
+    return fresh.candidates().isEmpty() && fresh.excludedUncertain()
+        ? new Restoration(
+            findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
+                .candidates(),
+            /* excludedUncertain= */ true)
+        : fresh;
   }
 
-  /** Returns whether a fresh view might show a path for {@code record}. */
-  boolean mayHavePath(LinkBookings bookings, ReservationRecord record) {
+  /** Returns whether a fresh view might show a path for a {@code record} whose search failed. */
+  boolean mayHavePath(LinkBookings bookings, ReservationRecord record, Restoration failure) {
     IntFunction<LinkState> optimisticStates =
         link -> {
           LinkState state = linkStates.getState(link);
-          return state == LinkState.STALE || state == LinkState.UNREACHABLE ? LinkState.UP : state;
+          return state.isUncertain() ? LinkState.UP : state;
         };
     return !linkStates.isCurrent()
-        || !findCandidates(bookings, record, _ -> 0, optimisticStates).isEmpty();
+        || (failure.excludedUncertain()
+            && !findCandidates(bookings, record, _ -> 0, optimisticStates).candidates().isEmpty());
   }
 
-  private List<Route> findCandidates(
+  private Restoration findCandidates(
       LinkBookings bookings,
       ReservationRecord record,
       IntToLongFunction contendedMbps,
       IntFunction<LinkState> states) {
-    int[] links =
+    SearchResult result =
         findLinks(
             bookings,
             record.demand(),
             link -> bookings.hasCapacity(link, record.bandwidthMbps(), record.paths()),
             states);
-    return links == null
-        ? List.of()
-        : addAlternative(
-            links,
-            bookings,
-            record.demand(),
-            link -> record.bandwidthMbps() + contendedMbps.applyAsLong(link),
-            record.paths(),
-            states);
+    return new Restoration(
+        result.links() == null
+            ? List.of()
+            : addAlternative(
+                result.links(),
+                bookings,
+                record.demand(),
+                link -> record.bandwidthMbps() + contendedMbps.applyAsLong(link),
+                record.paths(),
+                states),
+        result.excludedUncertain());
   }
 
   PathResult findBestPath(
@@ -134,13 +143,13 @@ final class PathPlanner {
     int[] alternative =
         Arrays.stream(bestLinks).allMatch(isUncontended)
             ? null
-            : findLinks(bookings, demand, isUncontended, states);
+            : findLinks(bookings, demand, isUncontended, states).links();
     return alternative == null
         ? List.of(createRoute(bestLinks))
         : List.of(createRoute(bestLinks), createRoute(alternative));
   }
 
-  private int @Nullable [] findLinks(
+  private SearchResult findLinks(
       LinkBookings bookings,
       Demand demand,
       IntPredicate hasCapacity,

@@ -15,6 +15,9 @@ final class RestorationPlanner {
 
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
+  private static final PathPlanner.Restoration NOT_SEARCHED =
+      new PathPlanner.Restoration(List.of(), /* excludedUncertain= */ true);
+
   /** {@code mayHavePath} is true if there are no candidates, but stale links might hold one. */
   record Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {}
 
@@ -48,30 +51,27 @@ final class RestorationPlanner {
     }
     List<Plan> plans = new ArrayList<>();
     do {
-      ReservationRecord record = records.get(plans.size());
-      List<Route> candidates = findCandidates(bookings, record, controllerCount);
-      plans.add(
-          new Plan(
-              record,
-              candidates,
-              candidates.isEmpty() && !isRetry && planner.mayHavePath(bookings, record)));
+      plans.add(planRecord(bookings, records.get(plans.size()), controllerCount, isRetry));
     } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < BATCH_NANOS);
     return plans;
   }
 
-  private List<Route> findCandidates(
-      LinkBookings bookings, ReservationRecord record, int controllerCount) {
-    if (!record.canAddPath()) {
-      return List.of();
+  private Plan planRecord(
+      LinkBookings bookings, ReservationRecord record, int controllerCount, boolean isRetry) {
+    PathPlanner.Restoration restoration =
+        record.canAddPath()
+            ? planner.planRestoration(bookings, record, contendedMbps::get)
+            : NOT_SEARCHED;
+    List<Route> candidates = restoration.candidates();
+    if (candidates.isEmpty()) {
+      return new Plan(
+          record, candidates, !isRetry && planner.mayHavePath(bookings, record, restoration));
     }
-    List<Route> candidates = planner.planRestoration(bookings, record, contendedMbps::get);
-    if (!candidates.isEmpty()) {
-      // The other controllers restore similar reservations onto the same links at the same time.
-      Route route = candidates.getLast();
-      for (int hop = 0; hop < route.getLinksCount(); hop++) {
-        contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
-      }
+    // The other controllers restore similar reservations onto the same links at the same time.
+    Route route = candidates.getLast();
+    for (int hop = 0; hop < route.getLinksCount(); hop++) {
+      contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
     }
-    return candidates;
+    return new Plan(record, candidates, /* mayHavePath= */ false);
   }
 }

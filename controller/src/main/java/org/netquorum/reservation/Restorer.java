@@ -103,8 +103,8 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   }
 
   private boolean isStillBroken(ReservationRecord earlier) {
-    ReservationRecord record = state.getRecord(earlier.slot());
-    return record != null && record.revision() == earlier.revision() && pathHealth.isBroken(record);
+    ReservationRecord record = state.findSameRevision(earlier);
+    return record != null && pathHealth.isBroken(record);
   }
 
   @Override

@@ -41,12 +41,13 @@ final class InventoryPathFinder implements PathFinder {
   }
 
   @Override
-  public int @Nullable [] findLinks(PathQuery query, IntFunction<LinkState> linkStates) {
+  public SearchResult findLinks(PathQuery query, IntFunction<LinkState> linkStates) {
     BidirectionalSearch search = acquireSearch();
     search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
     int[] links = search.findPath(query) ? search.getLinks() : null;
+    SearchResult result = new SearchResult(links, search.getFilter().hasExcludedStale());
     idleSearches.offer(search);
-    return links;
+    return result;
   }
 
   private BidirectionalSearch acquireSearch() {

@@ -27,8 +27,7 @@ final class LinkFilter {
 
   boolean isUsable(int directedLink) {
     LinkState state = Objects.requireNonNull(linkStates).apply(directedLink);
-    // An unreachable link is not known to be down, so it cannot justify a refusal either.
-    boolean stale = state == LinkState.STALE || state == LinkState.UNREACHABLE;
+    boolean stale = state.isUncertain();
     if (state != LinkState.UP && !(allowStale && stale)) {
       excludedStale |= stale;
       return false;

@@ -7,10 +7,16 @@ import org.netquorum.model.LinkStateTable;
 
 /** Searches one inventory version. Callable from several threads at once. */
 public interface PathFinder {
+  /**
+   * The result of {@link #findLinks}.
+   *
+   * @param links null if the search failed
+   * @param excludedUncertain if false, a failed search would also fail with all uncertain links up
+   */
+  record SearchResult(int @Nullable [] links, boolean excludedUncertain) {}
+
   PathResult findPath(PathQuery query, LinkStateTable linkStates);
 
-  /**
-   * Returns the links of the same path, or null. A failure is cheaper, since it needs no reason.
-   */
-  int @Nullable [] findLinks(PathQuery query, IntFunction<LinkState> linkStates);
+  /** Finds the same path. A failure is cheaper, since it needs no reason. */
+  SearchResult findLinks(PathQuery query, IntFunction<LinkState> linkStates);
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -50,9 +51,20 @@ class PathFinderPropertyTest {
         PathResult result = finder.findPath(query, states);
         assertInstanceOf(expected, result);
         verifyResult(inventory, query, states, result);
+        PathFinder.SearchResult search = finder.findLinks(query, states::getState);
         assertArrayEquals(
-            result instanceof PathResult.Found(int[] links) ? links : null,
-            finder.findLinks(query, states::getState));
+            result instanceof PathResult.Found(int[] links) ? links : null, search.links());
+        if (search.links() == null && !search.excludedUncertain()) {
+          assertNull(
+              finder
+                  .findLinks(
+                      query,
+                      link ->
+                          states.getState(link).isUncertain()
+                              ? LinkState.UP
+                              : states.getState(link))
+                  .links());
+        }
       }
     }
     Statistics.coverage(coverage ->
