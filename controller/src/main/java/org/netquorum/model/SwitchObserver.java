@@ -38,4 +38,11 @@ public interface SwitchObserver {
   void onReleased(int switchIndex);
 
   void onPortStatistics(int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes);
+
+  /**
+   * Returns whether the load of the switch is being read, so its probes should request counters.
+   */
+  default boolean isLoadPolled(int switchIndex) {
+    return false;
+  }
 }

@@ -57,6 +57,9 @@ final class SwitchMonitor {
   /** Whether the switch has set OFPPS_LIVE on any port. Its absence then means a failed link. */
   private boolean reportsLiveness;
 
+  /** Whether the last statistics request got an error, which does not vouch for the switch. */
+  private boolean statisticsRefused;
+
   private boolean unreachable;
   private int silentTicks;
   private int ticksUntilPortCheck;
@@ -79,6 +82,8 @@ final class SwitchMonitor {
     // Switches acquired together are probed in different ticks.
     int phase = HashCommon.mix(switchIndex) & (PROBE_PERIOD_TICKS - 1);
     nextProbeNanos = context.scheduler().getNanos() + phase * OwnedSwitches.TICK_NANOS;
+    // Any time more than a probe period ago, so that it postpones no probe.
+    statisticsNanos = nextProbeNanos - DISCONNECT_TICKS * OwnedSwitches.TICK_NANOS;
   }
 
   void startReporting() {
@@ -131,9 +136,7 @@ final class SwitchMonitor {
   /** Returns the time of the next probe, which is in the past while an echo is overdue. */
   long tick(long nowNanos, int elapsedTicks, int unansweredCommandCount, boolean mayProbe) {
     if (mayProbe && echoXid == SwitchSession.NO_XID && isProbeDue(nowNanos)) {
-      onProbeSent(nowNanos);
-      echoNanos = nowNanos;
-      echoXid = session.sendNow(Request.ECHO);
+      sendProbe(nowNanos);
     }
 
     silentTicks += elapsedTicks;
@@ -176,12 +179,40 @@ final class SwitchMonitor {
       onPortStatistics(part);
     } else if (xid == statisticsXid && message instanceof SwitchMessage.ErrorReply) {
       statisticsXid = SwitchSession.NO_XID;
+      statisticsRefused = true;
     } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
       session.close("the switch refused to list its ports with " + error);
     }
     if (Math.max(portsByNumber.size(), polledPorts.size()) > MAX_PORT_COUNT) {
       session.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
     }
+  }
+
+  /**
+   * A statistics request replaces the echo, so polling adds few round trips
+   * (journal/wide-reads.md). It postpones the probe only here, once that is due, because deferred
+   * commands wait for that.
+   */
+  private void sendProbe(long nowNanos) {
+    if (reporting && !statisticsRefused && observer.isLoadPolled(switchIndex)) {
+      if (nowNanos - getProbeNanosAfterStatistics() >= 0) {
+        requestPortStatistics();
+      }
+      nextProbeNanos = getProbeNanosAfterStatistics();
+    }
+    if (isProbeDue(nowNanos)) {
+      onProbeSent(nowNanos);
+      echoNanos = nowNanos;
+      echoXid = session.sendNow(Request.ECHO);
+    }
+  }
+
+  /** An unanswered request gets no extension, since the switch may answer an echo sooner. */
+  private long getProbeNanosAfterStatistics() {
+    boolean answered = statisticsXid == SwitchSession.NO_XID;
+    return statisticsNanos
+        + PROBE_PERIOD_NANOS
+        + (answered ? observer.getProbeExtensionNanos() : 0);
   }
 
   private void onPortStatus(SwitchMessage.PortStatus status) {
@@ -242,6 +273,8 @@ final class SwitchMonitor {
     polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
     if (part.last()) {
       statisticsXid = SwitchSession.NO_XID;
+      statisticsRefused = false;
+      onProbeAnswered(statisticsNanos);
       if (reporting) {
         observer.onPortStatistics(
             switchIndex, statisticsNanos, polledPorts.toIntArray(), polledBytes.toLongArray());

@@ -128,6 +128,11 @@ final class FeedPublisher implements SwitchObserver {
     return probePeriod.getExtensionNanos();
   }
 
+  @Override
+  public boolean isLoadPolled(int switchIndex) {
+    return loadPoller.isPolled(switchIndex);
+  }
+
   void onTick(double hostUtilization) {
     probePeriod.onTick(hostUtilization);
     if (clock.getTick() % DECAY_PERIOD_TICKS == 0) {

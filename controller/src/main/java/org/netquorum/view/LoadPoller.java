@@ -10,14 +10,20 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.view.wire.LoadSample;
 
-/** Polls the port counters of the owned switches that someone has read recently. */
+/**
+ * Polls the port counters of the owned switches that someone has read recently. The probes of such
+ * a switch also request them, so a poll is sent only when no probe has done so in time.
+ *
+ * <p>Periods are not counted in ticks, which take several times as long on a busy thread.
+ */
 final class LoadPoller {
-  private static final int POLL_PERIOD_TICKS = 10;
+  /** Half a tick short of 160 ms, so that timer jitter does not add a tick to it. */
+  private static final long POLL_PERIOD_NANOS = 152 * ViewClock.MILLISECOND_NANOS;
 
   /** A rate needs two readings, so the second poll follows sooner. */
-  private static final int SECOND_POLL_TICKS = 6;
+  private static final long SECOND_POLL_NANOS = 88 * ViewClock.MILLISECOND_NANOS;
 
-  private static final long INTEREST_TICKS = 6 * ViewClock.MAX_AGE_TICKS;
+  private static final long INTEREST_NANOS = 6 * ViewClock.MAX_AGE_NANOS;
 
   /** Readings closer than this give no usable rate. */
   private static final long MINIMUM_INTERVAL_NANOS = 20 * ViewClock.MILLISECOND_NANOS;
@@ -25,8 +31,8 @@ final class LoadPoller {
   private record Reading(long requestNanos, Int2LongMap bytesByPort) {}
 
   private static final class Poll {
-    long interestTick;
-    long dueTick;
+    long interestNanos;
+    long dueNanos;
     @Nullable Reading previous;
   }
 
@@ -51,6 +57,10 @@ final class LoadPoller {
     pollsBySwitch.remove(switchIndex);
   }
 
+  boolean isPolled(int switchIndex) {
+    return pollsBySwitch.containsKey(switchIndex);
+  }
+
   void recordInterest(int switchIndex) {
     if (!epochsBySwitch.containsKey(switchIndex)) {
       return;
@@ -58,11 +68,11 @@ final class LoadPoller {
     Poll poll = pollsBySwitch.get(switchIndex);
     if (poll == null) {
       poll = new Poll();
-      poll.dueTick = clock.getTick() + SECOND_POLL_TICKS;
+      poll.dueNanos = clock.getNanos() + SECOND_POLL_NANOS;
       pollsBySwitch.put(switchIndex, poll);
       statisticsRequester.accept(switchIndex);
     }
-    poll.interestTick = clock.getTick();
+    poll.interestNanos = clock.getNanos();
   }
 
   void recordStatistics(int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes) {
@@ -78,6 +88,7 @@ final class LoadPoller {
     if (previous == null) {
       return;
     }
+    poll.dueNanos = requestNanos + POLL_PERIOD_NANOS;
     double intervalMicros = (requestNanos - previous.requestNanos()) / 1e3;
     LoadSample.Builder sample =
         LoadSample.newBuilder()
@@ -101,13 +112,12 @@ final class LoadPoller {
     if (pollsBySwitch.isEmpty() && newSamples.isEmpty()) {
       return List.of();
     }
-    pollsBySwitch
-        .values()
-        .removeIf(poll -> clock.getTicksSince(poll.interestTick) > INTEREST_TICKS);
+    long nowNanos = clock.getNanos();
+    pollsBySwitch.values().removeIf(poll -> nowNanos - poll.interestNanos > INTEREST_NANOS);
     for (int switchIndex : pollsBySwitch.keySet().toIntArray()) {
       Poll poll = pollsBySwitch.get(switchIndex);
-      if (poll != null && poll.dueTick <= clock.getTick()) {
-        poll.dueTick = clock.getTick() + POLL_PERIOD_TICKS;
+      if (poll != null && poll.dueNanos <= nowNanos) {
+        poll.dueNanos = nowNanos + POLL_PERIOD_NANOS;
         statisticsRequester.accept(switchIndex);
       }
     }

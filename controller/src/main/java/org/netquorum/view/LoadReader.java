@@ -3,6 +3,7 @@ package org.netquorum.view;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.netquorum.view.wire.ViewMessage;
 
 /** Reads the load of each switch from the R nearest of its owner's W replicas. */
 final class LoadReader {
-  /** A read makes the owners poll each switch about 6 times a second for 3 seconds. */
+  /** A read makes the owners poll each switch 6 to 8 times a second for 3 seconds. */
   private static final int MAX_SWITCH_COUNT = 5000;
 
   private static final int TIMEOUT_TICKS = LoadReplica.HOLD_TICKS + 8;
@@ -51,17 +52,24 @@ final class LoadReader {
   private final ViewClock clock;
   private final TopologyTable table;
   private final SessionGate gate;
+  private final FreshnessGate freshnessGate;
   private final LoadReplica replica;
   private final Map<Long, Attempt> attemptsById = new TreeMap<>();
   private long lastRequestId;
   private int readQuorum = 1;
 
   LoadReader(
-      Peers peers, ViewClock clock, TopologyTable table, SessionGate gate, LoadReplica replica) {
+      Peers peers,
+      ViewClock clock,
+      TopologyTable table,
+      SessionGate gate,
+      FreshnessGate freshnessGate,
+      LoadReplica replica) {
     this.peers = peers;
     this.clock = clock;
     this.table = table;
     this.gate = gate;
+    this.freshnessGate = freshnessGate;
     this.replica = replica;
   }
 
@@ -77,7 +85,7 @@ final class LoadReader {
           "the scope has %d switches, and a load read is limited to %d; set region or switch"
               .formatted(switchCount, MAX_SWITCH_COUNT));
     }
-    startAttempt(new Attempt(read, 1));
+    scheduleAttempt(new Attempt(read, 1));
   }
 
   void receiveReply(long requestId, LoadUpdate update, long echoNanos) {
@@ -109,6 +117,20 @@ final class LoadReader {
           .map(Map.Entry::getKey)
           .toList()
           .forEach(this::finishAttempt);
+    }
+  }
+
+  /** Only a fresh topology report names the owner to ask, so a late one is awaited first. */
+  private void scheduleAttempt(Attempt attempt) {
+    ViewRead<LoadSnapshot> read = attempt.read;
+    if (read.partial()
+        || Arrays.stream(read.scope().switches())
+            .allMatch(index -> table.findFreshEntry(index) != null)) {
+      startAttempt(attempt);
+    } else {
+      // An owner may change during the wait.
+      freshnessGate.runWhenRecent(
+          read.scope(), () -> gate.runWhenSatisfied(read.token(), () -> startAttempt(attempt)));
     }
   }
 
@@ -163,10 +185,9 @@ final class LoadReader {
 
   private void sendRequest(int replicaId, LoadRequest request) {
     if (replicaId == peers.getLocalId()) {
-      // Taken before the replica measures the ages, as an echoed timestamp is.
-      long requestNanos = clock.getNanos();
       replica.answerRequest(
-          request, update -> receiveReply(request.getRequestId(), update, requestNanos));
+          request,
+          (update, measuredNanos) -> receiveReply(request.getRequestId(), update, measuredNanos));
     } else {
       peers.send(replicaId, ViewMessage.newBuilder().setLoadRequest(request));
     }
@@ -186,7 +207,7 @@ final class LoadReader {
     if (recentCount < attempt.requestedSwitches.cardinality() && attempt.number < MAX_ATTEMPTS) {
       // An owner may have changed during the attempt.
       gate.runWhenSatisfied(
-          read.token(), () -> startAttempt(new Attempt(read, attempt.number + 1)));
+          read.token(), () -> scheduleAttempt(new Attempt(read, attempt.number + 1)));
       return;
     }
     ReplyLabel label = createLabel(attempt);

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.netquorum.view.wire.LoadRequest;
 import org.netquorum.view.wire.LoadUpdate;
 import org.netquorum.view.wire.ViewMessage;
@@ -29,7 +29,8 @@ final class LoadReplica {
     long activeTick;
   }
 
-  private record HeldRequest(LoadRequest request, long arrivalTick, Consumer<LoadUpdate> sink) {}
+  private record HeldRequest(
+      LoadRequest request, long arrivalTick, ObjLongConsumer<LoadUpdate> sink) {}
 
   private final Peers peers;
   private final ViewClock clock;
@@ -46,8 +47,8 @@ final class LoadReplica {
     this.poller = poller;
   }
 
-  /** Passes {@code sink} the samples, with their ages at that time, unless it is overloaded. */
-  void answerRequest(LoadRequest request, Consumer<LoadUpdate> sink) {
+  /** Passes {@code sink} the samples and the local time of their ages, unless it is overloaded. */
+  void answerRequest(LoadRequest request, ObjLongConsumer<LoadUpdate> sink) {
     int ownerId = Peers.getControllerId(request.getStream());
     if (ownerId == peers.getLocalId()) {
       recordInterest(request);
@@ -127,7 +128,8 @@ final class LoadReplica {
     }
     if (samples.size() == request.getSwitchIndexesCount()
         || clock.getTicksSince(held.arrivalTick()) >= HOLD_TICKS) {
-      held.sink().accept(createUpdate(request.getStream(), copy.sequence, samples, nowNanos));
+      held.sink()
+          .accept(createUpdate(request.getStream(), copy.sequence, samples, nowNanos), nowNanos);
     } else {
       heldRequests.add(held);
     }

@@ -81,7 +81,8 @@ public final class NetworkView implements WeakQuorums {
     gate = new SessionGate(clock, store, table);
     topologyReader = new TopologyReader(peers, clock, store, table, gate, quorumReader);
     loadReplica = new LoadReplica(peers, clock, store.getLocalFeed(), poller);
-    loadReader = new LoadReader(peers, clock, table, gate, loadReplica);
+    loadReader =
+        new LoadReader(peers, clock, table, gate, topologyReader.getFreshnessGate(), loadReplica);
     channel.setReceiver(this::receiveMessage);
   }
 
@@ -282,7 +283,7 @@ public final class NetworkView implements WeakQuorums {
   private void answerLoadRequest(int senderId, LoadRequest request) {
     loadReplica.answerRequest(
         request,
-        update ->
+        (update, _) ->
             peers.send(
                 senderId,
                 ViewMessage.newBuilder()

@@ -48,6 +48,10 @@ final class TopologyReader {
     freshnessGate = new FreshnessGate(peers, clock, table, budget);
   }
 
+  FreshnessGate getFreshnessGate() {
+    return freshnessGate;
+  }
+
   void onTick() {
     budget.refill();
     freshnessGate.onTick();

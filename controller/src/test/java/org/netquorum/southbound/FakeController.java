@@ -56,6 +56,8 @@ final class FakeController
   boolean partitioned;
 
   boolean failsReservationReads;
+  boolean pollsLoad;
+  long probeExtensionNanos;
 
   private final DataPlaneFixture fixture;
   private final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
@@ -359,6 +361,16 @@ final class FakeController
   @Override
   public void onReleased(int switchIndex) {
     observations.add("released " + switchIndex);
+  }
+
+  @Override
+  public boolean isLoadPolled(int switchIndex) {
+    return pollsLoad;
+  }
+
+  @Override
+  public long getProbeExtensionNanos() {
+    return probeExtensionNanos;
   }
 
   @Override

@@ -46,6 +46,8 @@ final class FakeSwitch {
   int restartCount;
   int listingCount;
   boolean silent;
+  boolean refusesStatistics;
+  boolean ignoresStatistics;
   long nanosPerCommand;
   Predicate<Command> refusal = _ -> false;
   private final DataPlaneFixture fixture;
@@ -263,8 +265,12 @@ final class FakeSwitch {
           reply(xid, new SwitchMessage.Ports(List.of(new Port(FlowRule.LOCAL_PORT, true)), true));
         }
         case PORT_STATISTICS -> {
-          reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, false));
-          reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, true));
+          if (refusesStatistics) {
+            reply(xid, new ErrorReply(1, 2)); // OFPBRC_BAD_MULTIPART
+          } else if (!ignoresStatistics) {
+            reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, false));
+            reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, true));
+          }
         }
         case RULES -> {
           listingCount++;

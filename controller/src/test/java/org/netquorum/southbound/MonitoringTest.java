@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,13 @@ class MonitoringTest {
 
   private long getAgeMillis() {
     return (owner.scheduler.getNanos() - owner.vouchedNanos.get(2)) / MILLISECOND;
+  }
+
+  private void assertAgeStaysWithin(long limitMillis) {
+    for (int step = 0; step < 300; step++) {
+      assertEquals(List.of(), takeObservations(10));
+      assertTrue(getAgeMillis() <= limitMillis, "age " + getAgeMillis() + " ms");
+    }
   }
 
   @BeforeEach
@@ -76,6 +84,48 @@ class MonitoringTest {
     fixture.events.runFor(12_000);
     assertEquals(100, monitored.findConnection(owner).echoCount - echoCount);
     assertTrue(getAgeMillis() <= 122);
+  }
+
+  @Test
+  void polledSwitchIsProbedWithStatisticsRequests() {
+    owner.pollsLoad = true;
+    takeObservations(120);
+    int echoCount = monitored.findConnection(owner).echoCount;
+    assertEquals(
+        Collections.nCopies(100, "statistics 2 [1, 2] [100, 200]"), takeObservations(12_000));
+    assertEquals(echoCount, monitored.findConnection(owner).echoCount);
+    assertTrue(getAgeMillis() <= 122);
+  }
+
+  @Test
+  void pollsReplaceExtendedProbesAndVouchForTheTimeOfTheRequest() {
+    owner.pollsLoad = true;
+    owner.probeExtensionNanos = 140 * MILLISECOND;
+    takeObservations(10);
+    int echoCount = monitored.findConnection(owner).echoCount;
+    for (int index = 0; index < 20; index++) {
+      owner.southbound.requestPortStatistics(2);
+      assertEquals(1, takeObservations(160).size());
+      assertEquals(160, getAgeMillis());
+    }
+    assertEquals(echoCount, monitored.findConnection(owner).echoCount);
+  }
+
+  @Test
+  void switchThatRefusesStatisticsIsProbedWithEchoes() {
+    owner.pollsLoad = true;
+    monitored.refusesStatistics = true;
+    assertAgeStaysWithin(242);
+    assertAgeStaysWithin(122);
+  }
+
+  @Test
+  void unansweredStatisticsRequestDelaysOneEchoByTheUnextendedPeriod() {
+    owner.pollsLoad = true;
+    owner.probeExtensionNanos = 140 * MILLISECOND;
+    monitored.ignoresStatistics = true;
+    assertAgeStaysWithin(382);
+    assertAgeStaysWithin(262);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.netquorum.view;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.TopologyViewTest.assertRefused;
 import static org.netquorum.view.TopologyViewTest.createRequest;
@@ -44,6 +45,39 @@ class LoadViewTest {
     network.runMillis(1000);
     assertEquals(requestCount, cluster.statisticsRequestCount);
     assertEquals(72, cluster.readLoad(2, createRequest()).getLinksCount());
+  }
+
+  @Test
+  void lateTicksDoNotMultiplyThePollPeriod() {
+    network.getNode(1).tickLagNanos = 44 * SimulatedNetwork.MILLISECOND;
+    for (int index = 0; index < 100; index++) {
+      double ageMillis = cluster.readLoad(1, createRequest().setSwitch("s1")).getAgeMs();
+      // With ticks of 60 ms, polls are 3 ticks apart, and a sample is published 1 tick later.
+      assertTrue(ageMillis < 245, "age_ms " + ageMillis);
+      network.runMillis(10);
+    }
+  }
+
+  @Test
+  void statisticsFromProbesReplacePollsUntilReadsStop() {
+    cluster.readLoad(1, createRequest().setSwitch("s1"));
+    assertTrue(getObserver(1).isLoadPolled(1));
+    int requestCount = cluster.statisticsRequestCount;
+    for (int index = 0; index < 30; index++) {
+      network.runMillis(120);
+      reportTransmittedBytes(1, index);
+    }
+    assertEquals(requestCount, cluster.statisticsRequestCount);
+    assertFalse(getObserver(1).isLoadPolled(1));
+  }
+
+  @Test
+  void readWaitsForTheLateFeedOfALiveOwnerUnlessPartial() {
+    network.getNode(1).pause(1200 * SimulatedNetwork.MILLISECOND);
+    network.runMillis(600);
+    ViewRequest.Builder request = createRequest().setRegion("r0");
+    assertEquals(4, cluster.readLoad(5, request.setPartial(true)).getStaleSwitchesCount());
+    assertEquals(24, cluster.readLoad(5, request.setPartial(false)).getLinksCount());
   }
 
   @Test

@@ -44,6 +44,7 @@ public final class SimulatedNetwork {
     double clockRate = 1;
     long pausedUntilNanos;
     long extraDelayNanos;
+    long tickLagNanos;
     boolean killed;
     int side;
     long faultNanos = -DETECTION_NANOS;
@@ -77,6 +78,16 @@ public final class SimulatedNetwork {
           () -> {
             backlog.add(task);
             runBacklog();
+          });
+    }
+
+    @Override
+    public void repeat(long periodNanos, Runnable task) {
+      schedule(
+          periodNanos + tickLagNanos,
+          () -> {
+            task.run();
+            repeat(periodNanos, task);
           });
     }
 
