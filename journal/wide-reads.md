@@ -49,3 +49,59 @@ Visiting the switches once instead of twice gained nothing measurable: 491, 542 
 
 To avoid a copy after the age label, the JSON chunks went to Armeria as one composite buffer. Above one TLS record, such a reply arrived without a body over HTTP/1.1,
 which [the audit](promise-audit.md) found. The reply is now two arrays: all other fields, copied first, and then `age_ms`. `LargeViewReplyTest` failed before that change.
+
+## The load of a region
+
+**Problem.** With 30,000 switches and 8 controllers, load reads of a region (3,750 switches, one owner) took seconds or got `STALE_VIEW` on an idle cluster.
+All figures are from 16 shared cores, of which the idle cluster takes about 11. Times are in milliseconds.
+
+**Roofline.** An idle owner's switch thread is 73 to 80% busy with at most 31,000 echoes/s, so a round trip costs it at least 25 us; its profile is mostly `send` and `recv`.
+One reading of the region is then about 95 ms of that thread. A first read needs two, and the reply, which took 24 to 50 ms at best: about 230 ms. Later reads need only the reply.
+The emulators' threads were at 45%, and collection pauses under 26 ms.
+
+**Causes.**
+
+1. Polls every 160 ms need 60% of the thread, on top of the echoes.
+2. The poll period was 10 ticks, and a tick is scheduled 16 ms after the previous one has run. On the saturated thread, readings were 505 to 745 ms apart.
+3. A read asked no owner for a switch whose topology report was stale, and was refused in 9 ms, where a topology read waits.
+4. The local replica's ages were subtracted from the time of the request, so its wait counted twice. The new test found that: a label of 252 ms for a first read.
+
+**Each option alone.** One cluster with 200,000 reservations, and options toggled at run time; one run of 25 consecutive HTTP reads each, and 5 of other regions.
+Statistics replies vouch in all rows. The new-york controller owned 4,621 switches at the start.
+
+| Option | Median / maximum | Refused | Between readings | First read, median |
+|---|---|---|---|---|
+| None | 713 / 2,347 | 0 | 505 to 745 | 573 |
+| A: probes of a polled switch request statistics | 103 / 122 | 0 | 126 to 155 | polling had not stopped |
+| B: period in elapsed time | 127 / 332 | 0 | 179 to 228 | polling had not stopped |
+| C: at most 512 polls per tick | | 25 | 453 to 622 | all refused |
+| **A and B** | 65 / 290 | 0 | 146 to 160 | 314 |
+| A, B and C, just after the start and at the end | 81 / 236, 80 / 130 | 1, 0 | 152 to 235 | 447, 369 |
+
+C was a wrong guess: the burst of 3,750 requests looked harmful, but a limit per tick depends on the tick rate as the old period did. The 3 s until polling stops
+were also ticks, which explains the two missing cells; they are now elapsed time.
+
+With `bench --rate 2000`, 10 of 16 reads were refused with no option, 8 with B, 7 and 3 with A and B, and 7 with all three. That led to cause 3.
+The fixes of 3 and 4 were not timed alone; `LoadViewTest` covers them.
+
+**Result.** A, B and those two fixes against the old build, alternating, each run in a new cluster. Cells are median / slowest accepted, with refusals in parentheses.
+The `bench` rows have 5,000 reservations, 15 s of warm-up and 20 s at 2,000 requests/s, with an open-loop region read every 500 ms.
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|---|---|---|---|---|---|
+| 20 gRPC reads, the first one cold | 585 / 1,695 (1) | 120 / 1,133 | 505 / 1,951 (2) | 105 / 855 | 68 / 632 | 115 / 689 |
+| 20 HTTP reads | 616 / 1,358 (3) | 133 / 353 | 490 / 1,334 | 116 / 345 | 104 / 412 | 97 / 248 |
+| 3 CLI reads | 1,509 / 1,547 | 1,126 / 1,291 | 1,671 / 2,203 | 1,027 / 1,121 | 1,082 / 1,216 | 1,101 / 1,209 |
+| First HTTP reads of 6 regions, 1 s apart | 1,598 / 2,603 | 644 / 802 | 884 / 1,552 | 539 / 662 | 782 / 1,493 | 512 / 616 |
+| `bench`: 40 HTTP reads | (40) | refused / 6,467 (32) | refused / 3,358 (34) | 113 / 546 | 700 / 1,813 (13) | 182 / 781 |
+| `bench`: writes/s | 1,443 | 1,507 | 1,599 | 1,757 | 1,662 | 1,765 |
+| `bench`: `OVERLOADED` | 969 | 2,561 | 0 | 0 | 0 | 0 |
+| `bench`: install, p50 / p99 | 471 / 7,901 | 436 / 6,713 | 338 / 3,680 | 85 / 311 | 117 / 728 | 111 / 496 |
+| `bench`: view age, p50 / p99 | 355 / 453 | 350 / 446 | 335 / 434 | 281 / 400 | 288 / 408 | 283 / 408 |
+
+The machine's other load varied, so the write figures show no harm rather than a gain. In the first pair the cluster was overloaded with either build.
+In the third, the old build alternated between about 50 and 350 ms, and had the lower gRPC median.
+
+**Cost.** While a switch is polled, its topology age includes its time to answer a statistics request, up to 120 ms more than with an echo.
+
+**Left.** A first read takes over twice the roofline in a new process. A remote replica's wait still counts twice if the reader sends it nothing meanwhile, which costs an attempt.
