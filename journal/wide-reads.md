@@ -102,6 +102,9 @@ The `bench` rows have 5,000 reservations, 15 s of warm-up and 20 s at 2,000 requ
 The machine's other load varied, so the write figures show no harm rather than a gain. In the first pair the cluster was overloaded with either build.
 In the third, the old build alternated between about 50 and 350 ms, and had the lower gRPC median.
 
+One more run of the new build alone, with 211,890 reservations, had no refusal: 63 / 421 for 40 gRPC reads, 54 / 192 for 40 HTTP reads, and 784 / 925 for 3 CLI reads.
+After pauses of 4 s, HTTP reads took 284 to 297 and CLI reads 1,047. The first reproduction, on the old build and the same data directory, had 160 / 636 for 15 gRPC reads and 331 / 634 (1) for 70 HTTP reads.
+
 **Cost.** While a switch is polled, its topology age includes its time to answer a statistics request, up to 120 ms more than with an echo.
 
 **Left.** A first read takes over twice the roofline in a new process. A remote replica's wait still counts twice if the reader sends it nothing meanwhile, which costs an attempt.
