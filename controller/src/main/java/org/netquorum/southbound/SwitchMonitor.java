@@ -191,10 +191,14 @@ final class SwitchMonitor {
   /**
    * A statistics request replaces the echo, so polling adds few round trips
    * (journal/wide-reads.md). It postpones the probe only here, once that is due, because deferred
-   * commands wait for that.
+   * commands wait for that. A handover uses echoes, since counters reported in two epochs delay the
+   * readers that hold session tokens.
    */
   private void sendProbe(long nowNanos) {
-    if (reporting && !statisticsRefused && observer.isLoadPolled(switchIndex)) {
+    if (reporting
+        && !statisticsRefused
+        && !owned.isHandingOver()
+        && observer.isLoadPolled(switchIndex)) {
       if (nowNanos - getProbeNanosAfterStatistics() >= 0) {
         requestPortStatistics();
       }

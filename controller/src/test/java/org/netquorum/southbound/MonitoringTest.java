@@ -112,6 +112,15 @@ class MonitoringTest {
   }
 
   @Test
+  void previousOwnerOfAPolledSwitchProbesWithEchoesDuringTheHandover() {
+    fixture.assignOwner(2, 1);
+    assertTrue(takeObservations(100).contains("demoted 2"));
+    owner.pollsLoad = true;
+    assertEquals(List.of(), takeObservations(400));
+    assertTrue(getAgeMillis() <= 122);
+  }
+
+  @Test
   void switchThatRefusesStatisticsIsProbedWithEchoes() {
     owner.pollsLoad = true;
     monitored.refusesStatistics = true;
