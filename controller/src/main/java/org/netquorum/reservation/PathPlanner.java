@@ -29,7 +29,10 @@ final class PathPlanner {
    */
   record Plan(long inventoryRevision, PathResult result, List<Route> candidates) {}
 
-  /** {@code excludedUncertain} is that of the search in the fresh view. */
+  /**
+   * {@code excludedUncertain} is that of the first search, or true if it failed in a view that was
+   * not current.
+   */
   record Restoration(List<Route> candidates, boolean excludedUncertain) {}
 
   /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
@@ -77,8 +80,9 @@ final class PathPlanner {
    */
   Restoration planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
+    boolean wasCurrent = linkStates.isCurrent();
     Restoration fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
-    return fresh.candidates().isEmpty() && fresh.excludedUncertain()
+    return fresh.candidates().isEmpty() && (fresh.excludedUncertain() || !wasCurrent)
         ? new Restoration(
             findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
                 .candidates(),

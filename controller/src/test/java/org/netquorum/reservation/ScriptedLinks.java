@@ -14,6 +14,7 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
   private final Set<Integer> suspectedIds = new HashSet<>();
   private long changeCount;
   private boolean late;
+  boolean current = true;
 
   /** Runs at each lookup, so that a test can give searches a cost. */
   Runnable lookupListener = () -> {};
@@ -51,7 +52,7 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
 
   @Override
   public boolean isCurrent() {
-    return true;
+    return current;
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.routing.PathFinders;
 
 class WriteScenariosTest {
   private static final WriteRequest.Endpoints A_TO_B =
@@ -334,6 +335,22 @@ class WriteScenariosTest {
     assertEquals(100, cluster.getBookedMbps(2));
     cluster.advanceMillis(1000);
     assertEquals(ReservationRecord.Phase.DOWN, cluster.getState().findRecord("r").phase());
+  }
+
+  @Test
+  void restorationWaitsIfItsSearchPrecededAnOverdueStalenessCheck() {
+    ReservationRecord record =
+        cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record();
+    var bookings = cluster.getState().getBookings();
+    ScriptedLinks links = new ScriptedLinks();
+    PathPlanner planner = new PathPlanner(PathFinders::createUnindexed, links);
+    links.setLinkState(0, LinkState.DOWN);
+    links.setLinkState(1, LinkState.DOWN);
+    links.current = false;
+    PathPlanner.Restoration failure = planner.planRestoration(bookings, record, _ -> 0);
+    links.setLinkState(1, LinkState.STALE);
+    links.current = true;
+    assertTrue(planner.mayHavePath(bookings, record, failure));
   }
 
   @Test
