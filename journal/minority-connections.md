@@ -23,3 +23,20 @@ that closes before its HELLO as unreachable, which limits it to one attempt per 
 **The wait for an owner.** With 20 of 48 cut off, 8,500 switches had an owner only after about 10 s, and I had blamed the dialing. That explains 5.5 s.
 They were also over a quarter of all switches, so the leader took them for a starting network and waited up to 5 s for more connections. It no longer does so while any
 controller has failed; `OwnershipManagerTest` fails without that condition. The partition was not measured again on separate machines.
+
+## Recovery from a 24/24 split
+
+In one run of the partition scenario 1.4% of the requests timed out, against 0.6% in an earlier one, and I suspected a regression in restoration. The timeline
+shows otherwise: 852 of the 862 failures were requests from the start of the 8 s split, whose 10 s timeout ended before writes resumed. A leader was elected about 0.5 s
+after the heal, but 17 controllers learned of it 1.4 s later, all within 20 ms, and the scenario's resize to W = 47 needed them. That suggests a stall of the leader's switch
+thread, which also accepts peer connections; that run has no profile to prove it.
+
+Six more splits of 8 s, at the reference size on 28 cores and without reservations or requests:
+
+| Split | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Last controller seen not ready, s after the heal | 1.98 | 0.83 | 0.80 | 0.86 | 0.73 | 0.88 |
+
+About 0.8 s is the backoff of peer connections, at most 1 s. All 48 controllers are isolated in such a split, so all standby connections are dialed again at once,
+which kept 70 to 87% of the machine busy for 2 s. Only the first split in new processes was slow, and the scenario's split is always such a first one.
+I changed nothing. Accepting switches 1 s later would leave the CPU to the election, but would delay the switches that have no connection at all; it was not built.

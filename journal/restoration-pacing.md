@@ -161,3 +161,9 @@ The first failure of a cluster is slower than the second (mesh: 2,244 and 2,375 
 
 On the shared machine at 22,500 requests/s with a history, single runs at ac3182a had a restored p99 of 4.8 s (Clos), 7.1 s (rings) and 7.7 s (mesh). At 73ca52a, with other seeds,
 they were 5.8, 7.2 and 7.4 s. So the change shows no gain for rings and mesh on a saturated machine. The unrestored counts fell from 12, 142 and 3 to 3, 0 and 2.
+
+## Searches of a failed restoration
+
+A restoration without a path searched three times: in the fresh view, by the last reports, and with all uncertain links up. A failed search depends only on the links that it
+tested, so the later two now run only if the first excluded an uncertain link. The first version of that change missed a view that is overdue for its staleness check
+after a pause, and could mark a reservation `DOWN` without waiting; a review found it. The effect on the restoration time was not measured by itself.

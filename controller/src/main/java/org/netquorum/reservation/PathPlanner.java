@@ -33,7 +33,7 @@ final class PathPlanner {
    * {@code excludedUncertain} is that of the first search, or true if it failed in a view that was
    * not current.
    */
-  record Restoration(List<Route> candidates, boolean excludedUncertain) {}
+  record RestorationSearch(List<Route> candidates, boolean excludedUncertain) {}
 
   /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
   static final int MAX_REFUSAL_LINKS = 1024;
@@ -78,12 +78,12 @@ final class PathPlanner {
    * path is fresh, they may cross links whose last report is late: such a path can at worst be
    * broken too, and is then restored in turn.
    */
-  Restoration planRestoration(
+  RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
     boolean wasCurrent = linkStates.isCurrent();
-    Restoration fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
+    RestorationSearch fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
     return fresh.candidates().isEmpty() && (fresh.excludedUncertain() || !wasCurrent)
-        ? new Restoration(
+        ? new RestorationSearch(
             findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
                 .candidates(),
             /* excludedUncertain= */ true)
@@ -91,7 +91,7 @@ final class PathPlanner {
   }
 
   /** Returns whether a fresh view might show a path for a {@code record} whose search failed. */
-  boolean mayHavePath(LinkBookings bookings, ReservationRecord record, Restoration failure) {
+  boolean mayHavePath(LinkBookings bookings, ReservationRecord record, RestorationSearch failure) {
     IntFunction<LinkState> optimisticStates =
         link -> {
           LinkState state = linkStates.getState(link);
@@ -102,7 +102,7 @@ final class PathPlanner {
             && !findCandidates(bookings, record, _ -> 0, optimisticStates).candidates().isEmpty());
   }
 
-  private Restoration findCandidates(
+  private RestorationSearch findCandidates(
       LinkBookings bookings,
       ReservationRecord record,
       IntToLongFunction contendedMbps,
@@ -113,7 +113,7 @@ final class PathPlanner {
             record.demand(),
             link -> bookings.hasCapacity(link, record.bandwidthMbps(), record.paths()),
             states);
-    return new Restoration(
+    return new RestorationSearch(
         result.links() == null
             ? List.of()
             : addAlternative(

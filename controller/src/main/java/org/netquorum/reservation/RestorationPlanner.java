@@ -15,8 +15,8 @@ final class RestorationPlanner {
 
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
-  private static final PathPlanner.Restoration NOT_SEARCHED =
-      new PathPlanner.Restoration(List.of(), /* excludedUncertain= */ true);
+  private static final PathPlanner.RestorationSearch NOT_SEARCHED =
+      new PathPlanner.RestorationSearch(List.of(), /* excludedUncertain= */ true);
 
   /** {@code mayHavePath} is true if there are no candidates, but stale links might hold one. */
   record Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {}
@@ -58,7 +58,7 @@ final class RestorationPlanner {
 
   private Plan planRecord(
       LinkBookings bookings, ReservationRecord record, int controllerCount, boolean isRetry) {
-    PathPlanner.Restoration restoration =
+    PathPlanner.RestorationSearch restoration =
         record.canAddPath()
             ? planner.planRestoration(bookings, record, contendedMbps::get)
             : NOT_SEARCHED;

@@ -29,7 +29,9 @@ final class InventoryPathFinder implements PathFinder {
     BidirectionalSearch search = acquireSearch();
     boolean wasCurrent = linkStates.isCurrent();
     PathResult result;
-    search.getFilter().reset(linkStates::getState, query.hasCapacity(), /* allowStale= */ false);
+    search
+        .getFilter()
+        .reset(linkStates::getState, query.hasCapacity(), /* allowUncertain= */ false);
     if (search.findPath(query)) {
       result = new PathResult.Found(search.getLinks());
     } else {
@@ -43,9 +45,9 @@ final class InventoryPathFinder implements PathFinder {
   @Override
   public SearchResult findLinks(PathQuery query, IntFunction<LinkState> linkStates) {
     BidirectionalSearch search = acquireSearch();
-    search.getFilter().reset(linkStates, query.hasCapacity(), /* allowStale= */ false);
+    search.getFilter().reset(linkStates, query.hasCapacity(), /* allowUncertain= */ false);
     int[] links = search.findPath(query) ? search.getLinks() : null;
-    SearchResult result = new SearchResult(links, search.getFilter().hasExcludedStale());
+    SearchResult result = new SearchResult(links, search.getFilter().hasExcludedUncertain());
     idleSearches.offer(search);
     return result;
   }
@@ -70,7 +72,7 @@ final class InventoryPathFinder implements PathFinder {
     if (fullLinks.length == 0) {
       return NO_PATH;
     }
-    filter.reset(linkStates::getState, null, /* allowStale= */ false);
+    filter.reset(linkStates::getState, null, /* allowUncertain= */ false);
     if (search.findPath(query)) {
       return new PathResult.NoCapacity(fullLinks);
     }
@@ -83,10 +85,10 @@ final class InventoryPathFinder implements PathFinder {
       PathQuery query,
       LinkStateTable linkStates,
       @Nullable IntPredicate hasCapacity) {
-    if (!search.getFilter().hasExcludedStale()) {
+    if (!search.getFilter().hasExcludedUncertain()) {
       return false;
     }
-    search.getFilter().reset(linkStates::getState, hasCapacity, /* allowStale= */ true);
+    search.getFilter().reset(linkStates::getState, hasCapacity, /* allowUncertain= */ true);
     return search.findPath(query);
   }
 }

@@ -12,24 +12,26 @@ final class LinkFilter {
   private final IntArrayList fullLinks = new IntArrayList();
   private @Nullable IntFunction<LinkState> linkStates;
   private @Nullable IntPredicate hasCapacity;
-  private boolean allowStale;
-  private boolean excludedStale;
+  private boolean allowUncertain;
+  private boolean excludedUncertain;
 
   /** Starts a search; a null {@code hasCapacity} ignores capacity. */
   void reset(
-      IntFunction<LinkState> linkStates, @Nullable IntPredicate hasCapacity, boolean allowStale) {
+      IntFunction<LinkState> linkStates,
+      @Nullable IntPredicate hasCapacity,
+      boolean allowUncertain) {
     this.linkStates = linkStates;
     this.hasCapacity = hasCapacity;
-    this.allowStale = allowStale;
-    excludedStale = false;
+    this.allowUncertain = allowUncertain;
+    excludedUncertain = false;
     fullLinks.clear();
   }
 
   boolean isUsable(int directedLink) {
     LinkState state = Objects.requireNonNull(linkStates).apply(directedLink);
     boolean stale = state.isUncertain();
-    if (state != LinkState.UP && !(allowStale && stale)) {
-      excludedStale |= stale;
+    if (state != LinkState.UP && !(allowUncertain && stale)) {
+      excludedUncertain |= stale;
       return false;
     }
     if (hasCapacity != null && !hasCapacity.test(directedLink)) {
@@ -46,7 +48,7 @@ final class LinkFilter {
   boolean isAnyUsable(int[] links, int reversal) {
     for (int link : links) {
       if (isUsable(link ^ reversal)) {
-        excludedStale = false;
+        excludedUncertain = false;
         fullLinks.clear();
         return true;
       }
@@ -54,8 +56,8 @@ final class LinkFilter {
     return false;
   }
 
-  boolean hasExcludedStale() {
-    return excludedStale;
+  boolean hasExcludedUncertain() {
+    return excludedUncertain;
   }
 
   int[] getFullLinks() {

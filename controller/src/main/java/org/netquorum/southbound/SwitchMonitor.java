@@ -57,8 +57,8 @@ final class SwitchMonitor {
   /** Whether the switch has set OFPPS_LIVE on any port. Its absence then means a failed link. */
   private boolean reportsLiveness;
 
-  /** Whether the last statistics request got an error, which does not vouch for the switch. */
-  private boolean statisticsRefused;
+  /** Whether the last statistics request got an error, or its reply after that of a later probe. */
+  private boolean needsEchoes;
 
   private boolean unreachable;
   private int silentTicks;
@@ -179,7 +179,7 @@ final class SwitchMonitor {
       onPortStatistics(part);
     } else if (xid == statisticsXid && message instanceof SwitchMessage.ErrorReply) {
       statisticsXid = SwitchSession.NO_XID;
-      statisticsRefused = true;
+      needsEchoes = true;
     } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
       session.close("the switch refused to list its ports with " + error);
     }
@@ -195,10 +195,7 @@ final class SwitchMonitor {
    * readers that hold session tokens.
    */
   private void sendProbe(long nowNanos) {
-    if (reporting
-        && !statisticsRefused
-        && !owned.isHandingOver()
-        && observer.isLoadPolled(switchIndex)) {
+    if (reporting && !needsEchoes && !owned.isHandingOver() && observer.isLoadPolled(switchIndex)) {
       if (nowNanos - getProbeNanosAfterStatistics() >= 0) {
         requestPortStatistics();
       }
@@ -277,7 +274,7 @@ final class SwitchMonitor {
     polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
     if (part.last()) {
       statisticsXid = SwitchSession.NO_XID;
-      statisticsRefused = false;
+      needsEchoes = reporting && vouchedNanos - statisticsNanos > 0;
       onProbeAnswered(statisticsNanos);
       if (reporting) {
         observer.onPortStatistics(

@@ -147,12 +147,7 @@ final class TopologyTable implements LinkStateTable {
     for (int link = 0; link < current.length; link += 2) {
       int flags = getEndFlags(current[link]) | getEndFlags(current[link + 1]);
       LinkState state = PortFlags.getLinkState(flags);
-      count +=
-          state == LinkState.STALE
-                  || state == LinkState.UNREACHABLE
-                  || inventory.isLinkRemoved(link)
-              ? 0
-              : 1;
+      count += state.isUncertain() || inventory.isLinkRemoved(link) ? 0 : 1;
     }
     return count;
   }

@@ -347,7 +347,7 @@ class WriteScenariosTest {
     links.setLinkState(0, LinkState.DOWN);
     links.setLinkState(1, LinkState.DOWN);
     links.current = false;
-    PathPlanner.Restoration failure = planner.planRestoration(bookings, record, _ -> 0);
+    PathPlanner.RestorationSearch failure = planner.planRestoration(bookings, record, _ -> 0);
     links.setLinkState(1, LinkState.STALE);
     links.current = true;
     assertTrue(planner.mayHavePath(bookings, record, failure));

@@ -48,6 +48,7 @@ final class FakeSwitch {
   boolean silent;
   boolean refusesStatistics;
   boolean ignoresStatistics;
+  long statisticsDelayNanos;
   long nanosPerCommand;
   Predicate<Command> refusal = _ -> false;
   private final DataPlaneFixture fixture;
@@ -267,6 +268,17 @@ final class FakeSwitch {
         case PORT_STATISTICS -> {
           if (refusesStatistics) {
             reply(xid, new ErrorReply(1, 2)); // OFPBRC_BAD_MULTIPART
+          } else if (statisticsDelayNanos > 0) {
+            fixture
+                .getController(1)
+                .scheduler
+                .schedule(
+                    statisticsDelayNanos,
+                    () ->
+                        reply(
+                            xid,
+                            new SwitchMessage.PortStatistics(
+                                new int[] {1}, new long[] {100}, true)));
           } else if (!ignoresStatistics) {
             reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, false));
             reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, true));

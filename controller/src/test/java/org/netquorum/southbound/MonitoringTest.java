@@ -129,6 +129,18 @@ class MonitoringTest {
   }
 
   @Test
+  void switchWithSlowStatisticsIsProbedWithEchoes() {
+    owner.pollsLoad = true;
+    monitored.statisticsDelayNanos = 200 * MILLISECOND;
+    owner.scheduler.repeat(160 * MILLISECOND, () -> owner.southbound.requestPortStatistics(2));
+    takeObservations(1000);
+    for (int step = 0; step < 300; step++) {
+      takeObservations(10);
+      assertTrue(getAgeMillis() <= 122, "age " + getAgeMillis() + " ms");
+    }
+  }
+
+  @Test
   void unansweredStatisticsRequestDelaysOneEchoByTheUnextendedPeriod() {
     owner.pollsLoad = true;
     owner.probeExtensionNanos = 140 * MILLISECOND;
