@@ -435,3 +435,47 @@ No run violated P1 to P6, and none was repeated. Large replies now arrive comple
   The 406 `NO_REPLY` outcomes of 9902 were not classified, and its logs, which a passing run deletes, were not searched.
 - The `cluster_history` of 9903 has no entry for the full power loss, although its `timeline` shows the outage.
 - Not run: one-way partitions, packet loss, and backup and restore. The other gaps of the previous audit remain.
+
+## Repetition on c5e7e8d
+
+No run violated P1 to P6, and none was repeated. The build was made before the commit, from a tree that differs from it in one line of `WriteScenariosTest`.
+677d488 and 9432892 addressed the previous gaps about `NO_REPLY` and `cluster_history`: the check for complete replies had evidence in
+10001 and 10002, and the `cluster_history` of 10003 shows the full power loss.
+
+- **Separate machines, seed 10001.** 5 controllers with TLS on 2-core machines in 3 sites (round trips of 22, 40 and 58 ms, jitter, 0.2% loss on one pair) and
+  720 switches, for 250 s, with quorum changes, drains, link failures and load reads of every region throughout. The faults were 5 partitions (one one-way, one 2/2/1;
+  the leader lacked a majority in 3), one controller cut off from its switches and clients, 3 pauses (one of all 5), a kill and 3 power losses (one of all 5; two followed by old or empty disks).
+  Once, an old disk, an empty disk and 2 lagging controllers were cut off from the only current one; all 377 strong requests that they answered got `NO_QUORUM`.
+  Minority sides completed 3 strong reads with `OK`, all sent within 0.24 s of the partition. The cluster counted as healthy from 3 s after a partition or pause, and 20 s after a restart.
+- **P4 while statistics requests replace echoes, in the same run.** 16 more switches reported the sampling time in microseconds as their byte counter, so each load reply shows its true age.
+  Their 8 links changed state 1,863 times, and they saw 181 ownership epochs, while their load and topology were read continuously. At random, 4 of them delayed statistics
+  for up to 2.5 s but answered echoes, 4 refused statistics, and 4 held all output for up to 0.9 s. No label was too small for 8,831 load values or 8,592 link states,
+  and no session went backwards. With all labels halved, the same checks report 2,645 and 10 violations. In healthy periods, all 445 load reads of the two regions without faulty switches succeeded.
+- **One 4-core machine, seed 10002.** A complete `audit/run` with 5 controllers.
+- **`bench` on the separate machines, seed 10003.** A new cluster with 600 switches, 700 requests/s (4% load reads) and 30 port events/s for 140 s, with 6 switch
+  and 2 link failures, a partition, a pause of 9 s, a kill of the leader, and a power loss of all 5 followed by an old disk. `check` found no violation in 104,157 calls
+  and 251,850 packet traces; P4 had 8,158 link states of evidence, and P5 379 writes. No reservation stayed unrestored; 3,508 restorations had p99 674 ms and at most 8.3 s.
+  The longest gap in writes was 10.0 s. The controllers' logs of 10001 and 10003 contain no exception.
+
+**A single `load_mbps` value can be off by half.** The 16 switches transmitted exactly 8 Mbit/s. The replies had a median of 8.0, 98% of them 7.5 to 8.5, and extremes of 3.8 and 11.4;
+112 of 8,831 were off by over 10%. The probable cause is that `LoadPoller` divides by the interval between its two requests, which differs from that between the switch's readings
+if one request is delayed. No accuracy is promised.
+
+| Evidence count | 10001 | 10002 |
+|---|---:|---:|
+| P1 acknowledged reservations survive | 300,110 | 266,929 |
+| P1 a write waits for the syncs | none | 17 |
+| P2 linearizable; capacity | 23,592; 925,205 | 27,488; 110,658 |
+| P3 one owner per epoch; fencing | 43,787; 1,951 | 6,976; 1,912 |
+| P4 age label; link states | 9,864; 14,224 | 11,066; 3,775 |
+| P4 a switch's pause; sessions | 918; 18,738 | 1,132; 10,689 |
+| P5 minority writes; owners | 896; 328 | 683; 297 |
+| P6 catch-up | 11,684 | 13,421 |
+| Complete replies from a healthy cluster | 15,880 | 1,726 |
+| Probes and final state | 13 | 646 |
+
+### Gaps
+
+- `audit/run` does not compare the age of a load reply with its true age, and its switches never delay only statistics or refuse them; those checks used scripts outside the repository.
+- Restoration was checked by its outcome only. No run counted searches, or forced one to fail in a view that was not current. The restoration of 8.3 s was not traced to a cause.
+- Not run: `test_checks.py`, topology watches, backup and restore, and Open vSwitch. The other gaps of the previous audits remain.
