@@ -82,6 +82,11 @@ final class Administration implements LogAdministration {
   }
 
   @Override
+  public List<Integer> getStalledIds() {
+    return roles.getRole().getStalledIds().stream().boxed().toList();
+  }
+
+  @Override
   public QuorumSetting getQuorum(StateClass stateClass) {
     int ordinal = stateClass.ordinal();
     Configuration configuration = replica.getAppliedConfiguration();

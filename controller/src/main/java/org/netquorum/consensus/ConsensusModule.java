@@ -101,7 +101,7 @@ public final class ConsensusModule implements ReplicatedLog {
 
   @Override
   public boolean isReady() {
-    return hasCaughtUp() && getLeaderId() != 0;
+    return hasCaughtUp() && getLeaderId() != 0 && !isDiskStalled();
   }
 
   @Override
@@ -180,6 +180,7 @@ public final class ConsensusModule implements ReplicatedLog {
     tickSkipped = !tickSkipped && nowNanos - lastTickNanos > 3 * Timing.TICK_NANOS;
     lastTickNanos = nowNanos;
     if (restored) {
+      replica.log().onTick();
       roles.getRole().onTick(!tickSkipped);
       updateMembers();
     }
@@ -210,6 +211,12 @@ public final class ConsensusModule implements ReplicatedLog {
   private void notifyLeaderChanged() {
     administration.completeCalls();
     listeners.forEach(Listener::onLeaderChanged);
+  }
+
+  /** A new leader has measured no stall yet, but a quorum has stored its term. */
+  private boolean isDiskStalled() {
+    return replica.log().isDiskSlow()
+        && (roles.getRole().getStalledIds().get(getLocalId()) || !replica.log().isVoteDurable());
   }
 
   private boolean hasCaughtUp() {

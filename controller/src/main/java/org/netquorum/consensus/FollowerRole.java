@@ -16,7 +16,6 @@ import org.netquorum.consensus.wire.Rejection;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.RelayPlan;
 import org.netquorum.model.Member;
-import org.netquorum.model.StateClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +32,7 @@ final class FollowerRole implements Role {
   private final ProposalQueue proposals;
   private final Pacer proposalPacer;
   private ByteString confirmedIds = ByteString.EMPTY;
+  private ByteString stalledIds = ByteString.EMPTY;
   private boolean leaderOverloaded;
 
   /** Whether the failure detector reported the leader as alive when the last append arrived. */
@@ -59,7 +59,9 @@ final class FollowerRole implements Role {
     ackTargetId = leaderId;
     acks = new AckTable(replica);
     relay = new RegionRelay(replica, leaderId, () -> verifiedIndex);
-    proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
+    proposals =
+        new ProposalQueue(
+            replica.options().limits().getQueueBytes(), replica.frontiers().getMachines());
     proposalPacer =
         new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendProposals);
   }
@@ -70,6 +72,7 @@ final class FollowerRole implements Role {
     leaderWasAlive = replica.health().isAlive(leaderId);
     leaderOverloaded = append.getOverloaded();
     confirmedIds = append.getConfirmedIds();
+    stalledIds = append.getStalledIds();
     followPlan(append, encoded);
     replica.lease().update(replica.log().getCurrentTerm(), append);
     LocalLog log = replica.log();
@@ -126,9 +129,7 @@ final class FollowerRole implements Role {
 
   @Override
   public ReplicatedLog.Admission propose(Command command) {
-    boolean refused =
-        leaderOverloaded && command.getStateClass() == StateClass.RESERVATION.ordinal();
-    if (refused || !proposals.offer(command)) {
+    if (!proposals.offer(command, leaderOverloaded)) {
       return ReplicatedLog.Admission.OVERLOADED;
     }
     proposalPacer.requestRun();
@@ -143,6 +144,11 @@ final class FollowerRole implements Role {
   @Override
   public BitSet getConfirmedIds() {
     return BitSet.valueOf(confirmedIds.toByteArray());
+  }
+
+  @Override
+  public BitSet getStalledIds() {
+    return BitSet.valueOf(stalledIds.toByteArray());
   }
 
   @Override

@@ -36,6 +36,7 @@ final class LeaderRole implements Role {
   private final QuorumResizer resizer;
   private final MembershipChanger membership;
   private final LeadershipTransfer transfer;
+  private final StallDetector stalls;
   private final ProposalQueue proposals;
   private final Pacer batchPacer;
   private final long electedNanos;
@@ -58,7 +59,10 @@ final class LeaderRole implements Role {
     resizer = new QuorumResizer(replica, leases, this::appendConfiguration);
     membership = new MembershipChanger(replica, leases, this::isReady, this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks);
-    proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
+    stalls = new StallDetector(replica, acks);
+    proposals =
+        new ProposalQueue(
+            replica.options().limits().getQueueBytes(), replica.frontiers().getMachines());
     batchPacer = new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
 
@@ -73,7 +77,7 @@ final class LeaderRole implements Role {
 
   void administer(AdminCall call) {
     if (call.request().hasTransferTargetId()) {
-      transfer.start(call, this::isReady);
+      transfer.start(call, this::canLead);
     } else if (membership.isActive()) {
       call.fail(Reason.OVERLOADED, "a membership change is in progress");
     } else if (call.request().hasResize()) {
@@ -90,7 +94,7 @@ final class LeaderRole implements Role {
   public void receive(int senderId, PeerMessage message) {
     if (message.hasProposals()) {
       // A dropped command is like a lost message; followers learn of the overload in each append.
-      message.getProposals().getCommandsList().forEach(proposals::offer);
+      message.getProposals().getCommandsList().forEach(command -> proposals.offer(command, false));
       batchPacer.requestRun();
     } else if (message.hasAcks()) {
       for (Ack ack : message.getAcks().getAcksList()) {
@@ -112,8 +116,7 @@ final class LeaderRole implements Role {
 
   @Override
   public ReplicatedLog.Admission propose(Command command) {
-    boolean refused = command.getStateClass() == StateClass.RESERVATION.ordinal() && isOverloaded();
-    if (refused || !proposals.offer(command)) {
+    if (!proposals.offer(command, isOverloaded())) {
       return ReplicatedLog.Admission.OVERLOADED;
     }
     batchPacer.requestRun();
@@ -135,7 +138,16 @@ final class LeaderRole implements Role {
   }
 
   @Override
+  public BitSet getStalledIds() {
+    return stalls.getStalledIds();
+  }
+
+  @Override
   public void onTick(boolean timeoutsEnabled) {
+    stalls.onTick();
+    if (stalls.isBehindQuorum(replica.getLocalId()) && !transfer.isActive()) {
+      transfer.replaceStalledLeader(this::canLead);
+    }
     leases.onTick();
     long nowNanos = replica.getNanos();
     Configuration newest = replica.configurations().getNewest();
@@ -239,6 +251,7 @@ final class LeaderRole implements Role {
             .setRound(++round)
             .setFrontiers(replica.frontiers().createNotice(replica.log().getLastIndex()))
             .setConfirmedIds(ByteString.copyFrom(getConfirmedIds().toByteArray()))
+            .setStalledIds(ByteString.copyFrom(getStalledIds().toByteArray()))
             .setOverloaded(isOverloaded());
     leases.addLeases(
         builder, stateClass -> resizer.isLowering(stateClass) || membership.isActive());
@@ -281,6 +294,10 @@ final class LeaderRole implements Role {
     replicas = replica.configurations().getReplicas(replica.frontiers().getCommitIndex());
     removalPending = replicas.size() > replica.configurations().getNewest().replicas().size();
     replicator.setReplicas(replicas);
+  }
+
+  private boolean canLead(int controllerId) {
+    return isReady(controllerId) && !getStalledIds().get(controllerId);
   }
 
   private boolean isReady(int controllerId) {

@@ -29,6 +29,8 @@ final class LocalLog {
   private long durableIndex;
   private long syncingIndex;
   private boolean syncing;
+  private long syncTickCount;
+  private long previousSyncTickCount;
 
   LocalLog(LogStorage storage, List<EntryObserver> observers) {
     this.storage = storage;
@@ -81,6 +83,19 @@ final class LocalLog {
 
   long getDurableIndex() {
     return durableIndex;
+  }
+
+  void onTick() {
+    syncTickCount += syncing ? 1 : 0;
+  }
+
+  /**
+   * Returns whether the local disk can be the cause of a stall. An entry waits for up to two syncs,
+   * so either of the last two must have taken half of the stall timeout.
+   */
+  boolean isDiskSlow() {
+    return Math.max(syncTickCount, previousSyncTickCount) * Timing.TICK_NANOS
+        >= Timing.STALL_TIMEOUT_NANOS / 2;
   }
 
   EntryCache getCache() {
@@ -207,6 +222,8 @@ final class LocalLog {
       return;
     }
     syncing = true;
+    previousSyncTickCount = syncTickCount;
+    syncTickCount = 0;
     syncingIndex = getLastIndex();
     Vote syncingVote = vote;
     storage.sync(() -> {

@@ -43,6 +43,12 @@ public interface LogAdministration {
   LogStatus getStatus();
 
   /**
+   * Returns the members that do not store the log's entries in time, as the leader measures it, or
+   * none without a leader. The cause is a hung or slow disk, a long backlog, or a lost connection.
+   */
+  List<Integer> getStalledIds();
+
+  /**
    * Returns the applied setting. {@code onProgress} follows every change. Only pins of weak classes
    * are stored; their size is (0, 0) while they are adaptive.
    */

@@ -35,7 +35,8 @@ public interface ReplicatedLog {
   int getLeaderId();
 
   /**
-   * Returns whether this controller is confirmed, has caught up since boot, and has a live leader.
+   * Returns whether this controller is confirmed, has caught up since boot, has a live leader, and
+   * is not stalled by its disk.
    */
   boolean isReady();
 

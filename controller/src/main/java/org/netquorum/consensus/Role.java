@@ -30,6 +30,11 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   /** Returns the confirmed controllers, as far as this role knows. */
   BitSet getConfirmedIds();
 
+  /** Returns the voters that the leader's {@link StallDetector} reports. */
+  default BitSet getStalledIds() {
+    return new BitSet();
+  }
+
   void receive(int senderId, PeerMessage message);
 
   /** {@code timeoutsEnabled} is false just after a pause, while messages may be unread. */

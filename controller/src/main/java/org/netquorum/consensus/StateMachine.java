@@ -18,6 +18,14 @@ public interface StateMachine {
     return proposal;
   }
 
+  /**
+   * Returns whether {@code proposal} frees resources or repairs admitted work, so that an
+   * overloaded log must still accept it. Called only during overload.
+   */
+  default boolean relievesOverload(ByteString proposal) {
+    return false;
+  }
+
   /** Captures the current state without serializing it. */
   Snapshot captureSnapshot();
 

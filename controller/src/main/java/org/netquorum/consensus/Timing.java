@@ -17,6 +17,12 @@ final class Timing {
   /** A leader that has not heard from a quorum for this long steps down. */
   static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
 
+  /** A voter that has not stored an entry this long after its commit is stalled. */
+  static final long STALL_TIMEOUT_NANOS = 1000 * MILLISECOND;
+
+  /** The same for an entry that no quorum has stored; the write has timed out by then. */
+  static final long SHARED_STALL_TIMEOUT_NANOS = 5 * STALL_TIMEOUT_NANOS;
+
   static final long LEASE_NANOS = 590 * MILLISECOND;
 
   /**

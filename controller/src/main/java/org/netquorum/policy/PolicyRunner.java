@@ -4,6 +4,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -182,6 +183,7 @@ public final class PolicyRunner {
     boolean leading =
         log.getLeaderId() == config.id()
             && log.isReady()
+            && !administration.getStalledIds().contains(config.id())
             && scheduler.getNanos() - leaderChangedNanos >= NEW_LEADER_DELAY_NANOS
             && local.isPresent();
     Map<StateClass, Measurements.StrongClass> strongClasses = new EnumMap<>(StateClass.class);
@@ -217,10 +219,8 @@ public final class PolicyRunner {
                   .collect(Collectors.groupingBy(Member::region, TreeMap::new, Collectors.toList()))
                   .values());
     }
-    // An unconfirmed controller does not count toward the write quorum of a strong class.
-    IntPredicate confirmed =
-        leading ? Set.copyOf(administration.getStatus().confirmedIds())::contains : _ -> true;
-    IntPredicate live = confirmed.and(health::isAlive);
+    IntPredicate writable = leading ? findWritableIds()::contains : _ -> true;
+    IntPredicate live = writable.and(health::isAlive);
     List<Measurements.RegionReport> reports =
         leading
             ? collector.summarizeRegions(membersByRegion, live)
@@ -237,6 +237,13 @@ public final class PolicyRunner {
               reports.get(index)));
     }
     return regions;
+  }
+
+  /** Returns the members whose acknowledgements count toward W and arrive in time. */
+  private Set<Integer> findWritableIds() {
+    Set<Integer> ids = new HashSet<>(administration.getStatus().confirmedIds());
+    administration.getStalledIds().forEach(ids::remove);
+    return ids;
   }
 
   private static int countMembers(List<Member> members, IntPredicate filter) {

@@ -36,7 +36,8 @@ final class Readiness {
     if (log.isReady() != ready) {
       ready = log.isReady();
       caughtUp = true;
-      LOG.info("{} at log index {}", ready ? "ready" : "lost the quorum", log.getAppliedIndex());
+      String problem = log.getLeaderId() == 0 ? "lost the quorum" : "stalled by the local disk";
+      LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());
     }
   }
 }

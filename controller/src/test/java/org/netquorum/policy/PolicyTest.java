@@ -126,6 +126,14 @@ class PolicyTest {
   }
 
   @Test
+  void writeQuorumFollowsDurableProgressAndNotHeartbeats() {
+    runPhase(7400, 400, 5000);
+    List.of(1, 48).forEach(id -> cluster.scheduleState(id, 0, State.STALLED));
+    runPhase(7400, 400, 30_000);
+    assertOneChange(RESERVATION, 43, 44, OBSERVER_ID);
+  }
+
+  @Test
   void controllerThatNeverReturnsDelaysTheRaiseByABoundedTime() {
     killRegion(NEW_YORK);
     runPhase(7400, 400, 15_000);

@@ -23,6 +23,8 @@ final class SimulatedLog implements LogAdministration {
   enum State {
     DOWN,
     CATCHING_UP,
+    /** Confirmed and connected, but without durable progress. */
+    STALLED,
     LIVE
   }
 
@@ -71,10 +73,15 @@ final class SimulatedLog implements LogAdministration {
     List<Integer> confirmedIds =
         members.stream()
             .map(Member::id)
-            .filter(id -> states[id] == State.LIVE)
+            .filter(id -> states[id] == State.LIVE || states[id] == State.STALLED)
             .limit(newLeader ? members.size() / 2 + 1 : members.size())
             .toList();
     return new LogStatus(1, 0, 0, 0, true, confirmedIds, List.of(), 0);
+  }
+
+  @Override
+  public List<Integer> getStalledIds() {
+    return members.stream().map(Member::id).filter(id -> states[id] == State.STALLED).toList();
   }
 
   @Override

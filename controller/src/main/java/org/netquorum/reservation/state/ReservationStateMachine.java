@@ -104,6 +104,18 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return reviser.reviseProposal(index, proposal);
   }
 
+  @Override
+  public boolean relievesOverload(ByteString proposal) {
+    try {
+      Command command = Command.parseFrom(proposal);
+      return command.hasRetire()
+          || command.hasRestore()
+          || command.getRequest().getKind() == Request.Kind.RELEASE;
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
+  }
+
   public void setProposalReviser(ProposalReviser reviser) {
     this.reviser = reviser;
   }

@@ -105,6 +105,7 @@ public final class Lifecycle {
     if (isDraining && log.getLeaderId() == log.getLocalId()) {
       administration.getStatus().confirmedIds().stream()
           .filter(id -> id != log.getLocalId() && health.isAlive(id))
+          .filter(id -> !administration.getStalledIds().contains(id))
           .min(Comparator.comparingLong(health::getRoundTripNanos))
           .ifPresent(administration::transferLeadership);
     }

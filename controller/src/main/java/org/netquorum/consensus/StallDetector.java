@@ -1,0 +1,62 @@
+package org.netquorum.consensus;
+
+import java.util.BitSet;
+import org.netquorum.model.Member;
+
+/**
+ * The leader's measure of which voters make no durable progress, whether or not they answer
+ * heartbeats. It counts ticks, so a pause of the leader implicates no voter.
+ */
+final class StallDetector {
+  /** Finds the voters that need longer than a timeout to store the log through a target index. */
+  private final class LagTracker {
+    private final long timeoutTicks;
+    private final long[] awaitedIndexes = new long[Member.MAX_ID + 1];
+    private final long[] waitedTicks = new long[Member.MAX_ID + 1];
+    private BitSet lateIds = new BitSet();
+
+    LagTracker(long timeoutNanos) {
+      timeoutTicks = timeoutNanos / Timing.TICK_NANOS;
+    }
+
+    /** A late voter stays late until it reaches a target within the timeout. */
+    void onTick(long targetIndex) {
+      BitSet previousIds = lateIds;
+      lateIds = new BitSet();
+      for (int id : replica.configurations().getNewest().voterIds()) {
+        boolean reached = acks.getAck(id).getMatchIndex() >= awaitedIndexes[id];
+        lateIds.set(id, ++waitedTicks[id] >= timeoutTicks || (previousIds.get(id) && !reached));
+        if (reached) {
+          awaitedIndexes[id] = targetIndex;
+          waitedTicks[id] = 0;
+        }
+      }
+    }
+  }
+
+  private final Replica replica;
+  private final AckTable acks;
+  private final LagTracker commitLag = new LagTracker(Timing.STALL_TIMEOUT_NANOS);
+  private final LagTracker appendLag = new LagTracker(Timing.SHARED_STALL_TIMEOUT_NANOS);
+
+  StallDetector(Replica replica, AckTable acks) {
+    this.replica = replica;
+    this.acks = acks;
+  }
+
+  void onTick() {
+    commitLag.onTick(replica.frontiers().getCommitIndex());
+    appendLag.onTick(replica.log().getLastIndex());
+  }
+
+  /** Returns whether the voter is stalled while a quorum of the others commits without it. */
+  boolean isBehindQuorum(int controllerId) {
+    return commitLag.lateIds.get(controllerId);
+  }
+
+  BitSet getStalledIds() {
+    BitSet ids = (BitSet) commitLag.lateIds.clone();
+    ids.or(appendLag.lateIds);
+    return ids;
+  }
+}
