@@ -1,5 +1,7 @@
 package org.netquorum.model;
 
+import java.util.List;
+
 /**
  * Receives what the switches owned by this controller report, on the switch thread. The observer
  * treats an owned switch as unreachable from {@link #onUnreachable} until {@link #onPortsRead}.
@@ -9,9 +11,19 @@ public interface SwitchObserver {
    * The switch accepted {@code epoch} and listed its ports in reply to a request sent at {@code
    * requestNanos}.
    */
-  void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos);
+  void onPortsRead(int switchIndex, long epoch, List<SwitchPort> ports, long requestNanos);
 
-  void onPortChanged(int switchIndex, int port, boolean up);
+  /** A deleted port has the state {@code ABSENT}. */
+  void onPortChanged(int switchIndex, SwitchPort port);
+
+  /**
+   * The switch has {@code condition} until {@link #onConditionCleared}, whoever owns it; the other
+   * controllers see it while this one is the owner. {@code detail} replaces the previous text.
+   */
+  void onConditionRaised(int switchIndex, SwitchCondition condition, String detail);
+
+  /** Has no effect if the switch does not have {@code condition}. */
+  void onConditionCleared(int switchIndex, SwitchCondition condition);
 
   /** Returns how much later than usual the next probe of a switch should be sent. */
   default long getProbeExtensionNanos() {

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
@@ -223,7 +225,7 @@ final class SwitchMonitor {
       if (reporting) {
         portsByNumber.values().stream()
             .filter(other -> other.up() && other.number() != port.number())
-            .forEach(other -> observer.onPortChanged(switchIndex, other.number(), false));
+            .forEach(other -> observer.onPortChanged(switchIndex, convertPort(other)));
       }
     }
     if (port.isReserved()) {
@@ -239,8 +241,14 @@ final class SwitchMonitor {
       checkedInventory = null;
     }
     if (reporting) {
-      observer.onPortChanged(switchIndex, port.number(), isUsable(port));
+      observer.onPortChanged(switchIndex, convertPort(port));
     }
+  }
+
+  private SwitchPort convertPort(Port port) {
+    PortState state = isUsable(port) ? PortState.UP : PortState.DOWN;
+    boolean exists = portsByNumber.containsKey(port.number());
+    return new SwitchPort(port.number(), exists ? state : PortState.ABSENT, port.speedMbps());
   }
 
   private boolean isUsable(Port port) {
@@ -259,13 +267,8 @@ final class SwitchMonitor {
       reporting = true;
       vouchedNanos = portsNanos;
       checkedInventory = null;
-      int[] upPorts =
-          portsByNumber.values().stream()
-              .filter(this::isUsable)
-              .mapToInt(Port::number)
-              .sorted()
-              .toArray();
-      observer.onPortsRead(switchIndex, owned.getEpoch(), upPorts, portsNanos);
+      List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
+      observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
     }
   }
 

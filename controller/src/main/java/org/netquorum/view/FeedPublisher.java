@@ -1,7 +1,17 @@
 package org.netquorum.view;
 
+import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.SwitchPort;
+import org.netquorum.view.wire.SwitchReport;
 
 /** Turns what the owned switches report into this controller's feed and its watermark. */
 final class FeedPublisher implements SwitchObserver {
@@ -19,6 +29,7 @@ final class FeedPublisher implements SwitchObserver {
   private static final long OVERLOAD_MARGIN_NANOS = 200 * ViewClock.MILLISECOND_NANOS;
 
   private static final int DECAY_PERIOD_TICKS = 16;
+  private static final int MAX_DETAIL_LENGTH = 200;
 
   private final ViewClock clock;
   private final FeedStore store;
@@ -27,6 +38,11 @@ final class FeedPublisher implements SwitchObserver {
   private final Runnable changeListener;
   private final ProbePeriod probePeriod = new ProbePeriod();
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Map<SwitchCondition, String>> conditionsBySwitch =
+      new Int2ObjectOpenHashMap<>();
+
+  /** The switches whose details may have changed since the watermark last advanced. */
+  private final BitSet dirtySwitches = new BitSet();
 
   FeedPublisher(
       ViewClock clock,
@@ -42,24 +58,53 @@ final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
-  public void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos) {
+  public void onPortsRead(int switchIndex, long epoch, List<SwitchPort> ports, long requestNanos) {
     OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
     owned.setEpoch(epoch);
     owned.reachable = true;
     owned.vouchedNanos = requestNanos;
     owned.excluded = isBehindWatermark(owned);
-    owned.replaceUpPorts(upPorts);
+    owned.replacePorts(ports);
     owned.overlapping = owned.demoted;
     loadPoller.addSwitch(switchIndex, epoch);
+    publishDetails(owned);
     publishReport(owned);
   }
 
   @Override
-  public void onPortChanged(int switchIndex, int port, boolean up) {
+  public void onPortChanged(int switchIndex, SwitchPort port) {
     OwnedSwitch owned = switches.get(switchIndex);
-    if (owned != null && owned.reachable && owned.setPortUp(port, up, clock.getNanos())) {
+    if (owned == null || !owned.reachable) {
+      return;
+    }
+    Inventory inventory = table.getInventory();
+    boolean wasUp = owned.isUp(port.number());
+    if (owned.updatePort(port, clock.getNanos())
+        || switchIndex >= inventory.getSwitchCount()
+        || inventory.findLink(switchIndex, port.number()) < 0) {
+      markDirty(switchIndex);
+    }
+    if (wasUp != owned.isUp(port.number())) {
       owned.overlapping = owned.demoted;
       publishReport(owned);
+    }
+  }
+
+  @Override
+  public void onConditionRaised(int switchIndex, SwitchCondition condition, String detail) {
+    String text = Ascii.truncate(detail, MAX_DETAIL_LENGTH, "...");
+    Map<SwitchCondition, String> conditions =
+        conditionsBySwitch.computeIfAbsent(switchIndex, _ -> new EnumMap<>(SwitchCondition.class));
+    if (!text.equals(conditions.put(condition, text))) {
+      markDirty(switchIndex);
+    }
+  }
+
+  @Override
+  public void onConditionCleared(int switchIndex, SwitchCondition condition) {
+    Map<SwitchCondition, String> conditions = conditionsBySwitch.get(switchIndex);
+    if (conditions != null && conditions.remove(condition) != null) {
+      markDirty(switchIndex);
     }
   }
 
@@ -83,6 +128,7 @@ final class FeedPublisher implements SwitchObserver {
     owned.reachable = false;
     owned.excluded = false;
     loadPoller.removeSwitch(switchIndex);
+    publishDetails(owned);
     publishReport(owned);
   }
 
@@ -115,8 +161,14 @@ final class FeedPublisher implements SwitchObserver {
     loadPoller.recordStatistics(switchIndex, requestNanos, ports, transmittedBytes);
   }
 
-  void publishAddedLinks() {
+  void onInventoryChanged(Inventory previous) {
     for (OwnedSwitch owned : switches.values()) {
+      if (owned.index >= previous.getSwitchCount()
+          || !Arrays.equals(
+              previous.getOutgoingLinks(owned.index),
+              table.getInventory().getOutgoingLinks(owned.index))) {
+        markDirty(owned.index);
+      }
       if (owned.hasUnreportedLinks(table)) {
         publishReport(owned);
       }
@@ -147,6 +199,7 @@ final class FeedPublisher implements SwitchObserver {
 
   /** Moves the watermark to the oldest vouch, after excluding the switches that are late. */
   void advanceWatermark() {
+    publishDirtyDetails();
     long nowNanos = clock.getNanos();
     long watermarkNanos = nowNanos - MINIMUM_AGE_NANOS;
     long exclusionAgeNanos = EXCLUSION_AGE_NANOS;
@@ -200,6 +253,33 @@ final class FeedPublisher implements SwitchObserver {
 
   private boolean isBehindWatermark(OwnedSwitch owned) {
     return owned.vouchedNanos < store.getLocalFeed().vouchedNanos;
+  }
+
+  private void markDirty(int switchIndex) {
+    dirtySwitches.set(switchIndex);
+    changeListener.run();
+  }
+
+  private void publishDirtyDetails() {
+    for (int index = dirtySwitches.nextSetBit(0);
+        index >= 0;
+        index = dirtySwitches.nextSetBit(index + 1)) {
+      OwnedSwitch owned = switches.get(index);
+      if (owned != null) {
+        publishDetails(owned);
+      }
+    }
+    dirtySwitches.clear();
+  }
+
+  private void publishDetails(OwnedSwitch owned) {
+    SwitchReport.Builder report =
+        owned.createDetailsReport(
+            table.getInventory(), conditionsBySwitch.getOrDefault(owned.index, Map.of()));
+    if (report != null) {
+      store.publishReport(report);
+      changeListener.run();
+    }
   }
 
   private void publishReport(OwnedSwitch owned) {

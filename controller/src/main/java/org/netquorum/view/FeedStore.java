@@ -23,15 +23,17 @@ final class FeedStore {
   private final Peers peers;
   private final ViewClock clock;
   private final TopologyTable table;
+  private final SwitchTable switchTable;
   private final Feed localFeed;
   private final Long2ObjectOpenHashMap<Feed> feedsByStream = new Long2ObjectOpenHashMap<>();
   private final List<Feed> feeds = new ArrayList<>();
   private long reportCount;
 
-  FeedStore(Peers peers, ViewClock clock, TopologyTable table) {
+  FeedStore(Peers peers, ViewClock clock, TopologyTable table, SwitchTable switchTable) {
     this.peers = peers;
     this.clock = clock;
     this.table = table;
+    this.switchTable = switchTable;
     localFeed = addFeed(peers.getLocalStream());
   }
 
@@ -173,7 +175,11 @@ final class FeedStore {
   private void applyReport(Feed feed, Report report) {
     reportCount++;
     feed.reports.add(report);
-    table.applyReport(feed, report);
+    if (report.details == null) {
+      table.applyReport(feed, report);
+    } else {
+      switchTable.applyDetails(report.switchIndex, report.epoch, report.details);
+    }
   }
 
   private Feed addFeed(long stream) {

@@ -20,6 +20,7 @@ import org.netquorum.model.QuorumSize;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.view.TopologyReader.RetryMode;
 import org.netquorum.view.wire.LoadReply;
 import org.netquorum.view.wire.LoadRequest;
@@ -40,6 +41,7 @@ public final class NetworkView implements WeakQuorums {
   private final ViewClock clock;
   private final Peers peers;
   private final TopologyTable table;
+  private final SwitchTable switchTable;
   private final FeedStore store;
   private final FeedPublisher publisher;
   private final FeedExchange exchange;
@@ -72,7 +74,8 @@ public final class NetworkView implements WeakQuorums {
     clock = new ViewClock(scheduler);
     peers = new Peers(localMember, members, health, channel, clock, random);
     table = new TopologyTable(clock);
-    store = new FeedStore(peers, clock, table);
+    switchTable = new SwitchTable(table);
+    store = new FeedStore(peers, clock, table, switchTable);
     LoadPoller poller = new LoadPoller(clock, statisticsRequester);
     publisher = new FeedPublisher(clock, store, table, poller, this::requestFlush);
     exchange = new FeedExchange(peers, clock, store);
@@ -97,6 +100,10 @@ public final class NetworkView implements WeakQuorums {
 
   public LinkStateTable getLinkStates() {
     return table;
+  }
+
+  public SwitchStateTable getSwitchStates() {
+    return switchTable;
   }
 
   /** Returns the number of links that are neither stale nor unreachable. */
@@ -197,9 +204,10 @@ public final class NetworkView implements WeakQuorums {
 
   private void refreshInventory() {
     Inventory inventory = inventorySupplier.get();
-    if (inventory.getRevision() > table.getInventory().getRevision()) {
+    Inventory previous = table.getInventory();
+    if (inventory.getRevision() > previous.getRevision()) {
       table.setInventory(inventory);
-      publisher.publishAddedLinks();
+      publisher.onInventoryChanged(previous);
     }
   }
 

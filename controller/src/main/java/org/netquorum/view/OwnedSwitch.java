@@ -3,9 +3,14 @@ package org.netquorum.view;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.view.wire.SwitchReport;
 
 /** What the owner knows about the ports of one switch. */
@@ -18,37 +23,48 @@ final class OwnedSwitch {
   boolean overlapping;
   long vouchedNanos = ViewClock.NEVER;
 
-  /** Includes ports that the inventory may list later. */
-  private final IntOpenHashSet upPorts = new IntOpenHashSet();
-
+  private final Int2ObjectMap<SwitchPort> portsByNumber = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<FlapPenalty> penaltiesByPort = new Int2ObjectArrayMap<>();
   private int reportedLinkCount;
+
+  /** Null until the first report of the epoch. */
+  private SwitchReport.@Nullable Details reportedDetails;
 
   OwnedSwitch(int index) {
     this.index = index;
   }
 
   void setEpoch(long newEpoch) {
-    demoted &= newEpoch == epoch;
-    overlapping &= demoted;
+    if (newEpoch != epoch) {
+      demoted = false;
+      overlapping = false;
+      reportedDetails = null;
+    }
     epoch = newEpoch;
   }
 
-  void replaceUpPorts(int[] ports) {
-    upPorts.clear();
-    upPorts.addAll(IntArrayList.wrap(ports));
+  void replacePorts(List<SwitchPort> ports) {
+    portsByNumber.clear();
+    ports.forEach(port -> portsByNumber.put(port.number(), port));
   }
 
-  /** Returns whether the state of the port changed. */
-  boolean setPortUp(int port, boolean up, long nowNanos) {
-    if (up) {
-      return upPorts.add(port);
+  /** Returns whether the port was added or deleted, or its speed changed. */
+  boolean updatePort(SwitchPort port, long nowNanos) {
+    int number = port.number();
+    if (isUp(number) && port.state() != PortState.UP) {
+      penaltiesByPort
+          .computeIfAbsent(number, _ -> new FlapPenalty(nowNanos))
+          .recordFailure(nowNanos);
     }
-    boolean changed = upPorts.remove(port);
-    if (changed) {
-      penaltiesByPort.computeIfAbsent(port, _ -> new FlapPenalty(nowNanos)).recordFailure(nowNanos);
+    if (port.state() == PortState.ABSENT) {
+      return portsByNumber.remove(number) != null;
     }
-    return changed;
+    // A port without a carrier may state no speed. It keeps the last, so a flap changes no details.
+    SwitchPort previous = portsByNumber.get(number);
+    int speedMbps =
+        previous == null || port.state() == PortState.UP ? port.speedMbps() : previous.speedMbps();
+    portsByNumber.put(number, new SwitchPort(number, port.state(), speedMbps));
+    return previous == null || previous.speedMbps() != speedMbps;
   }
 
   /** Returns whether the damping of any port ended. */
@@ -83,7 +99,32 @@ final class OwnedSwitch {
         .setEpoch(epoch)
         .setPorts(ByteString.copyFrom(flags))
         .setExcluded(excluded)
+        .setUnreachable(!reachable)
         .setOverlapping(overlapping);
+  }
+
+  /** Returns null if the details equal those of the previous call in this epoch. */
+  SwitchReport.@Nullable Builder createDetailsReport(
+      Inventory inventory, Map<SwitchCondition, String> conditions) {
+    Int2ObjectMap<SwitchPort> ports = new Int2ObjectOpenHashMap<>(portsByNumber);
+    if (index < inventory.getSwitchCount()) {
+      for (int link : inventory.getOutgoingLinks(index)) {
+        ports.computeIfPresent(
+            inventory.getSourcePort(link),
+            (number, port) -> new SwitchPort(number, PortState.UNKNOWN, port.speedMbps()));
+      }
+    }
+    SwitchReport.Details details = SwitchDetails.encode(ports.values().stream(), conditions);
+    if (details.equals(reportedDetails)) {
+      return null;
+    }
+    reportedDetails = details;
+    return SwitchReport.newBuilder().setSwitchIndex(index).setEpoch(epoch).setDetails(details);
+  }
+
+  boolean isUp(int portNumber) {
+    SwitchPort port = portsByNumber.get(portNumber);
+    return port != null && port.state() == PortState.UP;
   }
 
   private byte getFlags(int port) {
@@ -92,7 +133,7 @@ final class OwnedSwitch {
     }
     FlapPenalty penalty = penaltiesByPort.get(port);
     return (byte)
-        ((upPorts.contains(port) ? 0 : PortFlags.DOWN)
+        ((isUp(port) ? 0 : PortFlags.DOWN)
             | (penalty != null && penalty.isDamped() ? PortFlags.DAMPED : 0));
   }
 }

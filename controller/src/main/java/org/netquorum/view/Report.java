@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 
@@ -27,6 +28,10 @@ final class Report {
   int portCount;
   boolean excluded;
   boolean overlapping;
+  boolean unreachable;
+
+  /** Null in a report of link states. */
+  @Nullable SwitchDetails details;
 
   Report(byte[] bytes) {
     this.bytes = bytes;
@@ -53,7 +58,8 @@ final class Report {
     offset = tagOffset;
     switchIndex = portsOffset = portCount = 0;
     epoch = sequence = 0;
-    excluded = overlapping = false;
+    excluded = overlapping = unreachable = false;
+    details = null;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
         case SwitchReport.SWITCH_INDEX_FIELD_NUMBER << 3 -> switchIndex = input.readUInt32();
@@ -66,6 +72,9 @@ final class Report {
           portsOffset = input.getTotalBytesRead();
           input.skipRawBytes(portCount);
         }
+        case SwitchReport.UNREACHABLE_FIELD_NUMBER << 3 -> unreachable = input.readBool();
+        case (SwitchReport.DETAILS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED ->
+            details = SwitchDetails.decode(SwitchReport.Details.parseFrom(input.readByteArray()));
         default -> input.skipField(tag);
       }
     }

@@ -8,15 +8,17 @@ import java.util.BitSet;
 
 /**
  * The reports of one feed in ascending order of sequence, encoded as the {@code reports} field of a
- * delta. It has the newest report of each switch, and at most as many superseded ones, since
- * appending is much cheaper than a keyed update.
+ * delta. It has the newest report of each kind for each switch, and at most as many superseded
+ * ones, since appending is much cheaper than a keyed update.
  */
 final class ReportLog {
   private static final int MIN_COMPACTED_COUNT = 16;
 
   private byte[] bytes = ByteArrays.EMPTY_ARRAY;
   private long[] sequences = LongArrays.EMPTY_ARRAY;
-  private int[] switchIndexes = IntArrays.EMPTY_ARRAY;
+
+  /** Twice the switch index, plus 1 for a report of details. */
+  private int[] keys = IntArrays.EMPTY_ARRAY;
 
   /** The start of each report in {@link #bytes}, and the end of the last. */
   private int[] offsets = {0};
@@ -30,12 +32,12 @@ final class ReportLog {
     if (reportCount == sequences.length || end > bytes.length) {
       bytes = ByteArrays.grow(bytes, end);
       sequences = LongArrays.grow(sequences, reportCount + 1);
-      switchIndexes = IntArrays.ensureCapacity(switchIndexes, sequences.length);
+      keys = IntArrays.ensureCapacity(keys, sequences.length);
       offsets = IntArrays.ensureCapacity(offsets, sequences.length + 1);
     }
     System.arraycopy(report.bytes, report.offset, bytes, offset, report.length);
     sequences[reportCount] = report.sequence;
-    switchIndexes[reportCount] = report.switchIndex;
+    keys[reportCount] = 2 * report.switchIndex + (report.details == null ? 0 : 1);
     offsets[++reportCount] = end;
     if (reportCount >= 2 * compactedCount) {
       removeSuperseded();
@@ -54,17 +56,17 @@ final class ReportLog {
   BitSet getSwitchIndexes() {
     BitSet indexes = new BitSet();
     for (int position = 0; position < reportCount; position++) {
-      indexes.set(switchIndexes[position]);
+      indexes.set(keys[position] / 2);
     }
     return indexes;
   }
 
   private void removeSuperseded() {
-    BitSet seenSwitches = new BitSet();
+    BitSet seenKeys = new BitSet();
     boolean[] superseded = new boolean[reportCount];
     for (int position = reportCount - 1; position >= 0; position--) {
-      superseded[position] = seenSwitches.get(switchIndexes[position]);
-      seenSwitches.set(switchIndexes[position]);
+      superseded[position] = seenKeys.get(keys[position]);
+      seenKeys.set(keys[position]);
     }
     reportCount = 0;
     for (int position = 0; position < superseded.length; position++) {
@@ -72,7 +74,7 @@ final class ReportLog {
         int length = offsets[position + 1] - offsets[position];
         System.arraycopy(bytes, offsets[position], bytes, offsets[reportCount], length);
         sequences[reportCount] = sequences[position];
-        switchIndexes[reportCount] = switchIndexes[position];
+        keys[reportCount] = keys[position];
         offsets[reportCount + 1] = offsets[reportCount] + length;
         reportCount++;
       }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchState;
 
 /**
  * The report of the highest epoch for each switch, and the link states that follow from them.
@@ -37,6 +39,7 @@ final class TopologyTable implements LinkStateTable {
     private long sequence;
     private boolean excluded;
     private boolean overlapping;
+    private boolean unreachable;
     private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
     /** The last watermark that covered the switch, if the report is excluded. */
@@ -54,7 +57,7 @@ final class TopologyTable implements LinkStateTable {
     }
 
     boolean isUnreachable() {
-      return ports.length > 0 && ports[0] == PortFlags.UNREACHABLE;
+      return unreachable;
     }
 
     long getVouchedNanos() {
@@ -81,6 +84,9 @@ final class TopologyTable implements LinkStateTable {
    * #changeCount} publishes each change.
    */
   private volatile char[] ends = new char[0];
+
+  /** By switch index, in the format of {@link #ends}. */
+  private volatile char[] switchFlags = new char[0];
 
   private final boolean[] staleBySlot = new boolean[MAX_FEED_COUNT + 1];
 
@@ -159,6 +165,32 @@ final class TopologyTable implements LinkStateTable {
         : PortFlags.STALE;
   }
 
+  /** Any thread. */
+  SwitchState getSwitchState(int switchIndex) {
+    return switch (getFlags(switchFlags, switchIndex)) {
+      case PortFlags.STALE -> SwitchState.STALE;
+      case PortFlags.UNREACHABLE -> SwitchState.UNREACHABLE;
+      default -> SwitchState.REACHABLE;
+    };
+  }
+
+  /** Any thread. */
+  PortState getSourcePortState(int directedLink) {
+    return switch (PortFlags.getLinkState(getFlags(ends, directedLink))) {
+      case UP, DAMPED -> PortState.UP;
+      case DOWN -> PortState.DOWN;
+      case STALE, UNREACHABLE -> PortState.UNKNOWN;
+    };
+  }
+
+  void recordChange() {
+    changeCount.incrementAndGet();
+  }
+
+  private int getFlags(char[] elements, int index) {
+    return index < elements.length ? getEndFlags(elements[index]) : PortFlags.STALE;
+  }
+
   boolean isEndStale(int directedLink) {
     return getEndFlags(ends[directedLink]) == PortFlags.STALE;
   }
@@ -189,8 +221,7 @@ final class TopologyTable implements LinkStateTable {
   void setInventory(Inventory grown) {
     int previousCount = ends.length;
     inventory = grown;
-    char[] grownEnds = Arrays.copyOf(ends, grown.getDirectedLinkCount());
-    Arrays.fill(grownEnds, previousCount, grownEnds.length, (char) PortFlags.STALE);
+    char[] grownEnds = padWithStale(ends, grown.getDirectedLinkCount());
     ends = grownEnds;
     BitSet affectedSwitches = new BitSet();
     for (int link = previousCount; link < grownEnds.length; link++) {
@@ -204,6 +235,8 @@ final class TopologyTable implements LinkStateTable {
     int switchIndex = report.switchIndex;
     if (switchIndex >= entries.length) {
       entries = Arrays.copyOf(entries, Math.max(switchIndex + 1, 2 * entries.length));
+      char[] grownFlags = padWithStale(switchFlags, entries.length);
+      switchFlags = grownFlags;
     }
     Entry entry = entries[switchIndex];
     if (entry == null) {
@@ -224,6 +257,8 @@ final class TopologyTable implements LinkStateTable {
         entry.feed.equals(feed)
             && !entry.excluded
             && !report.excluded
+            && entry.unreachable == report.unreachable
+            && entry.sequence != 0
             && entry.sequence < report.sequence
             && entry.ports.length == report.portCount;
     entry.epoch = report.epoch;
@@ -235,6 +270,7 @@ final class TopologyTable implements LinkStateTable {
     }
     entry.feed = feed;
     entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
+    entry.unreachable = report.unreachable;
     entry.excluded = report.excluded;
     entry.excludedFresh = report.excluded && clock.isFresh(entry.excludedVouchedNanos);
     if (entry.excludedFresh) {
@@ -338,8 +374,16 @@ final class TopologyTable implements LinkStateTable {
         entry != null && entry.excluded && !reportedExcludedSwitches.contains(switchIndex);
     int slot = entry == null || entry.excludedFresh || isExpired ? 0 : entry.feed.slot;
     byte staleFlag = entry != null && entry.excluded && !entry.excludedFresh ? PortFlags.STALE : 0;
-    byte[] ports =
-        entry != null && (slot != 0 || entry.isFresh()) ? entry.ports : ByteArrays.EMPTY_ARRAY;
+    byte[] ports = ByteArrays.EMPTY_ARRAY;
+    int flags = PortFlags.STALE;
+    if (entry != null && (slot != 0 || entry.isFresh())) {
+      ports = entry.ports;
+      flags = slot << FLAG_BITS | staleFlag | (entry.unreachable ? PortFlags.UNREACHABLE : 0);
+    }
+    if (entry != null && switchFlags[switchIndex] != flags) {
+      switchFlags[switchIndex] = (char) flags;
+      changeCount.incrementAndGet();
+    }
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < links.length; position++) {
       if (position < ports.length) {
@@ -362,6 +406,12 @@ final class TopologyTable implements LinkStateTable {
       }
       changeCount.incrementAndGet();
     }
+  }
+
+  private static char[] padWithStale(char[] elements, int length) {
+    char[] padded = Arrays.copyOf(elements, length);
+    Arrays.fill(padded, elements.length, length, (char) PortFlags.STALE);
+    return padded;
   }
 
   /** Returns the links that a report describes; none if the inventory lacks the switch. */

@@ -26,11 +26,14 @@ import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PortState;
 import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.wire.HopBatch;
 import org.netquorum.southbound.wire.HopId;
 
@@ -334,14 +337,27 @@ final class FakeController
   }
 
   @Override
-  public void onPortsRead(int switchIndex, long epoch, int[] upPorts, long requestNanos) {
+  public void onPortsRead(int switchIndex, long epoch, List<SwitchPort> ports, long requestNanos) {
+    int[] upPorts =
+        ports.stream()
+            .filter(port -> port.state() == PortState.UP)
+            .mapToInt(SwitchPort::number)
+            .sorted()
+            .toArray();
     observations.add("ports " + switchIndex + " epoch " + epoch + " " + Arrays.toString(upPorts));
   }
 
   @Override
-  public void onPortChanged(int switchIndex, int port, boolean up) {
-    observations.add("port " + switchIndex + ":" + port + (up ? " up" : " down"));
+  public void onPortChanged(int switchIndex, SwitchPort port) {
+    boolean up = port.state() == PortState.UP;
+    observations.add("port " + switchIndex + ":" + port.number() + (up ? " up" : " down"));
   }
+
+  @Override
+  public void onConditionRaised(int switchIndex, SwitchCondition condition, String detail) {}
+
+  @Override
+  public void onConditionCleared(int switchIndex, SwitchCondition condition) {}
 
   @Override
   public void onVouched(int switchIndex, long requestNanos) {

@@ -255,11 +255,11 @@ class MonitoringTest {
 
   @Test
   void portWithoutTheLiveBitIsDownOnceTheSwitchUsesThatBit() {
-    monitored.sendPortStatus(new Port(1, true, true));
+    monitored.sendPortStatus(new Port(1, true, true, 0));
     assertEquals(
         Set.of("port 2:1 up", "port 2:2 down", "port 2:4 down", "port 2:5 down"),
         Set.copyOf(takeObservations(10)));
-    monitored.sendPortStatus(new Port(1, true, false));
+    monitored.sendPortStatus(new Port(1, true, false, 0));
     assertEquals(List.of("port 2:1 down"), takeObservations(10));
   }
 }

@@ -120,7 +120,7 @@ class LoadViewTest {
     cluster.silenceSwitch(1);
     network.getNode(3).extraDelayNanos = 150 * SimulatedNetwork.MILLISECOND;
     getObserver(1).onDemoted(1);
-    getObserver(3).onPortsRead(1, 2, new int[] {1, 2}, network.getNode(3).getNanos());
+    getObserver(3).onPortsRead(1, 2, SimulatedViews.UP_PORTS, network.getNode(3).getNanos());
     network.runMillis(20);
     ViewRequest.Builder request = createRequest().setSwitch("s1").setPort(1);
     var newOwnerRead = cluster.getView(3).readLoad(request.build());

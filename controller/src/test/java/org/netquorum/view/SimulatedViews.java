@@ -15,9 +15,11 @@ import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.PortState;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.view.SimulatedNetwork.Node;
 
 /**
@@ -27,6 +29,8 @@ import org.netquorum.view.SimulatedNetwork.Node;
 final class SimulatedViews {
   /** What switch {@code i} transmits on each port, in Mbit/s, is {@code i} times this. */
   static final int MBPS_PER_INDEX = 10;
+
+  static final List<SwitchPort> UP_PORTS = List.of(createPort(1, true), createPort(2, true));
 
   private static final long SWITCH_DELAY_NANOS = MILLISECOND;
 
@@ -82,6 +86,11 @@ final class SimulatedViews {
         new int[linkCount]);
   }
 
+  /** Like a copper port, the result has no speed while it is down. */
+  static SwitchPort createPort(int number, boolean up) {
+    return new SwitchPort(number, up ? PortState.UP : PortState.DOWN, up ? 1000 : 0);
+  }
+
   NetworkView getView(int controllerId) {
     return views[controllerId];
   }
@@ -118,12 +127,13 @@ final class SimulatedViews {
     silentSwitches.clear(switchIndex);
     long epoch = ++epochs[switchIndex];
     long requestNanos = network.getNode(controllerId).getNanos();
-    int[] upPorts =
+    List<SwitchPort> ports =
         IntStream.of(1, 2)
-            .filter(port -> isUp((switchIndex + switchCount + 1 - port) % switchCount))
-            .toArray();
+            .mapToObj(port ->
+                createPort(port, isUp((switchIndex + switchCount + 1 - port) % switchCount)))
+            .toList();
     deliverToOwner(
-        switchIndex, observer -> observer.onPortsRead(switchIndex, epoch, upPorts, requestNanos));
+        switchIndex, observer -> observer.onPortsRead(switchIndex, epoch, ports, requestNanos));
   }
 
   /** The switch stops talking to its owner, which does not notice. */
@@ -145,8 +155,8 @@ final class SimulatedViews {
     toggleNanos[link].add(network.getTrueNanos());
     boolean up = isUp(link);
     int target = (link + 1) % switchCount;
-    deliverFromSwitch(link, observer -> observer.onPortChanged(link, 1, up));
-    deliverFromSwitch(target, observer -> observer.onPortChanged(target, 2, up));
+    deliverFromSwitch(link, observer -> observer.onPortChanged(link, createPort(1, up)));
+    deliverFromSwitch(target, observer -> observer.onPortChanged(target, createPort(2, up)));
   }
 
   static int getLink(LinkStatus status) {

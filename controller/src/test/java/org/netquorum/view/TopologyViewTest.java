@@ -204,7 +204,7 @@ class TopologyViewTest {
     cluster.getView(1).getObserver().onDemoted(2);
     SwitchObserver newOwner = cluster.getView(4).getObserver();
     for (int index : new int[] {1, 2}) {
-      newOwner.onPortsRead(index, 2, new int[] {1, 2}, network.getNode(4).getNanos());
+      newOwner.onPortsRead(index, 2, SimulatedViews.UP_PORTS, network.getNode(4).getNanos());
     }
     cluster.toggleLink(1);
     network.runMillis(5);
@@ -238,7 +238,10 @@ class TopologyViewTest {
         cluster.getView(4).readTopology(request.setSessionToken(first.getSessionToken()).build());
     network.runMillis(5);
     for (int index : new int[] {1, 2}) {
-      cluster.getView(4).getObserver().onPortsRead(index, 2, new int[] {1, 2}, portsReadNanos);
+      cluster
+          .getView(4)
+          .getObserver()
+          .onPortsRead(index, 2, SimulatedViews.UP_PORTS, portsReadNanos);
     }
     network.runMillis(5);
     assertEquals(LinkState.UP, cluster.getState(4, 1));

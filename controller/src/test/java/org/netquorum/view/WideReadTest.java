@@ -85,7 +85,10 @@ class WideReadTest {
     var second = cluster.getView(4).readTopology(request);
     network.runMillis(5);
     for (int index : new int[] {1, 2}) {
-      cluster.getView(4).getObserver().onPortsRead(index, 2, new int[] {1, 2}, portsReadNanos);
+      cluster
+          .getView(4)
+          .getObserver()
+          .onPortsRead(index, 2, SimulatedViews.UP_PORTS, portsReadNanos);
     }
     network.runMillis(5);
     assertEquals(LinkState.UP, cluster.getState(4, 1));

@@ -126,7 +126,8 @@ final class MessageDecoder {
     int state = port.getInt(36);
     boolean up =
         (port.getInt(32) & PORT_CONFIG_UNUSABLE) == 0 && (state & PORT_STATE_UNUSABLE) == 0;
-    return new Port(port.getInt(0), up, (state & PORT_STATE_LIVE) != 0);
+    int speedMbps = (int) (port.getUnsignedInt(56) / 1000);
+    return new Port(port.getInt(0), up, (state & PORT_STATE_LIVE) != 0, speedMbps);
   }
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {

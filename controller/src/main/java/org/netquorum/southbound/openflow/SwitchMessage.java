@@ -64,10 +64,11 @@ public sealed interface SwitchMessage {
    *
    * @param up whether it has a carrier, and is neither disabled nor blocked
    * @param live OFPPS_LIVE, which a switch without liveness monitoring never sets
+   * @param speedMbps the current bit rate, or 0 if the switch states none
    */
-  record Port(int number, boolean up, boolean live) {
+  record Port(int number, boolean up, boolean live, int speedMbps) {
     public Port(int number, boolean up) {
-      this(number, up, false);
+      this(number, up, false, 0);
     }
 
     /** Returns whether the number is above OFPP_MAX, as that of the LOCAL port is. */

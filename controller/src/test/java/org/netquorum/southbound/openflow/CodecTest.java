@@ -282,7 +282,7 @@ class CodecTest {
   void portsAndCountersAreDecoded() {
     List<OFPortDesc> ports =
         List.of(
-            describePort(1).setState(Set.of(OFPortState.LIVE)).build(),
+            describePort(1).setState(Set.of(OFPortState.LIVE)).setCurrSpeed(40_000_000).build(),
             describePort(2).setState(Set.of(OFPortState.LINK_DOWN)).build(),
             describePort(3).setConfig(Set.of(OFPortConfig.PORT_DOWN)).build(),
             describePort(4).setState(Set.of(OFPortState.BLOCKED)).build(),
@@ -292,7 +292,7 @@ class CodecTest {
     assertEquals(
         new SwitchMessage.Ports(
             List.of(
-                new Port(1, true, true),
+                new Port(1, true, true, 40_000),
                 new Port(2, false),
                 new Port(3, false),
                 new Port(4, false),

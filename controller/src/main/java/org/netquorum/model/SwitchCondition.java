@@ -1,0 +1,20 @@
+package org.netquorum.model;
+
+/** An abnormal condition of a switch that its owner reports, the most severe first. */
+public enum SwitchCondition {
+  /** More than one switch connects with this dpid. */
+  DUPLICATE_DPID,
+  /** A rule of another writer can match reserved packets. */
+  FOREIGN_RULE,
+  /** The switch refused to make its owner the master. */
+  REFUSED_MASTER,
+  UNANSWERED_BARRIER,
+  REFUSED_RULE,
+  REFUSED_METER,
+  /** The switch refused a request other than a role, rule or meter change. */
+  REFUSED_REQUEST,
+  /** The switch lacks ports that the inventory lists. */
+  MISSING_PORTS,
+  /** The switch has ports that no link and no reservation uses. */
+  UNKNOWN_PORTS
+}

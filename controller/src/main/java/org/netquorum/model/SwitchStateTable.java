@@ -1,0 +1,33 @@
+package org.netquorum.model;
+
+import java.util.Map;
+
+/**
+ * What the owners report about each switch of the cluster, in the local view. Callable from any
+ * thread and with any switch index; no method locks or allocates.
+ */
+public interface SwitchStateTable {
+  SwitchState getSwitchState(int switchIndex);
+
+  /** Returns the state that this switch reports, regardless of the other end of a link. */
+  PortState getPortState(int switchIndex, int port);
+
+  /** Returns the last reported speed, or 0 if there is none. */
+  int getPortSpeedMbps(int switchIndex, int port);
+
+  /**
+   * Returns the last reported conditions with their detail texts, the most severe first. A stale
+   * switch keeps its conditions.
+   */
+  Map<SwitchCondition, String> getConditions(int switchIndex);
+
+  default boolean hasCondition(int switchIndex, SwitchCondition condition) {
+    return getConditions(switchIndex).containsKey(condition);
+  }
+
+  /** Returns a counter that increases after any value of this table changes. */
+  long getChangeCount();
+
+  /** Returns a counter that increases after the conditions of any switch change. */
+  long getConditionChangeCount();
+}
