@@ -16,7 +16,9 @@ def apply_operation(state, event):
     """Returns the state after `event`, or ILLEGAL if its reply is impossible in `state`."""
     op, outcome = event["op"], event["outcome"]
     if outcome == "NOT_FOUND":
-        return state if state is None and op != "reserve" else ILLEGAL
+        # A reserve gets it if its request_id is cancelled, or created a reservation that is released.
+        is_possible = op != "reserve" or event["request"].get("request_id")
+        return state if state is None and is_possible else ILLEGAL
     if outcome == "ALREADY_EXISTS":
         return ILLEGAL if state in (None, get_value(event["request"])) else state
     if outcome in ("NO_PATH", "NO_CAPACITY"):

@@ -120,7 +120,8 @@ class Probes:
                 "reserve", "repeated", self.create_request(101))["outcome"], "ALREADY_EXISTS")
             self.expect_equal("a repeated release", [
                 self.call_reservation("release", "repeated")["outcome"] for _ in range(2)], ["OK", "NOT_FOUND"])
-        self.call_reservation("reserve", "repeated", request)
+        self.expect_equal("a repeated request_id reports the release",
+                          self.call_reservation("reserve", "repeated", request)["outcome"], "NOT_FOUND")
         self.expect_equal("a repeated request_id takes no second effect", self.list_reservations(), [])
 
     def delay_first_attempts(self):

@@ -51,7 +51,7 @@ public final class NetquorumException extends RuntimeException {
           case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
           case NOT_FOUND -> Status.NOT_FOUND;
           case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
-          case NO_PATH, NO_CAPACITY -> Status.FAILED_PRECONDITION;
+          case NO_PATH, NO_CAPACITY, REVISION_MISMATCH -> Status.FAILED_PRECONDITION;
           case NO_QUORUM, STALE_VIEW -> Status.UNAVAILABLE;
           case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
           case UNAUTHENTICATED -> Status.UNAUTHENTICATED;

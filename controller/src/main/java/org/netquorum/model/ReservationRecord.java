@@ -53,6 +53,11 @@ public record ReservationRecord(
     return paths.size() < MAX_PATHS;
   }
 
+  /** Returns whether a resize to {@code newBandwidthMbps} succeeds even if no path fits. */
+  public boolean canResizeWithoutPath(long newBandwidthMbps) {
+    return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
+  }
+
   public boolean isSettled() {
     return retiredRevision == revision;
   }

@@ -8,12 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.LinkBookings;
-import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
@@ -25,6 +23,9 @@ final class AttemptPlanner {
   static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
   private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
   private static final long PATH_LIMIT_RETRY_NANOS = 100_000_000L;
+
+  /** The {@code version} of the requests that this controller proposes. */
+  private static final int REQUEST_VERSION = 1;
 
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
   private static final int CONTENDED_CAPACITY_DIVISOR = 50;
@@ -60,12 +61,6 @@ final class AttemptPlanner {
   /** Passes {@code write} to {@code proposer} or, after a delay, to {@code retry}, or fails it. */
   void planAttempt(PendingWrite write) {
     WriteRequest request = write.request;
-    // Version 0.1.0 would apply an expired retry, and so diverge during a rolling upgrade.
-    if (request.retryAgeMillis() > 0
-        && state.isRetryExpired(write.historyKey, write.indexBeforeRequest)) {
-      write.reply.completeExceptionally(write.createRefusal(Outcome.EXPIRED, state));
-      return;
-    }
     ReservationRecord record = state.findRecord(request.id());
     try {
       write.demand =
@@ -77,19 +72,30 @@ final class AttemptPlanner {
         request.endpoints().checkEgressPort(state.getInventory());
       }
     } catch (NetquorumException invalidEndpoints) {
-      // An earlier attempt may have taken effect before the inventory changed.
-      write.decided = state.wasApplied(write.historyKey);
-      log.runWhenVisible(state.getInventory().getRevision(), () -> write.fail(invalidEndpoints));
+      if (state.wasApplied(write.historyKey)) {
+        // An earlier attempt took effect, and its reservation ended before the inventory changed.
+        write.decided = true;
+        log.runWhenVisible(
+            log.getAppliedIndex(),
+            () -> write.reply.completeExceptionally(write.createReleasedError()));
+      } else {
+        log.runWhenVisible(state.getInventory().getRevision(), () -> write.fail(invalidEndpoints));
+      }
       return;
     }
     Demand demand = write.demand;
     Request.Builder attempt =
         Request.newBuilder()
+            .setVersion(REQUEST_VERSION)
             .setKind(request.kind())
             .setId(request.id())
             .setRequestId(write.historyKey)
             .setAttempt(++write.attempt)
             .setCheckedIndex(write.checkedIndex)
+            .setFirstAttemptIndex(write.firstAttemptIndex)
+            .setExpectedRevision(request.expectedRevision())
+            .setCallerRequestId(request.kind() == Request.Kind.RESERVE ? request.requestId() : 0)
+            .setCancelRequestId(request.cancelRequestId())
             .setBandwidthMbps(request.bandwidthMbps());
     if (request.retryAgeMillis() > 0) {
       attempt.setIndexBeforeRequest(write.indexBeforeRequest);
@@ -116,10 +122,7 @@ final class AttemptPlanner {
               request.bandwidthMbps(),
               record == null ? List.of() : record.paths(),
               link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR);
-      scheduler.execute(() -> {
-        boolean hasPath = record != null && record.getCurrentPath() != null;
-        proposePlan(write, attempt, plan, hasPath);
-      });
+      scheduler.execute(() -> proposePlan(write, attempt, plan, record));
     });
   }
 
@@ -127,30 +130,32 @@ final class AttemptPlanner {
     if (record == null || request.kind() != Request.Kind.RESIZE) {
       return record == null && request.kind() == Request.Kind.RESERVE;
     }
-    PathVersion current = record.getCurrentPath();
-    return current == null
-        || !state
-            .getBookings()
-            .hasCapacity(current.links(), request.bandwidthMbps(), record.paths());
+    long bandwidthMbps = request.bandwidthMbps();
+    boolean isOutdated =
+        request.expectedRevision() != 0 && request.expectedRevision() < record.revision();
+    return !isOutdated
+        && !state.getBookings().fitsCurrentPath(record, bandwidthMbps)
+        && (record.canAddPath() || !record.canResizeWithoutPath(bandwidthMbps));
   }
 
-  /**
-   * {@code hasPath} is true for a resize of a reservation that has a path within its delay bound.
-   */
+  /** {@code record} is the one for which {@code plan} was searched, or null in a reserve. */
   private void proposePlan(
-      PendingWrite write, Request.Builder attempt, PathPlanner.Plan plan, boolean hasPath) {
+      PendingWrite write,
+      Request.Builder attempt,
+      PathPlanner.Plan plan,
+      @Nullable ReservationRecord record) {
     switch (plan.result()) {
       case PathResult.Found _ -> attempt.addAllCandidates(plan.candidates());
-      case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(!hasPath));
+      case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(true));
       case PathResult.NoCapacity(int[] fullLinks) -> {
-        // The links prove a refusal that was computed on older state. After a barrier none are
-        // needed.
-        if (write.passedBarrier) {
+        if (isRefusalProved(write, plan, record, fullLinks)) {
           attempt.setRefusal(Refusal.getDefaultInstance());
         } else if (fullLinks.length <= PathPlanner.MAX_REFUSAL_LINKS) {
           attempt.setRefusal(PathPlanner.createRefusal(fullLinks));
         }
       }
+      case PathResult.StaleView _
+          when record != null && record.canResizeWithoutPath(write.request.bandwidthMbps()) -> {}
       case PathResult.StaleView _ -> {
         long ageNanos = scheduler.getNanos() - write.arrivalNanos;
         if (ageNanos < STALE_VIEW_TIMEOUT_NANOS) {
@@ -171,5 +176,30 @@ final class AttemptPlanner {
       }
     }
     proposer.accept(write, attempt.setInventoryRevision(plan.inventoryRevision()).build());
+  }
+
+  /**
+   * Returns whether the local state justifies {@code NO_CAPACITY}, so that the state machine need
+   * not check it. That state must be as new as the request, and all {@code fullLinks} must be full
+   * in it, since the search read each of them at another time.
+   */
+  private boolean isRefusalProved(
+      PendingWrite write,
+      PathPlanner.Plan plan,
+      @Nullable ReservationRecord record,
+      int[] fullLinks) {
+    boolean hasSameRecord =
+        record == null
+            ? state.findRecord(write.request.id()) == null
+            : state.findSameRevision(record) != null;
+    return write.firstAttemptIndex > 0
+        && hasSameRecord
+        && plan.inventoryRevision() == state.getInventory().getRevision()
+        && state
+            .getBookings()
+            .areAllFull(
+                fullLinks,
+                write.request.bandwidthMbps(),
+                record == null ? List.of() : record.paths());
   }
 }

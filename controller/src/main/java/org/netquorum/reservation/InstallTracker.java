@@ -51,8 +51,8 @@ final class InstallTracker implements ReservationTable.Listener {
   }
 
   /**
-   * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed, down
-   * or past the deadline.
+   * Calls {@code callback} with {@code record}, or a rerouted successor, once it is installed,
+   * down, replaced by another write or past the deadline.
    */
   void awaitInstall(
       ReservationRecord record, long dependencyIndex, long deadlineNanos, Callback callback) {
@@ -75,15 +75,23 @@ final class InstallTracker implements ReservationTable.Listener {
   /** Returns whether the change completed the waiter. */
   private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after) {
     waiter.dependencyIndex = Math.max(waiter.dependencyIndex, state.getLastIndex());
+    if (waiter.record.phase() == Phase.RELEASED) {
+      // The retirement of a release removes the record.
+      return after == null && completeWaiter(waiter, true);
+    }
     if (after == null || after.phase() == Phase.RELEASED) {
-      return (after == null || waiter.record.phase() != Phase.RELEASED)
-          && completeWaiter(waiter, false);
+      return completeWaiter(waiter, false);
     }
     if (after.bandwidthMbps() == waiter.record.bandwidthMbps()) {
       waiter.record = after;
     }
-    boolean installed = after.retiredRevision() >= waiter.record.revision();
-    return (installed || after.phase() == Phase.DOWN) && completeWaiter(waiter, installed);
+    if (after.phase() == Phase.DOWN) {
+      return completeWaiter(waiter, false);
+    }
+    // A retirement keeps the confirmed path as the first. If a later resize created that path, the
+    // ingress may never have used the waiter's.
+    return after.retiredRevision() >= waiter.record.revision()
+        && completeWaiter(waiter, after.paths().getFirst().revision() <= waiter.record.revision());
   }
 
   @Override
@@ -123,7 +131,8 @@ final class InstallTracker implements ReservationTable.Listener {
   /** Returns true, for use in the predicates of {@link #removeWaiters}. */
   private boolean completeWaiter(Waiter waiter, boolean installed) {
     ReservationView view = new ReservationView(waiter.record, state.getInventory(), installed);
-    waiter.callback.onComplete(view, waiter.dependencyIndex);
+    waiter.callback.onComplete(
+        view, Math.max(waiter.dependencyIndex, view.inventory().getRevision()));
     return true;
   }
 }

@@ -177,10 +177,7 @@ public final class InventoryLoader implements CommandListener {
     load.awaitedChunk = chunk;
     // A change of delay alters the replies for all reservations on the link.
     long[] keys = chunk.getLast() ? new long[] {ReplicatedLog.ALL_KEYS} : new long[0];
-    Command.Builder command =
-        load.isRemoval
-            ? Command.newBuilder().setRemovalChunk(chunk)
-            : Command.newBuilder().setInventoryChunk(chunk);
+    Command.Builder command = Command.newBuilder().setInventoryChunk(chunk);
     if (log.propose(keys, command) == ReplicatedLog.Admission.ACCEPTED && chunk.getLast()) {
       load.unresolvedCount++;
     }

@@ -111,7 +111,7 @@ final class PathPlanner {
         findLinks(
             bookings,
             record.demand(),
-            link -> bookings.hasCapacity(link, record.bandwidthMbps(), record.paths()),
+            link -> bookings.canAddPath(link, record.bandwidthMbps(), record.paths()),
             states);
     return new RestorationSearch(
         result.links() == null
@@ -131,7 +131,7 @@ final class PathPlanner {
     return pathFinders
         .apply(bookings.getInventory())
         .findPath(
-            createQuery(demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths)),
+            createQuery(demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths)),
             linkStates);
   }
 
@@ -143,7 +143,7 @@ final class PathPlanner {
       List<PathVersion> heldPaths,
       IntFunction<LinkState> states) {
     IntPredicate isUncontended =
-        link -> bookings.hasCapacity(link, requiredMbps.applyAsLong(link), heldPaths);
+        link -> bookings.canAddPath(link, requiredMbps.applyAsLong(link), heldPaths);
     int[] alternative =
         Arrays.stream(bestLinks).allMatch(isUncontended)
             ? null

@@ -8,6 +8,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
@@ -32,13 +33,16 @@ final class PendingWrite {
   long proposalNanos;
 
   /**
-   * Proposals that the log accepted and the state machine has not applied; each may yet take
-   * effect.
+   * The copies of the current attempt that the log accepted, or 0 once the state machine has
+   * rejected one, since it then rejects all.
    */
   int unresolvedCount;
 
-  /** A refusal of this write was applied, so the local state is at least as new as the request. */
-  boolean passedBarrier;
+  /**
+   * The index of the first attempt that the state machine rejected, or 0. After that attempt, the
+   * local state is at least as new as the request.
+   */
+  long firstAttemptIndex;
 
   /** The request may be much older than {@code arrivalNanos}. */
   boolean mayBeDelayed;
@@ -129,6 +133,21 @@ final class PendingWrite {
       case LABELS_EXHAUSTED ->
           new NetquorumException(
               Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
+      case REVISION_MISMATCH -> {
+        ReservationRecord record = state.findRecord(request.id());
+        yield new NetquorumException(
+            Reason.REVISION_MISMATCH,
+            "expected_revision %d was not the revision of %s%s"
+                .formatted(
+                    request.expectedRevision(),
+                    id,
+                    record == null ? "" : ", which is now " + record.revision()));
+      }
+      case CANCELLED ->
+          new NetquorumException(
+              Reason.NOT_FOUND,
+              "a release of %s has cancelled request_id %s"
+                  .formatted(id, Long.toUnsignedString(request.requestId())));
       case EXPIRED ->
           new NetquorumException(
               Reason.OUTCOME_UNKNOWN,
@@ -140,6 +159,14 @@ final class PendingWrite {
       case APPLIED, CONFLICT, SUPERSEDED ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };
+  }
+
+  /** Returns the error for a retry of an applied write whose reservation no longer exists. */
+  NetquorumException createReleasedError() {
+    return new NetquorumException(
+        Reason.NOT_FOUND,
+        "an earlier attempt with request_id %s took effect, and id \"%s\" has since been released"
+            .formatted(Long.toUnsignedString(request.requestId()), request.id()));
   }
 
   /** The refusal may be that of an earlier attempt, so the holder may have been released since. */

@@ -100,7 +100,7 @@ public final class ReservationManager {
   }
 
   /**
-   * Completes {@code reply} within 5 seconds; its value is present unless the write is a release.
+   * Completes {@code reply} within 5 seconds; its value is empty only for a retired release.
    * Callable from any thread. Throws {@code OVERLOADED} there, so that an excess write costs the
    * log thread nothing.
    */

@@ -37,7 +37,7 @@ public final class ReservationReader {
           ReservationRecord record = state.findRecord(id);
           if (record == null) {
             log.runWhenVisible(
-                state.getTombstoneIndex(id),
+                state.getLastWriteIndex(id),
                 () ->
                     reply.completeExceptionally(
                         new NetquorumException(

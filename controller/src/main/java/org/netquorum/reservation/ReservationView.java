@@ -8,4 +8,9 @@ import org.netquorum.model.ReservationRecord;
  *
  * @param installed whether the ingress switch is known to reflect the record's revision
  */
-public record ReservationView(ReservationRecord record, Inventory inventory, boolean installed) {}
+public record ReservationView(ReservationRecord record, Inventory inventory, boolean installed) {
+  /** Returns whether the ingress of a released record is known to forward none of its traffic. */
+  public boolean isTrafficStopped() {
+    return installed || record.paths().isEmpty();
+  }
+}

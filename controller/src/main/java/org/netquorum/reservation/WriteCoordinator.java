@@ -5,11 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.CommandListener;
@@ -23,16 +21,16 @@ import org.netquorum.reservation.wire.Request;
  * Takes an admitted write to its outcome: proposes each attempt, resends a lost one, and starts
  * another after a conflict.
  *
- * <p>Refusals go through the log too. That makes them as new as the request, and leaves the
- * tombstone that stops a delayed attempt of the same call.
+ * <p>Refusals go through the log too. That makes them as new as the request, and raises the fence
+ * that stops a delayed attempt of the same call.
  */
 final class WriteCoordinator implements CommandListener {
   private static final long TIMEOUT_NANOS = 4_800_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
 
   /**
-   * A tombstone that a request meets this soon after its arrival precedes it or is concurrent with
-   * it.
+   * For this long after its arrival, a request that is not cancelled is assumed to have a waiting
+   * caller, so that every applied write precedes it or is concurrent with it.
    */
   private static final long RECHECK_NANOS = 1_000_000_000L;
 
@@ -137,6 +135,9 @@ final class WriteCoordinator implements CommandListener {
 
   private void startAttempt(PendingWrite write) {
     if (isActive(write) && requireLeader(write, () -> startAttempt(write))) {
+      if (write.attempt > 0 && !mayBeAbandoned(write)) {
+        write.checkedIndex = log.getAppliedIndex();
+      }
       attempts.planAttempt(write);
     }
   }
@@ -163,8 +164,7 @@ final class WriteCoordinator implements CommandListener {
   }
 
   @Override
-  public void onRequestApplied(
-      long index, Request attempt, Outcome outcome, @Nullable ReservationRecord before) {
+  public void onRequestApplied(long index, Request attempt, Outcome outcome) {
     PendingWrite write = writes.get(attempt.getRequestId());
     if (write == null || write.decided || write.reply.isDone()) {
       return;
@@ -176,33 +176,37 @@ final class WriteCoordinator implements CommandListener {
       write.decided = true;
       write.proposal = null;
       counters.recordDecidedWrite(write.attempt);
-      replier.sendReply(write, index, outcome, before);
+      replier.sendReply(write, index, outcome);
       return;
     }
     if (!write.isAwaited(attempt)) {
       return;
     }
-    write.unresolvedCount--;
+    write.unresolvedCount = 0;
     write.proposal = null;
     if (outcome == Outcome.EXPIRED) {
       write.reply.completeExceptionally(write.createRefusal(outcome, state));
       return;
     }
     counters.increment(getRetryCause(attempt, outcome));
-    write.passedBarrier |= attempt.getCandidatesCount() == 0;
-    if (outcome == Outcome.SUPERSEDED) {
-      if (write.mayBeDelayed || getAgeNanos(write) > RECHECK_NANOS) {
-        write.fail(
-            new NetquorumException(
-                Reason.OVERLOADED,
-                "the request was delayed past a later release or refusal of id \""
-                    + attempt.getId()
-                    + "\", and was discarded"));
-        return;
-      }
-      write.checkedIndex = index;
+    if (write.firstAttemptIndex == 0) {
+      write.firstAttemptIndex = index;
+    }
+    if (outcome == Outcome.SUPERSEDED && mayBeAbandoned(write)) {
+      write.fail(
+          new NetquorumException(
+              Reason.OVERLOADED,
+              "the request may have been delayed past a later write to id \""
+                  + attempt.getId()
+                  + "\", and was discarded; repeat it if it still applies"));
+      return;
     }
     scheduler.execute(() -> startAttempt(write));
+  }
+
+  /** Returns whether the caller may have stopped waiting without a cancellation that was read. */
+  private boolean mayBeAbandoned(PendingWrite write) {
+    return write.mayBeDelayed || pauses.mayHaveBacklog() || getAgeNanos(write) > RECHECK_NANOS;
   }
 
   private static Counter getRetryCause(Request attempt, Outcome outcome) {

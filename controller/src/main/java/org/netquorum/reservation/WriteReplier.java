@@ -3,8 +3,6 @@ package org.netquorum.reservation;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
@@ -32,28 +30,23 @@ final class WriteReplier {
     this.beforeReply = beforeReply;
   }
 
-  /** Call it while entry {@code index} is applied; {@code before} is the id's record before it. */
-  void sendReply(
-      PendingWrite write, long index, Outcome outcome, @Nullable ReservationRecord before) {
+  /** Call it while entry {@code index} is applied. */
+  void sendReply(PendingWrite write, long index, Outcome outcome) {
     WriteRequest request = write.request;
     Inventory inventory = state.getInventory();
     boolean isRelease = request.kind() == Request.Kind.RELEASE;
+    // In a retry, the outcome is that of an earlier entry.
+    long outcomeIndex = state.getOutcomeIndex(write.historyKey);
     ReservationRecord record =
-        isRelease && before != null
-            ? state.getRecord(before.slot())
-            : state.findRecord(request.id());
+        isRelease ? state.findReleasedRecord(outcomeIndex) : state.findRecord(request.id());
     if (outcome != Outcome.APPLIED) {
       NetquorumException refusal = write.createRefusal(outcome, state);
       log.runWhenVisible(index, () -> finishWrite(write).completeExceptionally(refusal));
-    } else if (isRelease
-        && (record == null || record.phase() != ReservationRecord.Phase.RELEASED)) {
+    } else if (isRelease && record == null) {
       log.runWhenVisible(index, () -> finishWrite(write).complete(Optional.empty()));
-    } else if (record == null
-        || (!isRelease && record.createdIndex() > state.getOutcomeIndex(write.historyKey))) {
-      write.fail(
-          new NetquorumException(
-              Reason.NOT_FOUND,
-              "an earlier attempt took effect, and the reservation has since been released"));
+    } else if (record == null || record.createdIndex() > outcomeIndex) {
+      log.runWhenVisible(
+          index, () -> finishWrite(write).completeExceptionally(write.createReleasedError()));
     } else if (request.waitsForInstall()) {
       installs.awaitInstall(
           record,

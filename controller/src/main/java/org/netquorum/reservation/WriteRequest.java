@@ -17,6 +17,8 @@ import org.netquorum.reservation.wire.Request;
  * @param retryAgeMillis the time since the first attempt, or 0 unless an attempt may have had
  *     effect
  * @param endpoints null unless {@code kind} is {@code RESERVE}
+ * @param expectedRevision the revision that the reservation must have, or 0 for any
+ * @param cancelRequestId the {@code requestId} of the reserve that a release cancels, or 0
  * @param isCancelled whether the caller has stopped waiting
  */
 public record WriteRequest(
@@ -26,6 +28,8 @@ public record WriteRequest(
     long retryAgeMillis,
     long bandwidthMbps,
     @Nullable Endpoints endpoints,
+    long expectedRevision,
+    long cancelRequestId,
     boolean waitsForInstall,
     BooleanSupplier isCancelled) {
   /**
@@ -37,7 +41,9 @@ public record WriteRequest(
         ReservationKeys.hashValues(
             requestId, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
     if (endpoints == null) {
-      return key;
+      return expectedRevision == 0 && cancelRequestId == 0
+          ? key
+          : ReservationKeys.hashValues(key, expectedRevision, cancelRequestId);
     }
     key =
         ReservationKeys.hashValues(

@@ -164,7 +164,7 @@ class ConflictRepairTest {
           "s" + source,
           "s" + (source + 1 + random.nextInt(7)) % 8,
           1 + random.nextInt(300));
-      // Writes of one id do not overlap: the projection ignores the tombstone of a refused resize.
+      // Writes of one id do not overlap: the projection ignores the fence index of an id.
       cluster.resize("r" + (step - 30), 1 + random.nextInt(400));
       cluster.resize("r" + (step - 55), 1 + random.nextInt(400));
       cluster.release("r" + (step - 80));

@@ -73,7 +73,7 @@ class RemovalScenariosTest {
     cluster.confirmsIngress = false;
     long revision = cluster.await(removeSwitch("c", true)).getRevision();
     assertNull(cluster.getState().findRecord("to"));
-    assertEquals(revision, cluster.getState().getTombstoneIndex("from"));
+    assertEquals(revision, cluster.getState().getLastWriteIndex("from"));
     // The ingress of "to" is still in the inventory, and has not confirmed.
     assertEquals(List.of(0L, 200L, 0L), listBookings());
     cluster.confirmsIngress = true;

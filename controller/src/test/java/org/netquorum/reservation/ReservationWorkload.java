@@ -204,6 +204,8 @@ final class ReservationWorkload implements Workload {
               0,
               write.bandwidthMbps(),
               write.kind() == Request.Kind.RESERVE ? endpoints : null,
+              0,
+              0,
               random.nextBoolean(),
               () -> false),
           false);
@@ -231,6 +233,9 @@ final class ReservationWorkload implements Workload {
               !TRANSIENT_REASONS.contains(reason) && reason != Reason.INVALID_ARGUMENT;
           if (reason == Reason.OUTCOME_UNKNOWN || (!isLogged && (isRetry || retriesEarly))) {
             unknownRequests.add(request);
+          } else if (reply.exceptionNow().getMessage().contains("has since been released")) {
+            replies.recordAcknowledgement(write);
+            replies.recordAcknowledgement(new Write(Request.Kind.RELEASE, request.id(), 0));
           } else {
             replies.recordRefusal(write);
           }

@@ -77,7 +77,7 @@ class RetryScenariosTest {
     cluster.await(cluster.resize("r", 300));
     evictRequestHistory();
     cluster.advanceMillis(5000);
-    long lastIndex = cluster.getState().getLastIndex();
+    long revision = cluster.getState().findRecord("r").revision();
 
     NetquorumException error =
         cluster.assertRefused(
@@ -88,7 +88,7 @@ class RetryScenariosTest {
     cluster.pauseMillis(20_000);
     cluster.assertRefused(
         Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESIZE, "r", 11, 5200, 200, null));
-    assertEquals(lastIndex, cluster.getState().getLastIndex());
+    assertEquals(revision, cluster.getState().findRecord("r").revision());
     assertEquals(300, cluster.getState().findRecord("r").bandwidthMbps());
   }
 
@@ -117,7 +117,7 @@ class RetryScenariosTest {
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.await(cluster.removeSwitch("b"));
     cluster.assertRefused(
-        Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+        Reason.NOT_FOUND, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.assertRefused(
         Reason.INVALID_ARGUMENT, cluster.submit(2, Request.Kind.RESERVE, "r", 12, 100, A_TO_B));
   }
@@ -129,7 +129,7 @@ class RetryScenariosTest {
     cluster.await(cluster.reserve(2, "r", "c", "a", 5));
 
     cluster.assertRefused(
-        Reason.OUTCOME_UNKNOWN, cluster.submit(3, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+        Reason.NOT_FOUND, cluster.submit(3, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
   }
 
   @Test

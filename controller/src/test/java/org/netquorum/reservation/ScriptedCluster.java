@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
@@ -25,6 +28,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
 
@@ -43,7 +47,7 @@ final class ScriptedCluster {
 
   long visibleLimit = Long.MAX_VALUE;
   final ManualScheduler scheduler = new ManualScheduler();
-  private final ScriptedLinks linkStates = new ScriptedLinks();
+  final ScriptedLinks linkStates = new ScriptedLinks();
   private long sequence;
   private long lastIndex;
   private int uncommittedCount;
@@ -228,9 +232,20 @@ final class ScriptedCluster {
     replicas.forEach(replica -> replica.state.apply(lastIndex, command));
   }
 
+  /** Commits {@code request} without an origin; by default it has the version of release 0.1.0. */
+  void commit(Request.Builder request) {
+    request
+        .setRequestId(- ++sequence)
+        .setInventoryRevision(getState().getInventory().getRevision());
+    commit(Command.newBuilder().setRequest(request).build().toByteString());
+  }
+
   private void confirmIngresses() {
+    if (!confirmsIngress) {
+      return;
+    }
     for (ReservationRecord record : getState().copyRecords().toList()) {
-      if (confirmsIngress && !record.isSettled()) {
+      if (!record.isSettled()) {
         replicas
             .getLast()
             .manager
@@ -268,23 +283,62 @@ final class ScriptedCluster {
       long retryAgeMillis,
       long bandwidthMbps,
       WriteRequest.Endpoints endpoints) {
+    long nonzeroId = requestId == 0 ? ++sequence + 1000 : requestId;
+    return submit(
+        controllerId,
+        isCancelled ->
+            new WriteRequest(
+                kind,
+                id,
+                nonzeroId,
+                retryAgeMillis,
+                bandwidthMbps,
+                endpoints,
+                0,
+                0,
+                true,
+                isCancelled));
+  }
+
+  /** Submits a resize, or a release if {@code bandwidthMbps} is 0. */
+  CompletableFuture<Optional<ReservationView>> submitConditional(
+      String id, long bandwidthMbps, long expectedRevision, long cancelRequestId) {
+    Request.Kind kind = bandwidthMbps == 0 ? Request.Kind.RELEASE : Request.Kind.RESIZE;
+    long requestId = ++sequence + 1000;
+    return submit(
+        2,
+        isCancelled ->
+            new WriteRequest(
+                kind,
+                id,
+                requestId,
+                0,
+                bandwidthMbps,
+                null,
+                expectedRevision,
+                cancelRequestId,
+                true,
+                isCancelled));
+  }
+
+  private CompletableFuture<Optional<ReservationView>> submit(
+      int controllerId, Function<BooleanSupplier, WriteRequest> createRequest) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
     runsNextTaskInline = true;
     replicas
         .get(controllerId - 1)
         .manager
-        .submitWrite(
-            new WriteRequest(
-                kind,
-                id,
-                requestId == 0 ? ++sequence + 1000 : requestId,
-                retryAgeMillis,
-                bandwidthMbps,
-                endpoints,
-                true,
-                reply::isCancelled),
-            reply);
+        .submitWrite(createRequest.apply(reply::isCancelled), reply);
     return reply;
+  }
+
+  /** Replaces the state of each replica with a snapshot of it. */
+  void reloadSnapshots() throws IOException {
+    for (Replica replica : replicas) {
+      ByteString.Output output = ByteString.newOutput();
+      replica.state.captureSnapshot().writeTo(output);
+      replica.state.readSnapshot(output.toByteString().newInput()).run();
+    }
   }
 
   CompletableFuture<Optional<ReservationView>> reserve(

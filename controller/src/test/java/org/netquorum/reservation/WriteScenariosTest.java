@@ -212,7 +212,7 @@ class WriteScenariosTest {
         .manager
         .submitWrite(
             new WriteRequest(
-                kind, "r", requestId, 0, 100 + requestId % 2, endpoints, false, () -> false),
+                kind, "r", requestId, 0, 100 + requestId % 2, endpoints, 0, 0, false, () -> false),
             reply);
     return reply;
   }
@@ -262,7 +262,7 @@ class WriteScenariosTest {
     cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 12, 0, null));
     cluster.assertRefused(
-        Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+        Reason.NOT_FOUND, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
     assertNull(cluster.getState().findRecord("r"));
     cluster.await(cluster.reserve(1, "r", "a", "b", 50));
     cluster.await(cluster.submit(3, Request.Kind.RELEASE, "r", 12, 0, null));

@@ -20,7 +20,8 @@ import org.netquorum.history.wire.ReservationValue;
  *
  * <p>The value is the request body with the current bandwidth. Path, state and revision are not
  * part of it, because restoration changes them at any time. A write with an unknown outcome takes
- * effect at most once, at any time after its start.
+ * effect at most once, at any time after its start. A reserve or resize whose retry got {@code
+ * NOT_FOUND} may have taken effect during the call, before a concurrent release.
  */
 final class LinearizabilitySearch {
   enum Verdict {
@@ -65,7 +66,7 @@ final class LinearizabilitySearch {
 
   private record Configuration(BitSet linearized, Value value) {}
 
-  // Steps with an unknown outcome come first; the others follow in order of their start.
+  // Steps that may not have happened come first; the others follow in order of their start.
   private final List<Step> steps = new ArrayList<>();
   private int unknownCount;
   private Value initialValue = ABSENT;
@@ -114,7 +115,15 @@ final class LinearizabilitySearch {
               new Step(entry.getStartUs(), Long.MAX_VALUE, false, precondition, effect));
         }
       }
-      case NOT_FOUND -> addRead(entry, false, isAbsent);
+      case NOT_FOUND -> {
+        Step write = new Step(entry.getStartUs(), entry.getEndUs(), false, precondition, effect);
+        if (call.getKind() == Call.Kind.RESERVE) {
+          steps.add(write);
+        } else if (call.getKind() == Call.Kind.RESIZE) {
+          steps.add(unknownCount++, write);
+        }
+        addRead(entry, call.getKind() == Call.Kind.RESERVE, isAbsent);
+      }
       case ALREADY_EXISTS -> addRead(entry, false, precondition.negate());
       case NO_PATH, NO_CAPACITY ->
           addRead(entry, false, call.getKind() == Call.Kind.RESERVE ? isAbsent : Value::exists);
@@ -174,7 +183,8 @@ final class LinearizabilitySearch {
           break;
         }
       } else if ((!step.followsPrevious() || linearized.get(index - 1))
-          && step.precondition().test(current.value())) {
+          && step.precondition().test(current.value())
+          && (index >= unknownCount || !hasEnded(step, linearized))) {
         if (step.effect() == null) {
           return new int[] {index};
         }
@@ -182,5 +192,11 @@ final class LinearizabilitySearch {
       }
     }
     return enabled.toIntArray();
+  }
+
+  /** Returns whether one of the {@code linearized} steps started after the end of {@code step}. */
+  private boolean hasEnded(Step step, BitSet linearized) {
+    int lastIndex = linearized.length() - 1;
+    return lastIndex >= 0 && steps.get(lastIndex).startMicros() > step.endMicros();
   }
 }

@@ -157,7 +157,7 @@ public final class Main {
     };
   }
 
-  private static void printError(CommandLine command, String message) {
+  static void printError(CommandLine command, String message) {
     command.getErr().println("netquorum: " + Table.escapeText(message));
     command.getErr().flush();
   }

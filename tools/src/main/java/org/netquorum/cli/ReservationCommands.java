@@ -15,9 +15,12 @@ import org.netquorum.api.ResizeRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.server.api.EncodedPage;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** The commands that create, change, delete and read reservations. */
 @SuppressWarnings("NullAway.Init")
@@ -27,6 +30,17 @@ final class ReservationCommands {
   enum WaitState {
     COMMITTED,
     INSTALLED
+  }
+
+  static final class UnsignedLongConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      try {
+        return Long.parseUnsignedLong(text);
+      } catch (NumberFormatException _) {
+        throw new TypeConversionException("'" + text + "' is not an unsigned 64-bit integer");
+      }
+    }
   }
 
   static final class WaitOption {
@@ -39,6 +53,23 @@ final class ReservationCommands {
     ReservationState getState() {
       return ReservationState.valueOf(state.name());
     }
+
+    /** Prints {@code message} and returns 1, unless the command waited only for the commit. */
+    int reportUnconfirmed(CommandSpec command, String message) {
+      if (state == WaitState.COMMITTED) {
+        return 0;
+      }
+      Main.printError(command.commandLine(), message);
+      return 1;
+    }
+  }
+
+  static final class RevisionOption {
+    @Option(
+        names = "--expected-revision",
+        paramLabel = "N",
+        description = "Fail unless the reservation has this revision.")
+    long expectedRevision;
   }
 
   abstract static class SingleReservationCommand extends ClientCommand<Reservation> {
@@ -60,8 +91,23 @@ final class ReservationCommands {
     }
   }
 
+  /** A command that changes a reservation and by default waits until it is installed. */
+  abstract static class InstallingCommand extends SingleReservationCommand {
+    @Mixin WaitOption waitOption;
+
+    @Override
+    int getExitCode(Reservation reservation) {
+      return reservation.getState() == ReservationState.INSTALLED
+          ? 0
+          : waitOption.reportUnconfirmed(
+              command,
+              "the %s of \"%s\" took effect, but its state is %s, not INSTALLED"
+                  .formatted(command.name(), id, reservation.getState()));
+    }
+  }
+
   @Command(name = "reserve", description = "Reserve a path with guaranteed bandwidth and delay.")
-  static final class Reserve extends SingleReservationCommand {
+  static final class Reserve extends InstallingCommand {
     @Option(
         names = "--source",
         required = true,
@@ -108,16 +154,21 @@ final class ReservationCommands {
     @Option(
         names = "--ipv4-destination",
         paramLabel = "PREFIX",
-        description = "Match this destination prefix.")
+        description = "Match this destination prefix; 0.0.0.0/0 matches all IPv4 traffic.")
     private String ipv4Destination = "";
 
     @Option(
         names = "--egress-port",
         paramLabel = "PORT",
-        description = "Deliver on this port of the destination.")
+        description = "Deliver the matched traffic on this port of the destination.")
     private int egressPort;
 
-    @Mixin private WaitOption waitOption;
+    @Option(
+        names = "--request-id",
+        paramLabel = "N",
+        converter = UnsignedLongConverter.class,
+        description = "The number by which a release can cancel this request; random by default.")
+    private long requestId;
 
     @Override
     Reservation sendRequest(NetquorumClient client) {
@@ -128,6 +179,7 @@ final class ReservationCommands {
               .setDestination(destination)
               .setBandwidthMbps(bandwidthMbps)
               .setMaxDelayUs(maxDelayMicros)
+              .setRequestId(requestId)
               .setWaitFor(waitOption.getState());
       Match match =
           Match.newBuilder()
@@ -145,7 +197,7 @@ final class ReservationCommands {
   }
 
   @Command(name = "resize", description = "Change the bandwidth of a reservation.")
-  static final class Resize extends SingleReservationCommand {
+  static final class Resize extends InstallingCommand {
     @Option(
         names = "--bandwidth-mbps",
         required = true,
@@ -153,7 +205,7 @@ final class ReservationCommands {
         description = "The new bandwidth.")
     private long bandwidthMbps;
 
-    @Mixin private WaitOption waitOption;
+    @Mixin private RevisionOption revisionOption;
 
     @Override
     Reservation sendRequest(NetquorumClient client) {
@@ -161,6 +213,7 @@ final class ReservationCommands {
           ResizeRequest.newBuilder()
               .setId(id)
               .setBandwidthMbps(bandwidthMbps)
+              .setExpectedRevision(revisionOption.expectedRevision)
               .setWaitFor(waitOption.getState())
               .build());
     }
@@ -171,17 +224,40 @@ final class ReservationCommands {
     @Parameters(index = "0", paramLabel = "ID", description = "The reservation's id.")
     private String id;
 
+    @Option(
+        names = "--cancel-request-id",
+        paramLabel = "N",
+        converter = UnsignedLongConverter.class,
+        description = "Cancel the reserve with this request id, in case it arrives later.")
+    private long cancelRequestId;
+
+    @Mixin private RevisionOption revisionOption;
     @Mixin private WaitOption waitOption;
 
     @Override
     ReleaseResponse sendRequest(NetquorumClient client) {
       return client.release(
-          ReleaseRequest.newBuilder().setId(id).setWaitFor(waitOption.getState()).build());
+          ReleaseRequest.newBuilder()
+              .setId(id)
+              .setExpectedRevision(revisionOption.expectedRevision)
+              .setCancelRequestId(cancelRequestId)
+              .setWaitFor(waitOption.getState())
+              .build());
     }
 
     @Override
     void printResponse(ReleaseResponse response, PrintWriter output) {
       output.println("released " + Table.escapeText(response.getId()));
+    }
+
+    @Override
+    int getExitCode(ReleaseResponse response) {
+      return response.getConfirmed()
+          ? 0
+          : waitOption.reportUnconfirmed(
+              command,
+              "the release of \"%s\" took effect, but its source switch has not confirmed that the traffic has stopped"
+                  .formatted(id));
     }
   }
 
@@ -220,7 +296,8 @@ final class ReservationCommands {
         "BANDWIDTH_MBPS",
         "DELAY_US",
         "MAX_DELAY_US",
-        "BINDING_LABEL");
+        "BINDING_LABEL",
+        "REVISION");
   }
 
   private static Table addReservation(Table table, Reservation reservation) {
@@ -232,7 +309,8 @@ final class ReservationCommands {
         reservation.getBandwidthMbps(),
         reservation.getDelayUs(),
         reservation.getMaxDelayUs(),
-        formatNumber(reservation.getBindingLabel()));
+        formatNumber(reservation.getBindingLabel()),
+        reservation.getRevision());
   }
 
   /** Formats an unsigned number of which 0 means none. */

@@ -107,6 +107,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void writeThatGotNotFoundMayTakeEffectOnlyBeforeAConcurrentRelease() {
+    assertValid(
+        new HistoryBuilder()
+            .addFailure(1, 10, RESERVE, "r", 60, NOT_FOUND)
+            .addCall(3, 4, createCall(RELEASE, "r", 0)));
+    assertViolated(
+        new HistoryBuilder().addFailure(1, 10, RESERVE, "r", 60, NOT_FOUND), LINEARIZABILITY);
+    assertValid(
+        createReserved()
+            .addFailure(11, 20, RESIZE, "r", 70, NOT_FOUND)
+            .addSuccess(12, 13, GET, "r", 70, 2)
+            .addCall(14, 15, createCall(RELEASE, "r", 0)));
+    assertViolated(
+        new HistoryBuilder()
+            .addFailure(1, 2, RESIZE, "r", 70, NOT_FOUND)
+            .addSuccess(3, 4, RESERVE, "r", 60, 1)
+            .addSuccess(5, 6, GET, "r", 70, 2),
+        LINEARIZABILITY);
+  }
+
+  @Test
   void wrongRefusalViolatesLinearizability() {
     assertViolated(
         createReserved().addFailure(11, 12, RESERVE, "r", 60, ALREADY_EXISTS), LINEARIZABILITY);

@@ -71,7 +71,7 @@ final class InventoryRules {
   private void terminateRecord(ReservationRecord record) {
     long index = inventory.getRevision();
     if (record.phase() != Phase.RELEASED) {
-      // An ordinary release, for the tombstone that reads and delayed attempts depend on.
+      // An ordinary release, for the history entry that reads and delayed attempts depend on.
       state.rules.applyRequest(
           index,
           Request.newBuilder()

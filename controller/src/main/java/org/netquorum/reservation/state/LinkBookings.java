@@ -13,12 +13,14 @@ import org.netquorum.model.ReservationRecord;
  * only produce a candidate or a refusal that the state machine rejects.
  */
 public final class LinkBookings {
-  // The two values of a link share a cache line.
-  private static final int FREE = 0;
-  private static final int RESERVED = 1;
+  // The values of a link are adjacent, so a search reads them with one cache miss.
+  private static final int FREE_MBPS = 0;
+  private static final int LABELS_IN_USE = 1;
+  private static final int RESERVED_MBPS = 2;
+  private static final int STRIDE = 3;
 
   private final Inventory inventory;
-  private final int[] valuesMbps;
+  private final int[] values;
 
   /**
    * Carries over the bookings of {@code previous}; a link that they overbook has negative free
@@ -26,12 +28,13 @@ public final class LinkBookings {
    */
   LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
     this.inventory = inventory;
-    valuesMbps = new int[2 * inventory.getDirectedLinkCount()];
+    values = new int[STRIDE * inventory.getDirectedLinkCount()];
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      valuesMbps[2 * link + FREE] = (int) inventory.getCapacityMbps(link);
+      values[STRIDE * link + FREE_MBPS] = (int) inventory.getCapacityMbps(link);
       if (previous != null && link < previous.inventory.getDirectedLinkCount()) {
-        valuesMbps[2 * link + FREE] -= (int) previous.getBookedMbps(link);
-        valuesMbps[2 * link + RESERVED] = (int) previous.getReservedMbps(link);
+        values[STRIDE * link + FREE_MBPS] -= (int) previous.getBookedMbps(link);
+        values[STRIDE * link + RESERVED_MBPS] = (int) previous.getReservedMbps(link);
+        values[STRIDE * link + LABELS_IN_USE] = previous.values[STRIDE * link + LABELS_IN_USE];
       }
     }
   }
@@ -45,12 +48,12 @@ public final class LinkBookings {
   }
 
   public long getFreeMbps(int link) {
-    return valuesMbps[2 * link + FREE];
+    return values[STRIDE * link + FREE_MBPS];
   }
 
   /** Returns the bandwidth of the current paths on the link. */
   public long getReservedMbps(int link) {
-    return valuesMbps[2 * link + RESERVED];
+    return values[STRIDE * link + RESERVED_MBPS];
   }
 
   /** Returns the bandwidth of all paths on the link that are not retired. */
@@ -77,6 +80,31 @@ public final class LinkBookings {
     return true;
   }
 
+  /** Returns whether no new path of {@code bandwidthMbps} can cross any of {@code links}. */
+  public boolean areAllFull(int[] links, long bandwidthMbps, List<PathVersion> heldPaths) {
+    for (int link : links) {
+      if (canAddPath(link, bandwidthMbps, heldPaths)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the link has the capacity and a label for a new path. */
+  public boolean canAddPath(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
+    return hasFreeLabel(link) && hasCapacity(link, bandwidthMbps, heldPaths);
+  }
+
+  boolean hasFreeLabel(int link) {
+    return values[STRIDE * link + LABELS_IN_USE] < RecordStore.LINK_LABEL_COUNT;
+  }
+
+  /** Returns whether {@code record} has a current path that can carry {@code bandwidthMbps}. */
+  public boolean fitsCurrentPath(ReservationRecord record, long bandwidthMbps) {
+    PathVersion current = record.getCurrentPath();
+    return current != null && hasCapacity(current.links(), bandwidthMbps, record.paths());
+  }
+
   /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
   void update(ReservationRecord record, int sign) {
     List<PathVersion> paths = record.paths();
@@ -86,13 +114,14 @@ public final class LinkBookings {
       for (int link : path.links()) {
         long additionalMbps =
             Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, paths, pathIndex));
-        valuesMbps[2 * link + FREE] -= sign * (int) additionalMbps;
+        values[STRIDE * link + FREE_MBPS] -= sign * (int) additionalMbps;
+        values[STRIDE * link + LABELS_IN_USE] += sign;
       }
     }
     PathVersion current = record.getCurrentPath();
     if (current != null) {
       for (int link : current.links()) {
-        valuesMbps[2 * link + RESERVED] += sign * (int) record.bandwidthMbps();
+        values[STRIDE * link + RESERVED_MBPS] += sign * (int) record.bandwidthMbps();
       }
     }
   }

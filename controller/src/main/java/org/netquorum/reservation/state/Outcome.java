@@ -13,12 +13,15 @@ public enum Outcome {
    * The state differs from the one on which the attempt was computed; the origin computes again.
    */
   CONFLICT,
-  /** The attempt is older than a tombstone of its id or than the retention horizon. */
+  /** The attempt is older than the fence index of its id. */
   SUPERSEDED,
   /**
    * The history may have evicted the outcome of an earlier attempt, so this retry has no effect.
    */
-  EXPIRED;
+  EXPIRED,
+  REVISION_MISMATCH,
+  /** An earlier release named this reserve in its {@code cancel_request_id}. */
+  CANCELLED;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
@@ -10,6 +11,7 @@ import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.reservation.wire.Route;
 
 /** Decides what a request, a restoration or a retirement does to the records at its log index. */
 final class RecordRules {
@@ -21,9 +23,14 @@ final class RecordRules {
     this.transitions = transitions;
   }
 
-  /** {@code superseded} is true if the request is older than a tombstone of its id. */
+  /** {@code superseded} is true if the request is older than the fence index of its id. */
   Outcome applyRequest(long index, Request request, boolean superseded) {
     ReservationRecord record = store.findRecord(request.getId());
+    if (record != null
+        && request.getExpectedRevision() != 0
+        && request.getExpectedRevision() != record.revision()) {
+      return Outcome.REVISION_MISMATCH;
+    }
     return switch (request.getKind()) {
       case RESERVE -> reserve(index, request, record, superseded);
       case RESIZE -> resize(index, request, record, superseded);
@@ -78,11 +85,7 @@ final class RecordRules {
     return superseded
         ? Outcome.SUPERSEDED
         : transitions.create(
-            index,
-            request.getId(),
-            demand,
-            request.getBandwidthMbps(),
-            request.getCandidatesList());
+            index, request.getId(), demand, request.getBandwidthMbps(), getCandidates(request));
   }
 
   private Outcome resize(
@@ -93,9 +96,23 @@ final class RecordRules {
     if (superseded) {
       return Outcome.SUPERSEDED;
     }
-    if (transitions.resizeInPlace(index, record, request.getBandwidthMbps())) {
-      return Outcome.APPLIED;
+    long bandwidthMbps = request.getBandwidthMbps();
+    if (!store.getBookings().fitsCurrentPath(record, bandwidthMbps)) {
+      Outcome outcome = moveRecord(index, request, record);
+      // Restoration finds a path for the smaller bandwidth later.
+      boolean needsNoPath = request.getVersion() > 0 && record.canResizeWithoutPath(bandwidthMbps);
+      if (outcome == Outcome.APPLIED || !needsNoPath) {
+        return outcome;
+      }
     }
+    // Of two writes with one expected_revision, only the first may succeed.
+    if (bandwidthMbps != record.bandwidthMbps() || request.getExpectedRevision() != 0) {
+      transitions.resizeInPlace(index, record, bandwidthMbps);
+    }
+    return Outcome.APPLIED;
+  }
+
+  private Outcome moveRecord(long index, Request request, ReservationRecord record) {
     // A search is valid only for the endpoints and delay bound for which it was made.
     if (!hasCurrentInventory(request)
         || !record.demand().equals(WireValues.decodeDemand(request.getDemand()))) {
@@ -103,7 +120,7 @@ final class RecordRules {
     }
     return request.hasRefusal()
         ? checkRefusal(request, record.paths())
-        : transitions.move(index, record, request.getBandwidthMbps(), request.getCandidatesList());
+        : transitions.move(index, record, request.getBandwidthMbps(), getCandidates(request));
   }
 
   private Outcome release(long index, @Nullable ReservationRecord record, boolean superseded) {
@@ -119,14 +136,34 @@ final class RecordRules {
 
   private Outcome checkRefusal(Request request, List<PathVersion> heldPaths) {
     Refusal refusal = request.getRefusal();
+    LinkBookings bookings = store.getBookings();
     for (int position = 0; position < refusal.getFullLinksCount(); position++) {
-      if (store
-          .getBookings()
-          .hasCapacity(refusal.getFullLinks(position), request.getBandwidthMbps(), heldPaths)) {
+      int link = refusal.getFullLinks(position);
+      if (bookings.hasCapacity(link, request.getBandwidthMbps(), heldPaths)
+          && !lacksLabel(request, link)) {
         return Outcome.CONFLICT;
       }
     }
     return refusal.getNoPath() ? Outcome.NO_PATH : Outcome.NO_CAPACITY;
+  }
+
+  /** Omits a candidate whose link ran out of labels after the search, so that it conflicts. */
+  private List<Route> getCandidates(Request request) {
+    List<Route> candidates = new ArrayList<>(request.getCandidatesList());
+    candidates.removeIf(route -> {
+      for (int hop = 0; hop < route.getLinksCount(); hop++) {
+        if (lacksLabel(request, route.getLinks(hop))) {
+          return true;
+        }
+      }
+      return false;
+    });
+    return candidates;
+  }
+
+  /** A request of version 0 gets {@code LABELS_EXHAUSTED} on such a link instead. */
+  private boolean lacksLabel(Request request, int link) {
+    return request.getVersion() > 0 && !store.getBookings().hasFreeLabel(link);
   }
 
   private boolean hasCurrentInventory(Request request) {

@@ -2,6 +2,7 @@ package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,18 +22,19 @@ import org.netquorum.model.TrafficMatch;
 final class RecordStore implements RecordTable {
   private static final int FIRST_LINK_LABEL = 16;
   private static final int FIRST_BINDING_LABEL = 1 << 19;
+  static final int LINK_LABEL_COUNT = FIRST_BINDING_LABEL - FIRST_LINK_LABEL;
 
   /** The traffic that an ingress rule selects. */
   private record Selector(int source, TrafficMatch match) {}
 
   final LabelAllocator linkLabels =
-      new LabelAllocator(
-          FIRST_LINK_LABEL, FIRST_BINDING_LABEL - FIRST_LINK_LABEL, this::findLinkLabels);
+      new LabelAllocator(FIRST_LINK_LABEL, LINK_LABEL_COUNT, this::findLinkLabels);
   final LabelAllocator bindingLabels =
       new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
   private final RecordPages records = new RecordPages();
   private final IdIndex ids = new IdIndex();
   private final Map<Selector, String> idBySelector = new HashMap<>();
+  private final Long2IntOpenHashMap releasedSlotByRevision = new Long2IntOpenHashMap();
   private final BitSet usedSlots = new BitSet();
 
   private volatile LinkBookings bookings = new LinkBookings(Inventory.EMPTY, null);
@@ -80,6 +82,12 @@ final class RecordStore implements RecordTable {
     return demand.match() == null ? null : idBySelector.get(createSelector(demand));
   }
 
+  /** Returns the record that the request at {@code index} released, unless it is retired. */
+  @Nullable ReservationRecord findReleasedRecord(long index) {
+    int slot = releasedSlotByRevision.getOrDefault(index, -1);
+    return slot < 0 ? null : getRecord(slot);
+  }
+
   Stream<ReservationRecord> copyRecords() {
     return records.copyRecords(getSlotLimit());
   }
@@ -121,6 +129,11 @@ final class RecordStore implements RecordTable {
     updateTotals(after, 1, sameBookings);
     boolean wasNamed = before != null && before.phase() != Phase.RELEASED;
     boolean isNamed = after != null && after.phase() != Phase.RELEASED;
+    if (after != null && !isNamed) {
+      releasedSlotByRevision.put(after.revision(), slot);
+    } else if (before != null && !wasNamed) {
+      releasedSlotByRevision.remove(before.revision(), slot);
+    }
     if (before != null && wasNamed && !isNamed) {
       ids.remove(before.id(), slot);
       if (before.demand().match() != null) {

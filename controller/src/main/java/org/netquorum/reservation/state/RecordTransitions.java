@@ -58,20 +58,15 @@ final class RecordTransitions {
     return Outcome.APPLIED;
   }
 
-  /** Changes the bandwidth on the current path, and returns whether it fits there. */
-  boolean resizeInPlace(long index, ReservationRecord record, long bandwidthMbps) {
+  /** Changes only the bandwidth, which must fit the current path if the record has one. */
+  void resizeInPlace(long index, ReservationRecord record, long bandwidthMbps) {
     PathVersion current = record.getCurrentPath();
-    if (current == null
-        || !store.getBookings().hasCapacity(current.links(), bandwidthMbps, record.paths())) {
-      return false;
-    }
-    if (bandwidthMbps != record.bandwidthMbps()) {
-      List<PathVersion> paths = new ArrayList<>(record.paths());
+    List<PathVersion> paths = new ArrayList<>(record.paths());
+    if (current != null) {
       paths.set(
           paths.size() - 1, withBooking(current, Math.max(current.bookedMbps(), bandwidthMbps)));
-      revise(index, record, Phase.ACTIVE, bandwidthMbps, paths);
     }
-    return true;
+    revise(index, record, record.phase(), bandwidthMbps, paths);
   }
 
   /** Adds the first candidate that fits as the current path. The older paths stay booked. */

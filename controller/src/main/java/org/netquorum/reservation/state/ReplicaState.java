@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
@@ -20,6 +21,7 @@ import org.netquorum.reservation.wire.StoredRecord;
 final class ReplicaState {
   final RecordStore store = new RecordStore();
   final RequestHistory history = new RequestHistory();
+  private final CancelledReserves cancelledReserves = new CancelledReserves();
   final InventoryUploads uploads = new InventoryUploads();
   final RecordRules recordRules;
   final RequestRules rules;
@@ -28,7 +30,7 @@ final class ReplicaState {
     recordRules =
         new RecordRules(
             store, new RecordTransitions(store, store.linkLabels, store.bindingLabels, listener));
-    rules = new RequestRules(history, recordRules);
+    rules = new RequestRules(history, cancelledReserves, recordRules);
   }
 
   StateMachine.Snapshot captureSnapshot() {
@@ -38,6 +40,7 @@ final class ReplicaState {
     int[] linkCursors = store.linkLabels.copyCursors();
     int[] bindingCursors = store.bindingLabels.copyCursors();
     Supplier<StoredHistory> capturedHistory = history.capture();
+    long[] cancelledKeys = cancelledReserves.copyKeys();
     SnapshotHeader.Builder header = SnapshotHeader.newBuilder().addAllUploads(uploads.capture());
     return output -> {
       header
@@ -46,6 +49,7 @@ final class ReplicaState {
           .addAllLinkLabelCursors(IntList.of(linkCursors))
           .addAllBindingLabelCursors(IntList.of(bindingCursors))
           .setHistory(capturedHistory.get())
+          .addAllCancelledReserves(LongList.of(cancelledKeys))
           .setRecordCount(recordCount);
       CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
       coded.writeMessageNoTag(header.build());
@@ -71,6 +75,7 @@ final class ReplicaState {
     store.bindingLabels.loadCursors(
         WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
     history.load(header.getHistory());
+    cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
     for (int count = header.getRecordCount(); count > 0; count--) {
       StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.wire.StoredHistory;
 
 /**
- * The most recent completed requests: their outcomes, which make retries idempotent, and their
- * tombstones, which stop a delayed attempt from undoing a release or booking what was refused.
+ * The most recent completed requests. Their outcomes make retries idempotent. Each also raises the
+ * fence index of its id, which stops a delayed attempt of an earlier write from undoing it.
  */
 final class RequestHistory {
   /**
@@ -17,15 +17,16 @@ final class RequestHistory {
    */
   static final int CAPACITY = 1 << 19;
 
-  static final long NO_TOMBSTONE = 0;
+  static final long NO_ID = 0;
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   private final long[] requestIds = new long[CAPACITY];
-  private final long[] tombstoneKeys = new long[CAPACITY];
+  private final long[] idKeys = new long[CAPACITY];
   private final long[] indexes = new long[CAPACITY];
+  private final int[] fenceOffsets = new int[CAPACITY];
   private final byte[] outcomes = new byte[CAPACITY];
   private final Long2IntOpenHashMap positionByRequestId = new Long2IntOpenHashMap();
-  private final Long2IntOpenHashMap positionByTombstoneKey = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap positionByIdKey = new Long2IntOpenHashMap();
   private long addedCount;
   private long horizonIndex;
 
@@ -34,9 +35,9 @@ final class RequestHistory {
     return position < 0 ? null : OUTCOMES[outcomes[position]];
   }
 
-  /** Returns whether the request has no outcome, but may have had one that was evicted. */
-  boolean isExpired(long requestId, long indexBeforeRequest) {
-    return horizonIndex > indexBeforeRequest && findOutcome(requestId) == null;
+  /** Returns whether an outcome after {@code index} has been evicted. */
+  boolean hasEvictedAfter(long index) {
+    return horizonIndex > index;
   }
 
   /** Requires that the request has an outcome. */
@@ -44,26 +45,38 @@ final class RequestHistory {
     return indexes[positionByRequestId.get(requestId)];
   }
 
-  /** Returns an upper bound on the index of the key's last tombstone. */
-  long getTombstoneIndex(long key) {
-    int position = positionByTombstoneKey.getOrDefault(key, -1);
+  /** Returns an upper bound on the index of the last completed write of the id with {@code key}. */
+  long getLastWriteIndex(long key) {
+    int position = positionByIdKey.getOrDefault(key, -1);
     return position < 0 ? horizonIndex : indexes[position];
   }
 
-  void add(long requestId, long tombstoneKey, long index, Outcome outcome) {
+  /**
+   * Returns an upper bound on the index of the first attempt of every completed write of the id
+   * with {@code key}.
+   */
+  long getFenceIndex(long key) {
+    int position = positionByIdKey.getOrDefault(key, -1);
+    return position < 0
+        ? horizonIndex
+        : Math.max(horizonIndex, indexes[position] - fenceOffsets[position]);
+  }
+
+  void add(long requestId, long idKey, long index, long fenceIndex, Outcome outcome) {
     int position = (int) (addedCount % CAPACITY);
     if (addedCount++ >= CAPACITY) {
       horizonIndex = indexes[position];
       positionByRequestId.remove(requestIds[position]);
-      positionByTombstoneKey.remove(tombstoneKeys[position], position);
+      positionByIdKey.remove(idKeys[position], position);
     }
     requestIds[position] = requestId;
-    tombstoneKeys[position] = tombstoneKey;
+    idKeys[position] = idKey;
     indexes[position] = index;
+    fenceOffsets[position] = Math.clamp(index - fenceIndex, 0, Integer.MAX_VALUE);
     outcomes[position] = (byte) outcome.ordinal();
     positionByRequestId.put(requestId, position);
-    if (tombstoneKey != NO_TOMBSTONE) {
-      positionByTombstoneKey.put(tombstoneKey, position);
+    if (idKey != NO_ID) {
+      positionByIdKey.put(idKey, position);
     }
   }
 
@@ -72,8 +85,9 @@ final class RequestHistory {
     int size = (int) Math.min(addedCount, CAPACITY);
     long first = addedCount - size;
     long[] capturedIds = Arrays.copyOf(requestIds, size);
-    long[] capturedKeys = Arrays.copyOf(tombstoneKeys, size);
+    long[] capturedKeys = Arrays.copyOf(idKeys, size);
     long[] capturedIndexes = Arrays.copyOf(indexes, size);
+    int[] capturedOffsets = Arrays.copyOf(fenceOffsets, size);
     byte[] capturedOutcomes = Arrays.copyOf(outcomes, size);
     StoredHistory.Builder stored = StoredHistory.newBuilder().setHorizonIndex(horizonIndex);
     return () -> {
@@ -82,8 +96,9 @@ final class RequestHistory {
         int position = (int) ((first + offset) % CAPACITY);
         stored
             .addRequestIds(capturedIds[position])
-            .addTombstoneKeys(capturedKeys[position])
-            .addIndexes(capturedIndexes[position]);
+            .addIdKeys(capturedKeys[position])
+            .addIndexes(capturedIndexes[position])
+            .addFenceOffsets(capturedOffsets[position]);
         orderedOutcomes[offset] = capturedOutcomes[position];
       }
       return stored.setOutcomes(ByteString.copyFrom(orderedOutcomes)).build();
@@ -95,8 +110,10 @@ final class RequestHistory {
     for (int offset = 0; offset < stored.getRequestIdsCount(); offset++) {
       add(
           stored.getRequestIds(offset),
-          stored.getTombstoneKeys(offset),
+          stored.getIdKeys(offset),
           stored.getIndexes(offset),
+          stored.getIndexes(offset)
+              - (stored.getFenceOffsetsCount() == 0 ? 0 : stored.getFenceOffsets(offset)),
           OUTCOMES[stored.getOutcomes().byteAt(offset)]);
     }
   }

@@ -62,11 +62,9 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   private void applyRequest(long index, int originId, Request request) {
-    ReservationRecord before = originId == localId ? findRecord(request.getId()) : null;
     Outcome outcome = state.rules.applyRequest(index, request);
     if (originId == localId) {
-      commandListeners.forEach(
-          listener -> listener.onRequestApplied(index, request, outcome, before));
+      commandListeners.forEach(listener -> listener.onRequestApplied(index, request, outcome));
     }
   }
 
@@ -202,14 +200,14 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.findIdWithSameMatch(demand);
   }
 
-  /** Returns an upper bound on the index at which the id was last released. */
-  public long getTombstoneIndex(String id) {
-    return state.history.getTombstoneIndex(ReservationKeys.hashId(id));
+  /** Returns the record that the request at {@code index} released, unless it is retired. */
+  public @Nullable ReservationRecord findReleasedRecord(long index) {
+    return state.store.findReleasedRecord(index);
   }
 
-  /** Returns whether a retry would get {@link Outcome#EXPIRED} if it were applied now. */
-  public boolean isRetryExpired(long requestId, long indexBeforeRequest) {
-    return state.history.isExpired(requestId, indexBeforeRequest);
+  /** Returns an upper bound on the index of the last completed write of {@code id}. */
+  public long getLastWriteIndex(String id) {
+    return state.history.getLastWriteIndex(ReservationKeys.hashId(id));
   }
 
   /** Returns whether the request history holds {@link Outcome#APPLIED} for the request. */

@@ -25,7 +25,7 @@ final class HttpErrors implements ServerErrorHandler {
         switch (error.getReason()) {
           case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST;
           case NOT_FOUND -> HttpStatus.NOT_FOUND;
-          case ALREADY_EXISTS, NO_PATH, NO_CAPACITY -> HttpStatus.CONFLICT;
+          case ALREADY_EXISTS, NO_PATH, NO_CAPACITY, REVISION_MISMATCH -> HttpStatus.CONFLICT;
           case NO_QUORUM, STALE_VIEW -> HttpStatus.SERVICE_UNAVAILABLE;
           case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
           case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;

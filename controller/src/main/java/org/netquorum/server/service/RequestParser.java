@@ -58,6 +58,8 @@ final class RequestParser {
         request.getRetryAgeMs(),
         checkBandwidth(request.getBandwidthMbps()),
         endpoints,
+        /* expectedRevision= */ 0,
+        /* cancelRequestId= */ 0,
         request.getWaitFor());
   }
 
@@ -69,6 +71,8 @@ final class RequestParser {
         request.getRetryAgeMs(),
         checkBandwidth(request.getBandwidthMbps()),
         null,
+        request.getExpectedRevision(),
+        /* cancelRequestId= */ 0,
         request.getWaitFor());
   }
 
@@ -80,6 +84,8 @@ final class RequestParser {
         request.getRetryAgeMs(),
         0,
         null,
+        request.getExpectedRevision(),
+        request.getCancelRequestId(),
         request.getWaitFor());
   }
 
@@ -109,6 +115,8 @@ final class RequestParser {
       int retryAgeMillis,
       long bandwidthMbps,
       WriteRequest.@Nullable Endpoints endpoints,
+      long expectedRevision,
+      long cancelRequestId,
       ReservationState waitFor) {
     if (waitFor == ReservationState.DOWN || waitFor == ReservationState.UNRECOGNIZED) {
       throw Arguments.createError("wait_for " + waitFor + " must be COMMITTED or INSTALLED");
@@ -124,6 +132,8 @@ final class RequestParser {
         Integer.toUnsignedLong(retryAgeMillis),
         bandwidthMbps,
         endpoints,
+        Arguments.checkRange("expected_revision", expectedRevision, 0, Long.MAX_VALUE),
+        cancelRequestId,
         waitFor != ReservationState.COMMITTED,
         Context.current()::isCancelled);
   }
@@ -136,6 +146,14 @@ final class RequestParser {
     Arguments.checkRange("match.vlan", Integer.toUnsignedLong(match.getVlan()), 0, 4094);
     Prefix source = parsePrefix("match.ipv4_source", match.getIpv4Source());
     Prefix destination = parsePrefix("match.ipv4_destination", match.getIpv4Destination());
+    if (match.getInPort() == 0
+        && match.getVlan() == 0
+        && match.getIpv4Source().isEmpty()
+        && match.getIpv4Destination().isEmpty()) {
+      throw Arguments.createError(
+          "match needs in_port, vlan, ipv4_source or ipv4_destination; to select all IPv4 traffic"
+              + " from every port, set ipv4_destination to \"0.0.0.0/0\"");
+    }
     return new TrafficMatch(
         match.getInPort(),
         match.getVlan(),

@@ -38,7 +38,9 @@ public final class ReservationEncoder {
               .setEgressPort(match.egressPort())
               .setIpv4Source(formatPrefix(match.sourceAddress(), match.sourcePrefixLength()))
               .setIpv4Destination(
-                  formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
+                  selectsAllTraffic(match)
+                      ? "0.0.0.0/0"
+                      : formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
     }
     PathVersion path = record.getCurrentPath();
     if (path == null) {
@@ -62,6 +64,14 @@ public final class ReservationEncoder {
         .setDelayUs(inventory.getPathDelayMicros(path.links()))
         .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
         .build();
+  }
+
+  /** Such a match is shown in its explicit form, which a reserve accepts. */
+  private static boolean selectsAllTraffic(TrafficMatch match) {
+    return match.inPort() == 0
+        && match.vlan() == 0
+        && match.sourcePrefixLength() == 0
+        && match.destinationPrefixLength() == 0;
   }
 
   private static String formatPrefix(int address, int length) {

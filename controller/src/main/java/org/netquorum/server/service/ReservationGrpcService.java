@@ -68,7 +68,11 @@ public final class ReservationGrpcService
         observer,
         () ->
             submitWrite(RequestParser.parseRelease(request))
-                .thenApply(_ -> ReleaseResponse.newBuilder().setId(request.getId()).build()));
+                .thenApply(view ->
+                    ReleaseResponse.newBuilder()
+                        .setId(request.getId())
+                        .setConfirmed(view.map(ReservationView::isTrafficStopped).orElse(true))
+                        .build()));
   }
 
   @Override

@@ -1,14 +1,18 @@
 package org.netquorum.server.watch;
 
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Inventory;
 import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -19,8 +23,15 @@ import org.netquorum.reservation.ReservationView;
 
 /** The watch stream of reservations. Construct it on the log thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
+  /**
+   * The changes of one log entry share a message. If an inventory change affects more reservations,
+   * watchers get the full state instead, which is split into messages.
+   */
+  private static final int MAX_DELAY_CHANGES = 2000;
+
   private final ReservationTable table;
   private final Function<ReservationView, Reservation> encoder;
+  private Inventory lastInventory;
 
   public ReservationFeed(
       Scheduler logThread,
@@ -35,6 +46,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
         data -> RecordCodec.decode(data, 0));
     this.table = table;
     this.encoder = encoder;
+    lastInventory = table.getInventory();
     table.addListener(
         new ReservationTable.Listener() {
           @Override
@@ -49,10 +61,43 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
           }
 
           @Override
+          public void onInventoryChanged(Inventory inventory) {
+            addDelayChanges(lastInventory, inventory);
+            lastInventory = inventory;
+          }
+
+          @Override
           public void onSnapshotLoaded() {
             resetWatchers();
           }
         });
+  }
+
+  /** Adds the reservations on links whose delay changed, since their delay_us changes with it. */
+  private void addDelayChanges(Inventory before, Inventory after) {
+    BitSet changedLinks = new BitSet();
+    int linkCount = Math.min(before.getDirectedLinkCount(), after.getDirectedLinkCount());
+    for (int link = 0; link < linkCount; link++) {
+      if (before.getDelayMicros(link) != after.getDelayMicros(link)) {
+        changedLinks.set(link);
+      }
+    }
+    if (changedLinks.isEmpty()) {
+      return;
+    }
+    // A released record is omitted, since its id may name a newer reservation.
+    List<ReservationRecord> records =
+        IntStream.range(0, table.getSlotLimit())
+            .filter(slot -> table.usesAny(slot, _ -> false, changedLinks::get))
+            .mapToObj(slot -> Objects.requireNonNull(table.getRecord(slot)))
+            .filter(record -> record.phase() == Phase.ACTIVE)
+            .limit(MAX_DELAY_CHANGES + 1)
+            .toList();
+    if (records.size() > MAX_DELAY_CHANGES) {
+      resetWatchers();
+    } else {
+      records.forEach(record -> addChange(after.getRevision(), record));
+    }
   }
 
   @Override

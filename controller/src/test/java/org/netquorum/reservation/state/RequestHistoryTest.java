@@ -10,22 +10,22 @@ class RequestHistoryTest {
   void outcomeOutlastsTheRetriesOfAClientAtTheReferenceRate() {
     RequestHistory history = new RequestHistory();
     for (long index = 1; index <= 15 * 20_000; index++) {
-      history.add(index, RequestHistory.NO_TOMBSTONE, index, Outcome.APPLIED);
+      history.add(index, RequestHistory.NO_ID, index, index, Outcome.APPLIED);
     }
     assertEquals(Outcome.APPLIED, history.findOutcome(1));
   }
 
   @Test
-  void evictedTombstoneIsCoveredByTheHorizonAlsoAfterASnapshot() {
+  void evictedFenceIsCoveredByTheHorizonAlsoAfterASnapshot() {
     RequestHistory history = new RequestHistory();
-    history.add(-1, 77, 5, Outcome.NO_CAPACITY);
+    history.add(-1, 77, 5, 5, Outcome.NO_CAPACITY);
     for (int index = 0; index < RequestHistory.CAPACITY; index++) {
-      history.add(index, RequestHistory.NO_TOMBSTONE, 6 + index, Outcome.APPLIED);
+      history.add(index, RequestHistory.NO_ID, 6 + index, 6 + index, Outcome.APPLIED);
     }
     RequestHistory loaded = new RequestHistory();
     loaded.load(history.capture().get());
     assertNull(loaded.findOutcome(-1));
     assertEquals(Outcome.APPLIED, loaded.findOutcome(0));
-    assertEquals(5, loaded.getTombstoneIndex(77));
+    assertEquals(5, loaded.getFenceIndex(77));
   }
 }

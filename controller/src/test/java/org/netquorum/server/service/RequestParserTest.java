@@ -34,6 +34,13 @@ class RequestParserTest {
     assertEquals(new TrafficMatch(0, 0, 0, 0, 0, 0, 0), parseDestination("0.0.0.0/0"));
   }
 
+  @Test
+  void matchWithoutAFieldIsRefusedWithTheExplicitForm() {
+    String message =
+        assertThrows(NetquorumException.class, () -> parseDestination("")).getMessage();
+    assertTrue(message.contains("ipv4_destination to \"0.0.0.0/0\""), message);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

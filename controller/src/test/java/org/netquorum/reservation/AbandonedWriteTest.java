@@ -1,0 +1,155 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.Reason;
+import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.wire.Request;
+
+/** Writes that arrive or commit after their caller has stopped waiting. */
+class AbandonedWriteTest {
+  private static final WriteRequest.Endpoints A_TO_B =
+      new WriteRequest.Endpoints("a", "b", 1000, null);
+  private static final String WRITE_PAIRS =
+      """
+      RESIZE, RESIZE, 900
+      RESIZE, RESIZE, 100
+      RESIZE, RESERVE, 100
+      RELEASE, RESIZE, 900
+      RELEASE, RESERVE, 100
+      """;
+
+  private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10");
+
+  @ParameterizedTest
+  @CsvSource(textBlock = WRITE_PAIRS)
+  void writeQueuedDuringAPauseDoesNotOverwriteALaterOne(
+      Request.Kind abandonedKind, Request.Kind laterKind, long laterMbps) throws IOException {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    // The pause detector records the applied index now, and not again before the pause.
+    cluster.await(cluster.reserve(3, "unrelated", "b", "a", 1));
+    var later = cluster.submit(1, laterKind, "r", 0, laterMbps, getEndpoints(laterKind));
+    cluster.advanceMillis(5);
+    cluster.pauseMillis(1000);
+    var abandoned = cluster.submit(3, abandonedKind, "r", 0, 10, null);
+    cluster.reloadSnapshots();
+
+    cluster.await(later);
+    cluster.assertRefused(Reason.OVERLOADED, abandoned);
+    assertEquals(laterMbps, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  @ParameterizedTest
+  @CsvSource(textBlock = WRITE_PAIRS)
+  void delayedProposalDoesNotOverwriteALaterWrite(
+      Request.Kind abandonedKind, Request.Kind laterKind, long laterMbps) {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.replicas.get(1).withholdsProposals = true;
+    cluster.submit(2, abandonedKind, "r", 0, 10, null).cancel(false);
+    cluster.replicas.get(1).withholdsProposals = false;
+    cluster.await(cluster.submit(1, laterKind, "r", 0, laterMbps, getEndpoints(laterKind)));
+
+    cluster.commit(cluster.withheldProposals.getFirst());
+    cluster.advanceMillis(2000);
+    assertEquals(laterMbps, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  private static WriteRequest.Endpoints getEndpoints(Request.Kind kind) {
+    return kind == Request.Kind.RESERVE ? A_TO_B : null;
+  }
+
+  @Test
+  void concurrentResizesOfOneIdAllSucceedInTwoAttempts() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    IntStream.rangeClosed(1, 600)
+        .mapToObj(mbps -> cluster.submit(1 + mbps % 3, Request.Kind.RESIZE, "r", 0, mbps, null))
+        .toList()
+        .forEach(cluster::await);
+    assertEquals(599, cluster.sumCounter(Counter.TWO_ATTEMPTS));
+  }
+
+  @Test
+  void logEntryOfTheFirstReleaseStillOverwritesAConcurrentResize() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    Request.Builder resize =
+        Request.newBuilder()
+            .setKind(Request.Kind.RESIZE)
+            .setId("r")
+            .setCheckedIndex(cluster.getState().getLastIndex());
+    cluster.commit(resize.setBandwidthMbps(900));
+    cluster.commit(resize.setBandwidthMbps(10));
+    assertEquals(10, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900", "100"})
+  void onlyOneWriteWithAnExpectedRevisionSucceeds(long firstMbps) {
+    long revision =
+        cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record().revision();
+    long nextRevision =
+        cluster
+            .await(cluster.submitConditional("r", firstMbps, revision, 0))
+            .orElseThrow()
+            .record()
+            .revision();
+
+    for (long lateMbps : new long[] {0, 10, 5000}) {
+      assertEquals(
+          "expected_revision %d was not the revision of id \"r\", which is now %d"
+              .formatted(revision, nextRevision),
+          cluster
+              .assertRefused(
+                  Reason.REVISION_MISMATCH, cluster.submitConditional("r", lateMbps, revision, 0))
+              .getMessage());
+    }
+    assertEquals(firstMbps, cluster.getBookedMbps(0));
+    cluster.await(cluster.submitConditional("r", 0, nextRevision, 0));
+    cluster.assertRefused(Reason.NOT_FOUND, cluster.submitConditional("r", 10, nextRevision, 0));
+  }
+
+  @Test
+  void cancelledReserveHasNoEffectAlsoAfterASnapshotAndAFullHistory() throws IOException {
+    cluster.assertRefused(Reason.NOT_FOUND, cluster.submitConditional("r", 0, 0, 11));
+    for (int count = 0; count < 1 << 19; count++) {
+      cluster.commit(Request.newBuilder().setKind(Request.Kind.RELEASE).setId("absent"));
+    }
+    cluster.reloadSnapshots();
+
+    cluster.assertRefused(
+        Reason.NOT_FOUND, cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    assertEquals(0, cluster.getBookedMbps(0));
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "other", 11, 100, A_TO_B));
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 12, 100, A_TO_B));
+  }
+
+  @Test
+  void releaseWithAnotherRevisionCancelsNothing() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.assertRefused(Reason.REVISION_MISMATCH, cluster.submitConditional("r", 0, 999, 11));
+    cluster.await(cluster.release("r"));
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+  }
+
+  @Test
+  void duplicateOfAConflictingProposalHasNoEffectAfterADefiniteError() throws IOException {
+    cluster.replicas.getFirst().withholdsProposals = true;
+    var reply = cluster.reserve(1, "r", "a", "b", 800);
+    cluster.await(cluster.reserve(2, "other", "a", "b", 800));
+    ByteString proposal = cluster.withheldProposals.getFirst();
+    cluster.replicas.getFirst().ready = false;
+    cluster.commit(proposal);
+    cluster.assertRefused(Reason.NO_QUORUM, reply);
+
+    cluster.await(cluster.release("other"));
+    cluster.reloadSnapshots();
+    cluster.commit(proposal);
+    assertNull(cluster.getState().findRecord("r"));
+  }
+}
