@@ -1,5 +1,6 @@
 package org.netquorum.client;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class ClientBuilder {
   private @Nullable Path authorityCertificate;
   private @Nullable String token;
   private int threadCount;
+  private EndpointGroup.Resolver resolver = InetAddress::getAllByName;
 
   ClientBuilder(List<URI> urls) {
     if (urls.isEmpty()) {
@@ -56,12 +58,21 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Returns a client with a timeout of 15 s. It connects to a controller at its first use. */
+  ClientBuilder setResolver(EndpointGroup.Resolver resolver) {
+    this.resolver = resolver;
+    return this;
+  }
+
+  /**
+   * Returns a client with a timeout of 15 s, after waiting up to 2 s for the addresses of the host
+   * names. The client connects to a controller at its first use.
+   */
   public NetquorumClient build() {
-    ConnectionPool pool = new ConnectionPool(urls, authorityCertificate, token, threadCount);
-    List<Endpoint> endpoints = pool.getEndpoints(urls);
+    ConnectionPool pool =
+        new ConnectionPool(urls, authorityCertificate, token, threadCount, resolver);
+    List<EndpointGroup> groups = pool.getGroups(urls);
     return new NetquorumClient(
         new RetryingCall.Settings(
-            pool, new EndpointSelector(endpoints, endpoints), DEFAULT_TIMEOUT_NANOS, false));
+            pool, new EndpointSelector(groups, groups), DEFAULT_TIMEOUT_NANOS, false));
   }
 }

@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,31 +17,44 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One channel per controller, on a shared event loop group. */
+/** One channel per address of each URL, on a shared event loop group. */
 final class ConnectionPool {
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
   private static final long HEALTH_CHECK_INTERVAL_MILLIS = 250;
+  private static final long FIRST_RESOLUTION_TIMEOUT_MILLIS = 2_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 4_000;
+
+  /** The shortest interval that gRPC permits. */
+  private static final long KEEPALIVE_INTERVAL_MILLIS = 10_000;
+
+  private static final long KEEPALIVE_TIMEOUT_MILLIS = 3_000;
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
-  private final Map<URI, Endpoint> endpoints = new LinkedHashMap<>();
+  private final Map<URI, EndpointGroup> groups = new LinkedHashMap<>();
   private final EventLoopGroup eventLoops;
   private final RetryBudget retryBudget = new RetryBudget();
   private volatile boolean closed;
 
   ConnectionPool(
-      List<URI> urls, @Nullable Path authority, @Nullable String token, int threadCount) {
+      List<URI> urls,
+      @Nullable Path authority,
+      @Nullable String token,
+      int threadCount,
+      EndpointGroup.Resolver resolver) {
     ChannelCredentials tls = createTlsCredentials(authority);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -48,10 +62,20 @@ final class ConnectionPool {
             new DefaultThreadFactory("netquorum-client", true),
             NioIoHandler.newFactory());
     for (URI url : urls) {
-      endpoints.computeIfAbsent(url, key -> createEndpoint(key, tls, token));
+      groups.computeIfAbsent(
+          url,
+          _ ->
+              new EndpointGroup(
+                  url, resolver, address -> createEndpoint(url, address, tls, token)));
     }
+    CompletableFuture.allOf(
+            groups.values().stream()
+                .map(EndpointGroup::getResolution)
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, FIRST_RESOLUTION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
     eventLoops.scheduleWithFixedDelay(
-        () -> endpoints.values().forEach(Endpoint::checkHealth),
+        () -> groups.values().forEach(EndpointGroup::checkHealth),
         HEALTH_CHECK_INTERVAL_MILLIS,
         HEALTH_CHECK_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -72,12 +96,18 @@ final class ConnectionPool {
     }
   }
 
-  private Endpoint createEndpoint(URI url, ChannelCredentials tls, @Nullable String token) {
+  private Endpoint createEndpoint(
+      URI url, InetAddress address, ChannelCredentials tls, @Nullable String token) {
     ChannelCredentials credentials =
         url.getScheme().equals("https") ? tls : InsecureChannelCredentials.create();
     EventLoop eventLoop = eventLoops.next();
     ManagedChannel channel =
-        NettyChannelBuilder.forTarget("dns:///" + url.getRawAuthority(), credentials)
+        NettyChannelBuilder.forAddress(new InetSocketAddress(address, url.getPort()), credentials)
+            .overrideAuthority(url.getHost() + ":" + url.getPort())
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .keepAliveTime(KEEPALIVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+            .keepAliveTimeout(KEEPALIVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .keepAliveWithoutCalls(true)
             .eventLoopGroup(eventLoop)
             .channelType(NioSocketChannel.class)
             .directExecutor()
@@ -97,16 +127,16 @@ final class ConnectionPool {
         eventLoop);
   }
 
-  List<Endpoint> getEndpoints(List<URI> urls) {
-    List<Endpoint> selected = new ArrayList<>();
-    for (URI url : urls) {
-      Endpoint endpoint = endpoints.get(url);
-      if (endpoint == null) {
-        throw new IllegalArgumentException("url " + url + " is not in " + endpoints.keySet());
-      }
-      selected.add(endpoint);
+  EndpointGroup getGroup(URI url) {
+    EndpointGroup group = groups.get(url);
+    if (group == null) {
+      throw new IllegalArgumentException("url " + url + " is not in " + groups.keySet());
     }
-    return selected;
+    return group;
+  }
+
+  List<EndpointGroup> getGroups(List<URI> urls) {
+    return urls.stream().map(this::getGroup).toList();
   }
 
   RetryBudget getRetryBudget() {
@@ -119,7 +149,7 @@ final class ConnectionPool {
 
   void close() {
     closed = true;
-    endpoints.values().forEach(Endpoint::close);
+    groups.values().forEach(EndpointGroup::close);
     eventLoops.shutdownGracefully(100, 1_000, TimeUnit.MILLISECONDS);
   }
 }

@@ -3,36 +3,62 @@ package org.netquorum.client;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
 
-/** Selects controllers round-robin: healthy preferred ones, then healthy ones, then any. */
+/** Selects controllers: healthy preferred ones, then healthy ones, then any. */
 final class EndpointSelector {
-  private final List<Endpoint> preferred;
-  private final List<Endpoint> all;
-  private final AtomicInteger counter = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final List<EndpointGroup> preferred;
+  private final List<EndpointGroup> all;
+  private final IntSupplier offsets;
 
-  EndpointSelector(List<Endpoint> preferred, List<Endpoint> all) {
-    this.preferred = preferred;
-    this.all = all;
+  /** Creates a selector that goes round-robin over the URLs and over the addresses of each. */
+  EndpointSelector(List<EndpointGroup> preferred, List<EndpointGroup> all) {
+    this(preferred, all, new AtomicInteger(ThreadLocalRandom.current().nextInt())::getAndIncrement);
   }
 
-  List<Endpoint> getEndpoints() {
+  /** Creates a selector that stays with the first healthy address of one URL. */
+  EndpointSelector(EndpointGroup group) {
+    this(List.of(group), List.of(group), () -> 0);
+  }
+
+  private EndpointSelector(
+      List<EndpointGroup> preferred, List<EndpointGroup> all, IntSupplier offsets) {
+    this.preferred = preferred;
+    this.all = all;
+    this.offsets = offsets;
+  }
+
+  List<EndpointGroup> getGroups() {
     return all;
   }
 
-  /** Returns the controller for the next attempt, avoiding {@code previous} if possible. */
+  /**
+   * Returns the controller for the next attempt, avoiding {@code previous} if possible. Throws
+   * {@code NO_QUORUM} if no host has been resolved.
+   */
   Endpoint selectEndpoint(@Nullable Endpoint previous) {
-    int offset = counter.getAndIncrement();
-    Endpoint selected = findHealthy(preferred, offset, previous);
+    int offset = offsets.getAsInt();
+    Endpoint selected = findHealthyEndpoint(preferred, offset, previous);
     if (selected == null) {
-      selected = findHealthy(all, offset, previous);
+      selected = findHealthyEndpoint(all, offset, previous);
     }
     if (selected != null) {
       return selected;
     }
-    return previous != null && !previous.isSuspended()
-        ? previous
-        : all.get(Math.floorMod(offset, all.size()));
+    if (previous != null && !previous.isSuspended()) {
+      return previous;
+    }
+    List<Endpoint> endpoints = streamEndpoints().toList();
+    if (endpoints.isEmpty()) {
+      throw new NetquorumException(
+          Reason.NO_QUORUM,
+          "cannot resolve the host of " + all.stream().map(EndpointGroup::getUrl).toList(),
+          all.getFirst().getUrl());
+    }
+    return endpoints.get(Math.floorMod(offset, endpoints.size()));
   }
 
   /**
@@ -40,15 +66,22 @@ final class EndpointSelector {
    * silent, the cause is overload or this process, and repeating calls would add to it.
    */
   boolean hasAlternative(Endpoint current) {
-    return all.stream()
+    return streamEndpoints()
         .anyMatch(other -> !other.equals(current) && !other.isSuspended() && !other.isSilent());
   }
 
-  private static @Nullable Endpoint findHealthy(
-      List<Endpoint> candidates, long offset, @Nullable Endpoint excluded) {
-    for (int index = 0; index < candidates.size(); index++) {
-      Endpoint candidate = candidates.get(Math.floorMod(offset + index, candidates.size()));
-      if (!candidate.isSuspended() && !candidate.equals(excluded)) {
+  private Stream<Endpoint> streamEndpoints() {
+    return all.stream().flatMap(group -> group.getEndpoints().stream());
+  }
+
+  private static @Nullable Endpoint findHealthyEndpoint(
+      List<EndpointGroup> groups, long offset, @Nullable Endpoint excluded) {
+    for (int index = 0; index < groups.size(); index++) {
+      Endpoint candidate =
+          groups
+              .get(Math.floorMod(offset + index, groups.size()))
+              .findHealthyEndpoint(Math.floorDiv(offset, groups.size()), excluded);
+      if (candidate != null) {
         return candidate;
       }
     }

@@ -93,17 +93,15 @@ public final class NetquorumClient implements AutoCloseable {
   /** Returns a client that uses other controllers only while none of {@code urls} is healthy. */
   public NetquorumClient withPreferredControllers(List<URI> urls) {
     return derive(
-        new EndpointSelector(
-            settings.pool().getEndpoints(urls), settings.selector().getEndpoints()),
+        new EndpointSelector(settings.pool().getGroups(urls), settings.selector().getGroups()),
         settings.timeoutNanos(),
         settings.singleAttempt());
   }
 
   /** Returns a client that uses only the controller at {@code url}. */
   public NetquorumClient withController(URI url) {
-    List<Endpoint> endpoints = settings.pool().getEndpoints(List.of(url));
     return derive(
-        new EndpointSelector(endpoints, endpoints),
+        new EndpointSelector(settings.pool().getGroup(url)),
         settings.timeoutNanos(),
         settings.singleAttempt());
   }

@@ -74,15 +74,25 @@ final class RetryingCall<Q, R> {
 
   private void startAttempt(@Nullable Endpoint previous) {
     attemptCount++;
+    Endpoint endpoint;
+    try {
+      endpoint = settings.selector().selectEndpoint(previous);
+    } catch (NetquorumException unresolvedHosts) {
+      handleFailure(null, unresolvedHosts);
+      return;
+    }
+    sendAttempt(endpoint);
+  }
+
+  private void sendAttempt(Endpoint endpoint) {
     long remainingNanos = deadlineNanos - System.nanoTime();
     long timeoutNanos =
         kind == Kind.WRITE ? remainingNanos : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS);
     // A retry must not inherit the cancellation of the call whose callback started it.
-    Context.ROOT.run(
-        () -> new Attempt(settings.selector().selectEndpoint(previous)).send(timeoutNanos));
+    Context.ROOT.run(() -> new Attempt(endpoint).send(timeoutNanos));
   }
 
-  private void handleFailure(Endpoint endpoint, NetquorumException failure) {
+  private void handleFailure(@Nullable Endpoint endpoint, NetquorumException failure) {
     Reason reason = failure.getReason();
     outcomeUnknown |= reason == Reason.OUTCOME_UNKNOWN && kind != Kind.READ;
     // Quick retries suit a failed controller, but would add to an overload.
@@ -206,6 +216,16 @@ final class RetryingCall<Q, R> {
     public void onFailure(Status status, boolean transmitted) {
       endpoint.removeCall(this);
       endpoint.suspend();
+      // A failed connection is not an attempt yet, since a host may listen on only one address.
+      Endpoint sibling =
+          settings.pool().getGroup(endpoint.getUrl()).findHealthyEndpoint(0, endpoint);
+      if (!transmitted
+          && sibling != null
+          && !result.isDone()
+          && deadlineNanos - System.nanoTime() > 0) {
+        sendAttempt(sibling);
+        return;
+      }
       handleFailure(
           endpoint,
           new NetquorumException(

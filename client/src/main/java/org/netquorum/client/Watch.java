@@ -64,7 +64,13 @@ public final class Watch implements AutoCloseable {
     Q request = firstRequest;
     Endpoint previous = null;
     while (!context.isCancelled() && !settings.pool().isClosed()) {
-      Endpoint endpoint = settings.selector().selectEndpoint(previous);
+      Endpoint endpoint;
+      try {
+        endpoint = settings.selector().selectEndpoint(previous);
+      } catch (NetquorumException unresolvedHosts) {
+        Thread.sleep(RECONNECT_DELAY_MILLIS);
+        continue;
+      }
       Context.CancellableContext attempt = context.withCancellation();
       Endpoint.ActiveCall activeCall =
           () -> {

@@ -28,6 +28,11 @@ final class FakeController implements AutoCloseable {
   volatile boolean paused;
 
   FakeController() throws IOException {
+    this("127.0.0.1", 0);
+  }
+
+  /** {@code host} is an address in the syntax of a URL; {@code port} 0 selects a free port. */
+  FakeController(String host, int port) throws IOException {
     registry.addService(
         new ClusterServiceGrpc.ClusterServiceImplBase() {
           @Override
@@ -38,11 +43,11 @@ final class FakeController implements AutoCloseable {
           }
         });
     server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(host), port))
             .fallbackHandlerRegistry(registry)
             .build()
             .start();
-    url = URI.create("http://127.0.0.1:" + server.getPort());
+    url = URI.create("http://" + host + ":" + server.getPort());
   }
 
   /** Makes {@code method} the only method of its service. */

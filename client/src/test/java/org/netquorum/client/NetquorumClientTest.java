@@ -10,6 +10,7 @@ import static org.netquorum.client.FakeController.sendResponse;
 
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,12 +113,12 @@ class NetquorumClientTest {
 
   @Test
   void overloadedCallIsRetriedOnlyWithinTheBudget() {
-    ConnectionPool pool = new ConnectionPool(List.of(first.url), null, null, 1);
-    List<Endpoint> endpoints = pool.getEndpoints(List.of(first.url));
+    ConnectionPool pool =
+        new ConnectionPool(List.of(first.url), null, null, 1, InetAddress::getAllByName);
     var settings =
         new RetryingCall.Settings(
             pool,
-            new EndpointSelector(endpoints, endpoints),
+            new EndpointSelector(pool.getGroup(first.url)),
             Duration.ofMinutes(1).toNanos(),
             false);
     for (int count = 1; count < RetryBudget.MAX_RETRY_COUNT; count++) {
