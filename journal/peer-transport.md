@@ -26,3 +26,19 @@ Resetting all timers after a pause was rejected: on an overloaded machine, repea
 detection for ever. Silence instead counts at most 150 ms of any gap. That alone is not enough, because
 peers close their connections during a long pause and a closed connection means dead at once. So after a
 long pause, a closed connection implicates nobody for 1.5 s.
+
+## One process per member
+
+A new connection used to replace the established one unconditionally. With a cloned controller, the original and the copy
+replaced each other at every redial, switches changed owner continually, and nothing named the cause. The hello now carries
+the boot's incarnation, and both state threads share one current process per member.
+
+| Rule for a new incarnation | Result |
+|---|---|
+| Refuse it while a connection of the old one is open | After a host fails silently, its successor waits for the 3 s disconnect timeout. |
+| Probe the old process, and wait for the answer | Needs another message and timer, for what the failure detector already knows. |
+| **Refuse it while a connection is open and the detector reports the member alive** | An exited process has no connection, so a restart waits for nothing. A silent one is replaced after 700 ms. |
+
+The first refusal proves nothing, since the old host may have failed a moment ago. The error that names both addresses is
+raised once refusals have lasted 1.4 s. This rule gives stability and a diagnosis, and not safety: a partition shows each
+peer a different process. Safety comes from the incarnations in the log.

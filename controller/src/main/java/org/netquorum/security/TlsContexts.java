@@ -10,13 +10,13 @@ import java.security.cert.X509Certificate;
 import org.netquorum.config.ControllerConfig.Credentials;
 
 /**
- * Builds the TLS contexts of a cluster. Controllers and switches have separate authorities, both
- * private to the cluster, so the issuer alone proves the cluster and the role of the other end.
+ * Builds the TLS contexts of a cluster. They verify only the issuer of the other end's certificate,
+ * which differs for controllers and switches. The peer handshake then verifies its name.
  */
 public final class TlsContexts {
   private TlsContexts() {}
 
-  /** Accepts only the controllers of this cluster. */
+  /** Accepts only certificates of the controller authority. */
   public static SslContext createPeerServer(Credentials credentials) throws IOException {
     return createMutualServer(credentials, credentials.authorityCertificate());
   }
@@ -55,8 +55,8 @@ public final class TlsContexts {
     return SslContextBuilder.forClient()
         .keyManager(PemFiles.readPrivateKey(privateKey, chain[0]), chain)
         .trustManager(PemFiles.readCertificates(serverAuthority))
-        // serverAuthority signs only this cluster's controllers, and a switch may reach any of them
-        // through a shared address, so the host name adds no information.
+        // The peer handshake verifies the name itself, and a switch may reach any controller
+        // through a shared address.
         .endpointIdentificationAlgorithm(null)
         .build();
   }

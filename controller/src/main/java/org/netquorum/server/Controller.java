@@ -255,7 +255,7 @@ public final class Controller {
   private void listen() throws IOException {
     Member local = config.getLocalMember();
     Credentials credentials = config.credentials();
-    network.start(config.bindAddress(), local.peerPort());
+    network.start(config.bindAddress(), local, log.getIncarnation());
     network.setMembers(log.getMembers());
     southbound.listen(
         switchThread.getEventLoop(),

@@ -7,13 +7,17 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
+import org.netquorum.transport.PeerProcesses.PeerProcess;
 import org.netquorum.transport.wire.Hello;
 
 /**
@@ -23,13 +27,15 @@ import org.netquorum.transport.wire.Hello;
  *   <li>The dialer sends the selector byte of its {@link PeerEndpoint}. The acceptor moves the
  *       socket to that endpoint's thread and echoes the byte.
  *   <li>TLS starts, if configured.
- *   <li>The dialer sends a {@link Hello} frame, and the acceptor answers with its own.
+ *   <li>The dialer sends a {@link Hello} frame, and the acceptor answers with its own. Each side
+ *       checks the other's certificate and incarnation.
  * </ol>
  */
 final class PeerConnection extends ByteToMessageDecoder {
   static final int CONTROL_TOPIC = 0;
   static final long HANDSHAKE_TIMEOUT_NANOS = 5_000_000_000L;
-  private static final int MAX_HELLO_BYTES = 1024;
+  private static final int MAX_HELLO_BYTES = 65_536;
+  private static final int MAX_REFUSAL_LENGTH = 512;
 
   private enum State {
     AWAITING_SELECTOR,
@@ -45,6 +51,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final @Nullable Member dialedMember;
   private State state;
   private int peerId;
+  private @Nullable PeerProcess process;
 
   /** {@code dialedMember} is null for an accepted connection. */
   PeerConnection(PeerEndpoint endpoint, Channel channel, @Nullable Member dialedMember) {
@@ -96,6 +103,9 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (state != State.CLOSED) {
       state = State.CLOSED;
       channel.close();
+      if (process != null) {
+        process.removeConnection();
+      }
       endpoint.onClosed(this);
     }
   }
@@ -118,6 +128,9 @@ final class PeerConnection extends ByteToMessageDecoder {
   }
 
   private void readInput(ByteBuf input) {
+    if (process != null && process.isReplaced()) {
+      close();
+    }
     try {
       if (state == State.AWAITING_SELECTOR && dialedMember != null && input.isReadable()) {
         readSelector(input, dialedMember);
@@ -150,7 +163,7 @@ final class PeerConnection extends ByteToMessageDecoder {
           .addFirst(context.newHandler(channel.alloc(), member.host(), member.peerPort()));
     }
     state = State.AWAITING_HELLO;
-    sendHello(peerId);
+    sendHello(peerId, "");
   }
 
   /** Returns false if the frame is incomplete. */
@@ -178,23 +191,21 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private void receiveHello(Hello hello) throws IOException {
     try {
-      settings.checkHello(hello);
+      process = admitPeer(hello);
     } catch (IOException e) {
+      String refusal = sanitizeText(String.valueOf(e.getMessage()));
+      if (peerId != 0) {
+        settings.problems().recordProblem(peerId, refusal);
+      }
       if (dialedMember == null) {
-        // The reply lets the dialer log the mismatch too.
-        sendHello(hello.getSenderId());
+        sendHello(hello.getSenderId(), refusal);
       }
-      throw e;
+      throw new IOException(refusal, e);
     }
-    if (dialedMember == null) {
-      peerId = hello.getSenderId();
-      if (!endpoint.shouldAccept(peerId)) {
-        close();
-        return;
-      }
-      sendHello(peerId);
-    } else if (hello.getSenderId() != peerId) {
-      throw new IOException("sender_id is " + hello.getSenderId() + ", expected " + peerId);
+    if (process == null) {
+      close();
+    } else if (dialedMember == null) {
+      sendHello(peerId, "");
     }
     if (state != State.CLOSED) {
       state = State.ESTABLISHED;
@@ -202,8 +213,42 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
   }
 
-  private void sendHello(int receiverId) {
-    byte[] hello = settings.createHello(receiverId).toByteArray();
+  /** Returns the sender's process, or null for a refusal that a later dial resolves. */
+  private @Nullable PeerProcess admitPeer(Hello hello) throws IOException {
+    settings.checkHello(hello);
+    if (dialedMember != null && hello.getSenderId() != peerId) {
+      throw PeerSettings.createAddressError(hello.getSenderId(), peerId);
+    }
+    peerId = hello.getSenderId();
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      PeerCertificates.checkName(certificate, peerId, endpoint.getMember(peerId));
+    }
+    if (!hello.getRefusal().isEmpty()) {
+      throw new IOException("a peer refuses this controller: " + hello.getRefusal());
+    }
+    if (dialedMember == null && !endpoint.shouldAccept(peerId)) {
+      return null;
+    }
+    String remoteHost =
+        channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "?";
+    return settings.processes().addConnection(hello, remoteHost);
+  }
+
+  /** Makes a message that quotes a peer safe for the log and the status. */
+  private static String sanitizeText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_REFUSAL_LENGTH))
+        .replaceAll("\\P{Print}", "?");
+  }
+
+  private void sendHello(int receiverId, String refusal) {
+    byte[] hello =
+        endpoint.getHello().toBuilder()
+            .setReceiverId(receiverId)
+            .setRefusal(refusal)
+            .build()
+            .toByteArray();
     channel
         .writeAndFlush(FrameWriter.appendFrame(channel.alloc().ioBuffer(), CONTROL_TOPIC, hello))
         .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);

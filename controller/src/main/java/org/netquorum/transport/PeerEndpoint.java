@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
+import org.netquorum.transport.wire.Hello;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * The connections of one state thread, at most one per peer. Confined to that thread.
  *
  * <p>Both sides dial, so that a restarted or joining controller need not wait for a peer's retry
- * timer. A new connection replaces an established one, which may be half-open. If two handshakes
- * cross, the one that the lower id dialed is kept.
+ * timer. A new connection that {@link PeerProcesses} admits replaces an established one, which may
+ * be half-open. If two handshakes cross, the one that the lower id dialed is kept.
  */
 final class PeerEndpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerEndpoint.class);
@@ -65,7 +66,10 @@ final class PeerEndpoint {
   private final Bootstrap bootstrap;
   private Observer observer = new Observer() {};
   private long nextErrorLogNanos;
-  private boolean closed;
+  private Hello hello = Hello.getDefaultInstance();
+
+  /** False before {@link #start} and after {@link #close}. */
+  private boolean running;
 
   PeerEndpoint(PeerSettings settings, EventLoopScheduler scheduler, byte selector) {
     this.settings = settings;
@@ -93,6 +97,21 @@ final class PeerEndpoint {
 
   byte getSelector() {
     return selector;
+  }
+
+  Hello getHello() {
+    return hello;
+  }
+
+  @Nullable Member getMember(int peerId) {
+    return peers[peerId].member;
+  }
+
+  /** Starts dialing and accepting peers, which get {@code localHello}. */
+  void start(Hello localHello) {
+    hello = localHello;
+    running = true;
+    Arrays.stream(peers).forEach(this::dial);
   }
 
   void setObserver(Observer observer) {
@@ -132,7 +151,7 @@ final class PeerEndpoint {
   }
 
   void close() {
-    closed = true;
+    running = false;
     for (int peerId = 1; peerId < peers.length; peerId++) {
       disconnect(peerId);
     }
@@ -141,11 +160,11 @@ final class PeerEndpoint {
   boolean shouldAccept(int peerId) {
     PeerConnection dialed = peers[peerId].dialed;
     boolean ownDialWins = settings.localId() < peerId && dialed != null && dialed.isAwaitingHello();
-    return !closed && !ownDialWins && !isBlocked(peerId);
+    return running && !ownDialWins && !isBlocked(peerId);
   }
 
   void onEstablished(PeerConnection connection) {
-    if (closed) {
+    if (!running) {
       connection.close();
       return;
     }
@@ -179,7 +198,7 @@ final class PeerEndpoint {
     }
   }
 
-  /** Ignores a topic without a receiver, which a later version may have added. */
+  /** Ignores a topic without a receiver. */
   void deliver(int peerId, int topic, byte[] message) throws IOException {
     PeerChannel.Receiver receiver = receivers[topic];
     if (receiver != null && !isBlocked(peerId)) {
@@ -200,7 +219,7 @@ final class PeerEndpoint {
 
   /** Returns the member to dial, or null if no new connection is needed. */
   private @Nullable Member getDialTarget(Peer peer) {
-    return closed || peer.established != null || peer.dialed != null ? null : peer.member;
+    return !running || peer.established != null || peer.dialed != null ? null : peer.member;
   }
 
   private void scheduleDial(Peer peer) {

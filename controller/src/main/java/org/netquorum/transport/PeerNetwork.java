@@ -16,6 +16,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.transport.wire.Hello;
 
 /**
  * The connections between controllers: one listening port, and per peer one connection for the log
@@ -47,6 +48,7 @@ public final class PeerNetwork implements AutoCloseable {
     }
   }
 
+  private final PeerSettings settings;
   private final List<PeerEndpoint> endpoints;
   private final EventLoopScheduler switchScheduler;
   private final FailureDetector failureDetector;
@@ -64,7 +66,15 @@ public final class PeerNetwork implements AutoCloseable {
       @Nullable SslContext serverContext,
       @Nullable SslContext clientContext,
       LinkConditions conditions) {
-    var settings = new PeerSettings(clusterId, localId, serverContext, clientContext, conditions);
+    settings =
+        new PeerSettings(
+            clusterId,
+            localId,
+            serverContext,
+            clientContext,
+            conditions,
+            new PeerProcesses(logScheduler::getNanos, peerId -> getHealth().isAlive(peerId)),
+            new HandshakeProblems(logScheduler::getNanos));
     var logEndpoint = new PeerEndpoint(settings, logScheduler, LOG_SELECTOR);
     var switchEndpoint = new PeerEndpoint(settings, switchScheduler, SWITCH_SELECTOR);
     this.switchScheduler = switchScheduler;
@@ -100,8 +110,32 @@ public final class PeerNetwork implements AutoCloseable {
     return failureDetector;
   }
 
-  /** Starts listening and returns the bound port. Blocks, so no state thread may call it. */
-  public int start(String bindAddress, int port) throws IOException {
+  /**
+   * Returns why handshakes with peers were refused in the last few seconds, as sentences for the
+   * status. Callable from any thread.
+   */
+  public List<String> getProblems() {
+    return settings.problems().listProblems();
+  }
+
+  /**
+   * Returns a connected peer as its own configuration file describes it, or null. Callable from any
+   * thread.
+   */
+  public @Nullable Member findConfiguredMember(int peerId) {
+    return settings.processes().findConfiguredMember(peerId);
+  }
+
+  /**
+   * Starts listening and dialing, and returns the bound port. Blocks, so no state thread may call
+   * it. {@code incarnation} identifies this boot to the peers.
+   */
+  public int start(String bindAddress, Member localMember, long incarnation) throws IOException {
+    int port = localMember.peerPort();
+    Hello hello = settings.createHello(incarnation, bindAddress, localMember);
+    for (PeerEndpoint endpoint : endpoints) {
+      endpoint.getScheduler().execute(() -> endpoint.start(hello));
+    }
     failureDetector.start();
     ChannelFuture bound =
         new ServerBootstrap()

@@ -5,6 +5,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.transport.wire.Hello;
+import org.netquorum.transport.wire.SenderConfig;
 
 /** What all connections of one controller share. */
 record PeerSettings(
@@ -12,33 +13,52 @@ record PeerSettings(
     int localId,
     @Nullable SslContext serverContext,
     @Nullable SslContext clientContext,
-    LinkConditions conditions) {
-  static final int PROTOCOL_VERSION = 1;
+    LinkConditions conditions,
+    PeerProcesses processes,
+    HandshakeProblems problems) {
+  /** Release 0.1.0 has version 1. */
+  static final int PROTOCOL_VERSION = 2;
 
-  Hello createHello(int receiverId) {
+  static IOException createAddressError(int actualId, int expectedId) {
+    return new IOException(
+        "%s answers at the peer address of %s"
+            .formatted(Member.formatId(actualId), Member.formatId(expectedId)));
+  }
+
+  /** Returns the hello of this process, without a receiver. */
+  Hello createHello(long incarnation, String bindAddress, Member member) {
     return Hello.newBuilder()
         .setProtocolVersion(PROTOCOL_VERSION)
         .setClusterId(clusterId)
         .setSenderId(localId)
-        .setReceiverId(receiverId)
+        .setIncarnation(incarnation)
+        .setConfig(
+            SenderConfig.newBuilder()
+                .setBindAddress(bindAddress)
+                .setRegion(member.region())
+                .setHost(member.host())
+                .setPeerPort(member.peerPort())
+                .setApiPort(member.apiPort())
+                .setOpenflowPort(member.openflowPort()))
         .build();
   }
 
   /** Throws unless the sender is another controller of this cluster that addresses this one. */
   void checkHello(Hello hello) throws IOException {
+    int senderId = hello.getSenderId();
     if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
       throw new IOException(
-          "protocol_version is " + hello.getProtocolVersion() + ", expected " + PROTOCOL_VERSION);
+          "protocol_version of %s is %d, expected %d; all controllers must run the same release, so stop them all to upgrade"
+              .formatted(Member.formatId(senderId), hello.getProtocolVersion(), PROTOCOL_VERSION));
     }
     if (!hello.getClusterId().equals(clusterId)) {
       throw new IOException(
-          "cluster_id is \"%s\", expected \"%s\""
-              .formatted(hello.getClusterId().replaceAll("\\p{Cntrl}", "?"), clusterId));
+          "cluster_id of %s is \"%s\", expected \"%s\""
+              .formatted(Member.formatId(senderId), hello.getClusterId(), clusterId));
     }
     if (hello.getReceiverId() != localId) {
-      throw new IOException("receiver_id is " + hello.getReceiverId() + ", expected " + localId);
+      throw createAddressError(localId, hello.getReceiverId());
     }
-    int senderId = hello.getSenderId();
     if (senderId < 1 || senderId > Member.MAX_ID || senderId == localId) {
       throw new IOException("sender_id " + senderId + " is not the id of another controller");
     }

@@ -12,12 +12,18 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Random;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.model.Member;
 import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.transport.wire.Hello;
@@ -25,7 +31,13 @@ import org.netquorum.transport.wire.Hello;
 /** Sends valid and invalid bytes to a node that the test itself started on loopback. */
 class PeerHandshakeTest {
   private static final Hello VALID_HELLO =
-      new PeerSettings("cluster", 2, null, null, LinkConditions.NONE).createHello(1);
+      Hello.newBuilder()
+          .setProtocolVersion(PeerSettings.PROTOCOL_VERSION)
+          .setClusterId("cluster")
+          .setSenderId(2)
+          .setReceiverId(1)
+          .setIncarnation(7)
+          .build();
 
   @TempDir Path directory;
 
@@ -56,11 +68,15 @@ class PeerHandshakeTest {
     }
   }
 
-  private Credentials issueCredentials(String authorityName) throws Exception {
-    Path path = Files.createDirectory(directory.resolve(authorityName));
-    Path identity = Files.createDirectory(path.resolve("identity"));
-    var authority = CertificateAuthority.create(authorityName, path);
-    authority.issueCertificate("controller", List.of("127.0.0.1"), identity);
+  private Credentials issueCredentials(String authorityName, String commonName, String host)
+      throws Exception {
+    Path path = directory.resolve(authorityName);
+    var authority =
+        Files.exists(path)
+            ? CertificateAuthority.read(path)
+            : CertificateAuthority.create(authorityName, Files.createDirectory(path));
+    Path identity = Files.createTempDirectory(path, "identity");
+    authority.issueCertificate(commonName, List.of(host), identity);
     Path trusted = path.resolve("certificate.pem");
     return new Credentials(
         trusted,
@@ -84,7 +100,7 @@ class PeerHandshakeTest {
       for (Hello.Builder hello :
           List.of(
               VALID_HELLO.toBuilder().setClusterId("other"),
-              VALID_HELLO.toBuilder().setProtocolVersion(2),
+              VALID_HELLO.toBuilder().setProtocolVersion(1),
               VALID_HELLO.toBuilder().setReceiverId(3),
               VALID_HELLO.toBuilder().setSenderId(1),
               VALID_HELLO.toBuilder().setSenderId(256))) {
@@ -140,9 +156,8 @@ class PeerHandshakeTest {
 
   @Test
   void mutualTlsCarriesMessagesInBothDirections() throws Exception {
-    Credentials credentials = issueCredentials("own");
-    try (var first = startTlsNode(1, credentials);
-        var second = startTlsNode(2, credentials)) {
+    try (var first = startTlsNode(1, issueCredentials("own", "c1", "moved.corp.test"));
+        var second = startTlsNode(2, issueCredentials("own", "sdn.corp.test", "127.0.0.1"))) {
       first.network.setMembers(List.of(second.member));
       first.waitUntilConnected(second);
       second.logChannel.send(1, new byte[1 << 20]);
@@ -150,10 +165,47 @@ class PeerHandshakeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void certificateOfAnotherServerIsRefusedByTheDialerAndTheAcceptor(boolean memberDials)
+      throws Exception {
+    try (var member = startTlsNode(1, issueCredentials("own", "c1", "127.0.0.1"));
+        var server = startTlsNode(2, issueCredentials("own", "wiki.corp.test", "wiki.corp.test"))) {
+      (memberDials ? member : server).network.setMembers(List.of(member.member, server.member));
+      member.waitForProblem("certificate .CN=wiki.corp.test.* does not name c2.*");
+      assertFalse(member.isAlive(server));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "c2, old.corp.test, sdn2.corp.test, true",
+    "c3, 127.0.0.1, 127.0.0.1, false",
+    "c22, sdn2.corp.test, sdn2.corp.test, false",
+    "sdn2.corp.test, sdn2.corp.test, SDN2.corp.test, true",
+    "sdn2, 2001:db8::2, 2001:db8:0::2, true",
+    "sdn3, 2001:db8::3, 2001:db8::2, false",
+    "c2.wiki.corp.test, wiki.corp.test, sdn2.corp.test, false",
+    "'wiki\\,CN\\=c2', wiki.corp.test, sdn2.corp.test, false",
+    "proxy, *.corp.test, sdn2.corp.test, false"
+  })
+  void certificateNamesAMemberByItsIdOrItsExactHost(
+      String commonName, String alternativeName, String host, boolean accepted) throws Exception {
+    Credentials credentials = issueCredentials("own", commonName, alternativeName);
+    var certificate = (X509Certificate) TlsContexts.readApiIdentity(credentials).getCertificate();
+    Executable check =
+        () -> PeerCertificates.checkName(certificate, 2, new Member(2, "region", host, 1, 2, 3));
+    if (accepted) {
+      assertDoesNotThrow(check);
+    } else {
+      assertTrue(assertThrows(IOException.class, check).getMessage().contains("does not name c2"));
+    }
+  }
+
   @Test
   void tlsNodeRefusesPlaintextAndACertificateOfAnotherAuthority() throws Exception {
-    Credentials own = issueCredentials("own");
-    Credentials foreign = issueCredentials("foreign");
+    Credentials own = issueCredentials("own", "c1", "127.0.0.1");
+    Credentials foreign = issueCredentials("foreign", "c2", "127.0.0.1");
     var context =
         (JdkSslContext)
             SslContextBuilder.forClient()

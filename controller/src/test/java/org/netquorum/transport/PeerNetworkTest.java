@@ -91,11 +91,33 @@ class PeerNetworkTest {
 
   @Test
   void restartedPeerReconnectsFromANewAddress() throws Exception {
+    assertEquals(
+        new Member(2, "région", "127.0.0.1", 0, 2, 3), first.network.findConfiguredMember(2));
     second.close();
-    waitUntil(() -> !first.isAlive(second));
+    waitUntil(() -> !first.isAlive(second) && first.network.findConfiguredMember(2) == null);
     TestNode restarted = startNode(2);
     restarted.network.setMembers(List.of(first.member));
     first.waitUntilConnected(restarted);
+    assertEquals(List.of(), first.network.getProblems());
+  }
+
+  @Test
+  void secondProcessOfAMemberIsRefusedUntilTheFirstIsSilent() throws Exception {
+    TestNode copy = new TestNode("cluster", 2, null, null, "127.0.0.2");
+    nodes.add(copy);
+    copy.network.setMembers(List.of(first.member));
+    String pattern = ".*two processes run as c2: .*on %s:.* connected.*on %s:.* refused.*";
+    first.waitForProblem(pattern.formatted("127.0.0.1", "127.0.0.2"));
+    copy.waitForProblem(pattern.formatted("127.0.0.1", "127.0.0.2"));
+    assertFalse(copy.isAlive(first));
+    first.waitUntilConnected(second);
+
+    second.blocked = true;
+    first.waitUntilConnected(copy);
+    second.blocked = false;
+    second.logChannel.send(1, new byte[] {1});
+    first.waitForProblem(pattern.formatted("127.0.0.2", "127.0.0.1"));
+    assertEquals(0, first.messages.size());
   }
 
   @Test

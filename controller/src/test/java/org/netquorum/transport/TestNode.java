@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -40,6 +41,12 @@ final class TestNode implements AutoCloseable, LinkConditions {
 
   TestNode(String clusterId, int id, SslContext serverContext, SslContext clientContext)
       throws IOException {
+    this(clusterId, id, serverContext, clientContext, "127.0.0.1");
+  }
+
+  TestNode(
+      String clusterId, int id, SslContext serverContext, SslContext clientContext, String host)
+      throws IOException {
     network =
         new PeerNetwork(
             clusterId, id, logScheduler, switchScheduler, serverContext, clientContext, this);
@@ -49,7 +56,10 @@ final class TestNode implements AutoCloseable, LinkConditions {
     logChannel.setReceiver(this::receive);
     switchChannel.setReceiver(this::receive);
     probeChannel.setReceiver((senderId, _) -> probeSenders.add(senderId));
-    member = new Member(id, "region", "127.0.0.1", network.start("127.0.0.1", 0), 0, 0);
+    int port =
+        network.start(
+            host, new Member(id, "région", host, 0, 2, 3), ThreadLocalRandom.current().nextLong());
+    member = new Member(id, "region", host, port, 0, 0);
   }
 
   static void waitUntil(BooleanSupplier condition) {
@@ -67,6 +77,10 @@ final class TestNode implements AutoCloseable, LinkConditions {
       probeChannel.send(other.member.id(), new byte[0]);
       return other.probeSenders.contains(member.id()) && isAlive(other) && other.isAlive(this);
     });
+  }
+
+  void waitForProblem(String pattern) {
+    waitUntil(() -> network.getProblems().stream().anyMatch(problem -> problem.matches(pattern)));
   }
 
   boolean isAlive(TestNode other) {
