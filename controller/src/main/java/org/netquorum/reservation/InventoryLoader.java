@@ -15,6 +15,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.CommandListener;
+import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Command;
@@ -34,16 +35,20 @@ public final class InventoryLoader implements CommandListener {
 
   private static final class Load {
     final Function<Inventory, InventoryChange> computeChange;
-    final CompletableFuture<Inventory> reply;
+    final CompletableFuture<InventoryUpdate> reply;
     ByteString data = ByteString.EMPTY;
     boolean isRemoval;
+    boolean isDryRun;
+    Inventory base = Inventory.EMPTY;
     @Nullable InventoryChunk awaitedChunk;
     int attemptCount;
 
     /** Last chunks that the log accepted and the state machine has not applied. */
     int unresolvedCount;
 
-    Load(Function<Inventory, InventoryChange> computeChange, CompletableFuture<Inventory> reply) {
+    Load(
+        Function<Inventory, InventoryChange> computeChange,
+        CompletableFuture<InventoryUpdate> reply) {
       this.computeChange = computeChange;
       this.reply = reply;
     }
@@ -80,50 +85,53 @@ public final class InventoryLoader implements CommandListener {
     this.random = random;
   }
 
-  public void loadTopology(Topology topology, CompletableFuture<Inventory> reply) {
-    startLoad(base -> TopologyMerger.computeChange(base, topology), reply);
+  public void loadTopology(Topology topology, CompletableFuture<InventoryUpdate> reply) {
+    Load load = new Load(base -> TopologyMerger.computeChange(base, topology), reply);
+    load.isDryRun = topology.getDryRun();
+    startLoad(load);
   }
 
-  public void removeLink(String switchId, int port, CompletableFuture<Inventory> reply) {
+  public void removeLink(String switchId, int port, CompletableFuture<InventoryUpdate> reply) {
     startLoad(
-        base ->
-            InventoryChange.newBuilder()
-                .setBaseRevision(base.getRevision())
-                .addRemovedLinks(Arguments.resolveLink(base, switchId, port) / 2)
-                .build(),
-        reply);
+        new Load(
+            base ->
+                InventoryChange.newBuilder()
+                    .setBaseRevision(base.getRevision())
+                    .addRemovedLinks(Arguments.resolveLink(base, switchId, port) / 2)
+                    .build(),
+            reply));
   }
 
   /** Removes the switch and its links. */
   public void removeSwitch(
-      String id, boolean releasesReservations, CompletableFuture<Inventory> reply) {
+      String id, boolean releasesReservations, CompletableFuture<InventoryUpdate> reply) {
     startLoad(
-        base -> {
-          int switchIndex = Arguments.resolveSwitch(base, id);
-          InventoryChange.Builder change =
-              InventoryChange.newBuilder()
-                  .setBaseRevision(base.getRevision())
-                  .addRemovedSwitches(switchIndex)
-                  .setReleasesReservations(releasesReservations);
-          Arrays.stream(base.getOutgoingLinks(switchIndex))
-              .forEach(link -> change.addRemovedLinks(link / 2));
-          return change.build();
-        },
-        reply);
+        new Load(
+            base -> {
+              int switchIndex = Arguments.resolveSwitch(base, id);
+              InventoryChange.Builder change =
+                  InventoryChange.newBuilder()
+                      .setBaseRevision(base.getRevision())
+                      .addRemovedSwitches(switchIndex)
+                      .setReleasesReservations(releasesReservations);
+              Arrays.stream(base.getOutgoingLinks(switchIndex))
+                  .forEach(link -> change.addRemovedLinks(link / 2));
+              return change.build();
+            },
+            reply));
   }
 
-  private void startLoad(
-      Function<Inventory, InventoryChange> computeChange, CompletableFuture<Inventory> reply) {
+  private void startLoad(Load load) {
     if (current != null && !current.reply.isDone()) {
-      reply.completeExceptionally(
+      load.reply.completeExceptionally(
           new NetquorumException(
               Reason.OVERLOADED,
               "this controller is applying another inventory change; retry later"));
       return;
     }
-    Load load = new Load(computeChange, reply);
     current = load;
-    reply.whenCompleteAsync((_, _) -> current = load.equals(current) ? null : current, scheduler);
+    load.reply.whenCompleteAsync(
+        (_, _) -> current = load.equals(current) ? null : current, scheduler);
     startAttempt(load);
   }
 
@@ -153,10 +161,20 @@ public final class InventoryLoader implements CommandListener {
                     () -> load.fail(cause));
                 return;
               }
+              load.base = base.resultNow();
               load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
               if (!load.isRemoval
                   && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
-                complete(load);
+                complete(load, load.base);
+              } else if (load.isDryRun) {
+                InventoryRefusal refusal = state.findRefusal(change);
+                if (refusal == null) {
+                  complete(
+                      load,
+                      InventoryChanges.applyChange(load.base, change, load.base.getRevision()));
+                } else {
+                  handleRefusal(load, refusal, log.getAppliedIndex());
+                }
               } else {
                 load.data = change.toByteString();
                 proposeChunk(load, random.nextLong(), 0);
@@ -198,21 +216,26 @@ public final class InventoryLoader implements CommandListener {
     }
     load.awaitedChunk = null;
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
-    if (refusal instanceof InventoryRefusal.Conflict) {
-      scheduler.execute(() -> startAttempt(load));
-    } else if (refusal != null) {
-      NetquorumException error = InventoryErrors.createError(refusal, state);
-      log.runWhenVisible(index, () -> load.fail(error));
+    if (refusal != null) {
+      handleRefusal(load, refusal, index);
     } else if (chunk.getLast()) {
-      complete(load);
+      complete(load, state.getInventory());
     } else {
       scheduler.execute(() -> proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1));
     }
   }
 
-  private void complete(Load load) {
-    Inventory inventory = state.getInventory();
-    Runnable reply = () -> load.reply.complete(inventory);
+  private void handleRefusal(Load load, InventoryRefusal refusal, long index) {
+    if (refusal instanceof InventoryRefusal.Conflict) {
+      scheduler.execute(() -> startAttempt(load));
+    } else {
+      NetquorumException error = InventoryErrors.createError(refusal, state);
+      log.runWhenVisible(index, () -> load.fail(error));
+    }
+  }
+
+  private void complete(Load load, Inventory inventory) {
+    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
     if (load.isRemoval) {
       log.runWhenVisibleInBothClasses(inventory.getRevision(), reply);
     } else {

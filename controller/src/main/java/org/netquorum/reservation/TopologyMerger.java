@@ -2,10 +2,12 @@ package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.stream.IntStream;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.RegionNames;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 
@@ -45,12 +47,70 @@ final class TopologyMerger {
     Arguments.checkRange("the switch count", merger.switchCount, 0, MAX_SWITCHES);
     Arguments.checkRange("the link count", merger.linkCount, 0, MAX_LINKS);
     // The second pass drops the listed elements that are unchanged.
-    return InventoryChanges.computeChange(
-        base, InventoryChanges.applyChange(base, merger.change.build(), 0));
+    Inventory merged = InventoryChanges.applyChange(base, merger.change.build(), 0);
+    InventoryChange change = InventoryChanges.computeChange(base, merged);
+    checkRegionSpellings(merged, change);
+    return change;
   }
 
-  private void addNode(String prefix, Node node) {
-    Arguments.checkName(prefix + "id", node.getId());
+  private static void checkRegionSpellings(Inventory merged, InventoryChange change) {
+    RegionNames regions =
+        new RegionNames(
+            IntStream.range(0, merged.getSwitchCount())
+                .filter(index -> !merged.isSwitchRemoved(index))
+                .mapToObj(index -> merged.getSwitch(index).region()));
+    for (int position = 0; position < change.getRegionsCount(); position++) {
+      String conflict = regions.describeConflict(change.getRegions(position));
+      if (conflict != null) {
+        throw Arguments.createError(
+            "region \"%s\" of switch \"%s\" %s"
+                .formatted(change.getRegions(position), change.getSwitchIds(position), conflict));
+      }
+    }
+  }
+
+  /** Returns the node with the stored values of the fields that it omits. */
+  private Node completeNode(String prefix, Node listed) {
+    int index = base.findSwitch(listed.getId());
+    if (index < 0) {
+      if (!listed.hasDpid()) {
+        throw Arguments.createError(
+            prefix + "dpid is required for the new switch \"" + listed.getId() + "\"");
+      }
+      return listed;
+    }
+    Inventory.Switch stored = base.getSwitch(index);
+    return Node.newBuilder()
+        .setDpid(stored.dpid())
+        .setRegion(stored.region())
+        .mergeFrom(listed)
+        .build();
+  }
+
+  /** {@code known} is a direction of the stored link, or -1 for a new link. */
+  private Link completeLink(String prefix, Link listed, int known) {
+    if (listed.hasCapacityMbps() && listed.hasDelayUs()) {
+      return listed;
+    }
+    if (known < 0) {
+      throw Arguments.createError(
+          "%s%s is required for the new link from \"%s\" to \"%s\""
+              .formatted(
+                  prefix,
+                  listed.hasCapacityMbps() ? "delay_us" : "capacity_mbps",
+                  listed.getSource(),
+                  listed.getTarget()));
+    }
+    return Link.newBuilder()
+        .setCapacityMbps(base.getCapacityMbps(known))
+        .setDelayUs(base.getDelayMicros(known))
+        .mergeFrom(listed)
+        .build();
+  }
+
+  private void addNode(String prefix, Node listed) {
+    Arguments.checkName(prefix + "id", listed.getId());
+    Node node = completeNode(prefix, listed);
     Arguments.checkName(prefix + "region", node.getRegion());
     int known = findKnownSwitch(node);
     int index = known >= 0 ? known : switchCount++;
@@ -131,7 +191,8 @@ final class TopologyMerger {
               + describeLink(base, forward >= 0 ? forward : reverse)
               + "; remove that link first");
     }
-    change.addCapacitiesMbps(link.getCapacityMbps()).addDelaysMicros((int) link.getDelayUs());
+    Link values = completeLink(prefix, link, findKnownLink(source, link.getSourcePort()));
+    change.addCapacitiesMbps(values.getCapacityMbps()).addDelaysMicros((int) values.getDelayUs());
   }
 
   static String describeLink(Inventory inventory, int link) {

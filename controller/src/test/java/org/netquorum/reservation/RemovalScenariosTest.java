@@ -32,7 +32,7 @@ class RemovalScenariosTest {
   @Test
   void reservationLeavesARemovedLinkAndIsDownUntilOneReturns() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
-    assertEquals(2, cluster.await(removeLink("b", 1)).getPresentLinkCount());
+    assertEquals(2, cluster.await(removeLink("b", 1)).inventory().getPresentLinkCount());
     cluster.advanceMillis(1000);
     assertEquals(List.of(0L, 100L, 100L), listBookings());
 
@@ -71,7 +71,7 @@ class RemovalScenariosTest {
     assertEquals(List.of(0L, 200L, 100L), listBookings());
 
     cluster.confirmsIngress = false;
-    long revision = cluster.await(removeSwitch("c", true)).getRevision();
+    long revision = cluster.await(removeSwitch("c", true)).inventory().getRevision();
     assertNull(cluster.getState().findRecord("to"));
     assertEquals(revision, cluster.getState().getLastWriteIndex("from"));
     // The ingress of "to" is still in the inventory, and has not confirmed.
@@ -100,7 +100,8 @@ class RemovalScenariosTest {
     PathVersion stale = reservePath("c", "b");
     int switchIndex = cluster.getState().getInventory().findSwitch("c");
     cluster.await(removeSwitch("c", true));
-    Inventory inventory = cluster.await(cluster.loadTopology(createLinkOnPort3("c d 1000 1")));
+    Inventory inventory =
+        cluster.await(cluster.loadTopology(createLinkOnPort3("c d 1000 1"))).inventory();
     assertEquals(switchIndex, inventory.findSwitch("c"));
     PathVersion path = reservePath("c", "d");
     assertEquals(
@@ -114,7 +115,7 @@ class RemovalScenariosTest {
     cluster.await(removeSwitch("c", true));
     Topology.Builder topology = ScriptedCluster.createTopology(LINKS).toBuilder();
     topology.getNodesBuilder(2).setDpid(7);
-    Inventory inventory = cluster.await(cluster.loadTopology(topology.build()));
+    Inventory inventory = cluster.await(cluster.loadTopology(topology.build())).inventory();
 
     PathVersion path = reservePath("c", "b");
 
@@ -134,7 +135,8 @@ class RemovalScenariosTest {
     assertTrue(message.endsWith("\"r\""), message);
     cluster.confirmsIngress = true;
     cluster.advanceMillis(1000);
-    assertEquals(3, cluster.await(cluster.loadTopology(topology)).getPresentLinkCount());
+    assertEquals(
+        3, cluster.await(cluster.loadTopology(topology)).inventory().getPresentLinkCount());
   }
 
   @Test
@@ -170,7 +172,7 @@ class RemovalScenariosTest {
         cluster.assertRefused(Reason.INVALID_ARGUMENT, cluster.loadTopology(renamed)).getMessage();
     assertTrue(message.contains("removed switch \"c\""), message);
     topology.getNodesBuilder(2).setDpid(7);
-    Inventory inventory = cluster.await(cluster.loadTopology(topology.build()));
+    Inventory inventory = cluster.await(cluster.loadTopology(topology.build())).inventory();
     assertEquals(
         List.of(3, 3, 3),
         List.of(
@@ -208,14 +210,14 @@ class RemovalScenariosTest {
     return IntStream.range(0, LINKS.length).mapToObj(cluster::getBookedMbps).toList();
   }
 
-  private CompletableFuture<Inventory> removeLink(String switchId, int port) {
-    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+  private CompletableFuture<InventoryUpdate> removeLink(String switchId, int port) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     cluster.replicas.getFirst().manager.getInventoryLoader().removeLink(switchId, port, reply);
     return reply;
   }
 
-  private CompletableFuture<Inventory> removeSwitch(String id, boolean releasesReservations) {
-    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+  private CompletableFuture<InventoryUpdate> removeSwitch(String id, boolean releasesReservations) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     cluster
         .replicas
         .getFirst()

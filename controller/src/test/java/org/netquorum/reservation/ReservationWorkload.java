@@ -25,7 +25,6 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.simulation.RegisterWorkload;
 import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
@@ -164,13 +163,13 @@ final class ReservationWorkload implements Workload {
     ReservationManager manager = managersById.get(controller.getId());
     List<BooleanSupplier> results = new ArrayList<>();
     replies.listAcknowledgedIds().forEach(id -> results.add(startRead(manager, id)));
-    CompletableFuture<Inventory> load = loadTopology(manager, new SplittableRandom(0));
+    CompletableFuture<InventoryUpdate> load = loadTopology(manager, new SplittableRandom(0));
     results.add(() ->
         load.state() == CompletableFuture.State.SUCCESS || getReason(load) == Reason.NO_CAPACITY);
     return () -> results.stream().allMatch(BooleanSupplier::getAsBoolean);
   }
 
-  private CompletableFuture<Inventory> loadTopology(
+  private CompletableFuture<InventoryUpdate> loadTopology(
       ReservationManager manager, RandomGenerator random) {
     Topology topology =
         ScriptedCluster.createTopology(
@@ -183,7 +182,7 @@ final class ReservationWorkload implements Workload {
                             random.nextInt(450, 600),
                             random.nextInt(1, 20)))
                 .toArray(String[]::new));
-    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     reply.thenRun(() -> hasInventory = true);
     manager.getInventoryLoader().loadTopology(topology, reply);
     return reply;

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
@@ -134,7 +133,7 @@ class RestorationPacingTest {
       cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r" + slot, 0, 1, endpoints));
     }
     cluster.replicas.get(deadId - 1).ready = false;
-    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     cluster
         .replicas
         .get(deadId % 3)

@@ -20,7 +20,6 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
@@ -214,15 +213,15 @@ final class ScriptedCluster {
     return topology.build();
   }
 
-  CompletableFuture<Inventory> loadTopology(Topology topology) {
-    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+  CompletableFuture<InventoryUpdate> loadTopology(Topology topology) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     replicas.getFirst().manager.getInventoryLoader().loadTopology(topology, reply);
     return reply;
   }
 
   /** Removes the switch and releases its reservations. */
-  CompletableFuture<Inventory> removeSwitch(String id) {
-    CompletableFuture<Inventory> reply = new CompletableFuture<>();
+  CompletableFuture<InventoryUpdate> removeSwitch(String id) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     replicas.getFirst().manager.getInventoryLoader().removeSwitch(id, true, reply);
     return reply;
   }

@@ -15,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -440,6 +439,7 @@ class WriteScenariosTest {
         40_004,
         cluster
             .await(cluster.loadTopology(ScriptedCluster.createTopology(links)))
+            .inventory()
             .getSwitchCount());
   }
 
@@ -476,7 +476,7 @@ class WriteScenariosTest {
         cluster.assertRefused(Reason.INVALID_ARGUMENT, addLinkOnPort4OfB()).getMessage());
     assertEquals(3, cluster.getState().getInventory().getSwitchCount());
     cluster.await(cluster.release("r"));
-    assertEquals(4, cluster.await(addLinkOnPort4OfB()).getSwitchCount());
+    assertEquals(4, cluster.await(addLinkOnPort4OfB()).inventory().getSwitchCount());
   }
 
   @Test
@@ -490,7 +490,7 @@ class WriteScenariosTest {
     assertNull(cluster.getState().findRecord("r"));
   }
 
-  private CompletableFuture<Inventory> addLinkOnPort4OfB() {
+  private CompletableFuture<InventoryUpdate> addLinkOnPort4OfB() {
     return cluster.loadTopology(
         ScriptedCluster.createTopology("a b 1000 10", "a c 300 20", "c b 300 20", "b d 100 1"));
   }

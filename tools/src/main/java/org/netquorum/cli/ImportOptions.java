@@ -3,6 +3,7 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.netquorum.api.Topology;
 import org.netquorum.topologyfile.ImportDefaults;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
@@ -13,14 +14,14 @@ final class ImportOptions {
   @Option(
       names = "--default-capacity-mbps",
       paramLabel = "MBPS",
-      description = "The capacity of links that have none (default: ${DEFAULT-VALUE}).")
+      description = "The capacity of new links that have none (default: ${DEFAULT-VALUE}).")
   long capacityMbps = ImportDefaults.STANDARD.capacityMbps();
 
   @Option(
       names = "--default-delay-us",
       paramLabel = "US",
       description =
-          "The delay of links that have none and no coordinates (default: ${DEFAULT-VALUE}).")
+          "The delay of new links that have none and no coordinates (default: ${DEFAULT-VALUE}).")
   long delayMicros = ImportDefaults.STANDARD.delayMicros();
 
   @Option(
@@ -30,7 +31,14 @@ final class ImportOptions {
       description = "Switches without a region are split over these, from west to east.")
   List<String> regions = ImportDefaults.STANDARD.regions();
 
-  TopologyFile readTopology(Path file) throws IOException {
-    return TopologyFiles.read(file, new ImportDefaults(capacityMbps, delayMicros, regions));
+  @Option(
+      names = "--ports-as-written",
+      description =
+          "source_port belongs to source, although NetworkX may have swapped the ends of the file's undirected edges.")
+  boolean portsAsWritten;
+
+  TopologyFile readTopology(Path file, Topology stored) throws IOException {
+    return TopologyFiles.read(
+        file, new ImportDefaults(capacityMbps, delayMicros, regions, portsAsWritten), stored);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
@@ -30,7 +31,7 @@ final class TopologyConvertCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    TopologyFile content = importOptions.readTopology(input);
+    TopologyFile content = importOptions.readTopology(input, Topology.getDefaultInstance());
     if (Files.exists(output) && Files.isSameFile(input, output)) {
       throw new InvalidFileException(output, "is the input file; choose another OUTPUT");
     }

@@ -3,12 +3,14 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import org.netquorum.api.ChangedValue;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.topologyfile.TopologyFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -21,6 +23,9 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
 
   @Mixin private ImportOptions importOptions;
 
+  @Option(names = "--dry-run", description = "Show the changes or the refusal, and change nothing.")
+  private boolean dryRun;
+
   @Override
   LoadTopologyResponse sendRequest(NetquorumClient client) throws IOException {
     if (!command.commandLine().getParseResult().hasMatchedOption("--default-regions")) {
@@ -30,18 +35,40 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
               .distinct()
               .toList();
     }
-    TopologyFile file = importOptions.readTopology(path);
+    TopologyFile file = importOptions.readTopology(path, client.getInventory());
     PrintWriter progress = command.commandLine().getErr();
     file.summary().forEach(line -> progress.println(Table.escapeText(line)));
-    progress.printf(
-        "loading %d switches and %d links%n",
-        file.topology().getNodesCount(), file.topology().getLinksCount());
-    return client.loadTopology(file.topology());
+    return client.loadTopology(file.topology().toBuilder().setDryRun(dryRun).build());
   }
 
   @Override
   void printResponse(LoadTopologyResponse response, PrintWriter output) {
-    printSize(response, output);
+    if (response.getChangedValueCount() > 0) {
+      Table changes = new Table("ELEMENT", "FIELD", "OLD", "NEW");
+      for (ChangedValue value : response.getChangedValuesList()) {
+        changes.addRow(
+            value.getPort() == 0
+                ? value.getSwitch()
+                : Table.formatPort(value.getSwitch(), value.getPort()),
+            value.getField(),
+            value.getOldValue(),
+            value.getNewValue());
+      }
+      changes.print(output);
+    }
+    output.printf(
+        "switches added: %d, links added: %d, values changed: %d%s%n",
+        response.getAddedSwitchCount(),
+        response.getAddedLinkCount(),
+        response.getChangedValueCount(),
+        response.getChangedValuesCount() < response.getChangedValueCount()
+            ? " (the first " + response.getChangedValuesCount() + " are shown)"
+            : "");
+    if (dryRun) {
+      output.println("dry run: the inventory is unchanged");
+    } else {
+      printSize(response, output);
+    }
   }
 
   static void printSize(LoadTopologyResponse response, PrintWriter output) {

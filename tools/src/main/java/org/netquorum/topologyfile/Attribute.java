@@ -2,7 +2,6 @@ package org.netquorum.topologyfile;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +11,18 @@ enum Attribute {
   LABEL("label", "name"),
   ROLE("role"),
   REGION("region"),
-  DPID("dpid"),
+  DPID("dpid", "datapath_id"),
   LONGITUDE("longitude", "lon", "lng"),
   LATITUDE("latitude", "lat"),
+  POSITION_X("pos.0"),
+  POSITION_Y("pos.1"),
   SOURCE("source"),
   TARGET("target"),
-  SOURCE_PORT("source_port"),
-  TARGET_PORT("target_port"),
-  CAPACITY_MBPS("capacity_mbps"),
-  CAPACITY_BPS("LinkSpeedRaw"),
-  DELAY_MICROS("delay_us"),
-  DISTANCE_KM("dist"),
+  SOURCE_PORT("source_port", "src_port", "port1"),
+  TARGET_PORT("target_port", "dst_port", "port2"),
+  SOURCE_SWITCH("source_switch", "node1"),
+  LINK_SPEED_UNITS("LinkSpeedUnits"),
+  LINK_LABEL("LinkLabel"),
   DIRECTED("directed");
 
   private static final Map<String, Attribute> BY_KEY = new HashMap<>();
@@ -30,7 +30,7 @@ enum Attribute {
   static {
     for (Attribute attribute : values()) {
       for (String key : attribute.keys) {
-        BY_KEY.put(key.toLowerCase(Locale.ROOT), attribute);
+        BY_KEY.put(normalizeKey(key), attribute);
       }
     }
   }
@@ -42,9 +42,28 @@ enum Attribute {
     this.keys = List.of(keys);
   }
 
-  /** Returns the attribute for {@code key}, ignoring case, or null if the key is unknown. */
+  /**
+   * Returns the attribute for {@code key}, ignoring case and punctuation, or null if the key is
+   * unknown.
+   */
   static @Nullable Attribute find(String key) {
-    return BY_KEY.get(key.strip().toLowerCase(Locale.ROOT));
+    return BY_KEY.get(normalizeKey(key));
+  }
+
+  /** Returns {@code key} in lower case, with only its letters and digits. */
+  static String normalizeKey(String key) {
+    StringBuilder normalized = new StringBuilder(key.length());
+    for (int index = 0; index < key.length(); index++) {
+      if (Character.isLetterOrDigit(key.charAt(index))) {
+        normalized.append(Character.toLowerCase(key.charAt(index)));
+      }
+    }
+    return normalized.toString();
+  }
+
+  /** GraphML files have an id in XML and another as data, and a label beside a name. */
+  boolean allowsSeveralValues() {
+    return this == ID || this == LABEL || this == ROLE || this == SOURCE || this == TARGET;
   }
 
   @Override

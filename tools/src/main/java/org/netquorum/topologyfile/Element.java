@@ -3,8 +3,12 @@ package org.netquorum.topologyfile;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.InvalidFileException;
 
@@ -13,10 +17,17 @@ final class Element {
   /** Bounds the digits and the exponent, and with them the cost of rounding. */
   private static final int MAX_NUMBER_LENGTH = 400;
 
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
+
   private final Path file;
   private final int line;
   private final int column;
   private final Map<Attribute, String> values = new EnumMap<>(Attribute.class);
+  private final List<Field> otherFields = new ArrayList<>(2);
+  private boolean hasNumericDpid;
+
+  /** A key that is no {@link Attribute}, as written, and its value. Dots join nested keys. */
+  record Field(String key, String value) {}
 
   Element(Path file, int line, int column) {
     this.file = file;
@@ -24,10 +35,51 @@ final class Element {
     this.column = column;
   }
 
-  /** Sets the attribute unless it is unknown or already set; a blank value counts as absent. */
-  void setIfAbsent(@Nullable Attribute attribute, @Nullable String value) {
-    if (attribute != null && value != null && !value.isBlank()) {
-      values.putIfAbsent(attribute, value.strip());
+  /**
+   * Adds a value; a null or blank one counts as absent.
+   *
+   * @param isNumeric whether the file types the value as a number, and not as a string
+   */
+  void addValue(String key, @Nullable String value, boolean isNumeric) throws InvalidFileException {
+    if (value == null || value.isBlank() || (isNumeric && isNotANumber(value))) {
+      return;
+    }
+    Field field = new Field(key, value.strip());
+    Attribute attribute = Attribute.find(key);
+    if (attribute == null) {
+      if (!isNotANumber(field.value())) {
+        otherFields.add(field);
+      }
+      return;
+    }
+    hasNumericDpid |= attribute == Attribute.DPID && isNumeric;
+    String first = values.putIfAbsent(attribute, field.value());
+    if (first != null && !first.equals(field.value()) && !attribute.allowsSeveralValues()) {
+      throw createValueException(field, "contradicts an earlier value of " + attribute);
+    }
+  }
+
+  /** Data frames write NaN for absent values. */
+  private static boolean isNotANumber(String value) {
+    return value.equalsIgnoreCase("NaN");
+  }
+
+  List<Field> getOtherFields() {
+    return otherFields;
+  }
+
+  boolean hasNumericDpid() {
+    return hasNumericDpid;
+  }
+
+  /** Refuses a key that suggests a value of {@code expectedKey}, which a default would replace. */
+  void refuseUnreadField(Pattern keyPattern, String expectedKey) throws InvalidFileException {
+    for (Field field : otherFields) {
+      String words = WORD_BOUNDARY.matcher(field.key()).replaceAll(" ").toLowerCase(Locale.ROOT);
+      if (keyPattern.matcher(words).find()) {
+        throw createValueException(
+            field, "is not read; state it as " + expectedKey + ", or remove it");
+      }
     }
   }
 
@@ -43,11 +95,11 @@ final class Element {
     return text;
   }
 
-  /** Returns null if the attribute is absent or NaN, which data frames write for absent values. */
+  /** Returns null if the attribute is absent or NaN. */
   @Nullable BigDecimal findNumber(Attribute attribute, long minimum, long maximum)
       throws InvalidFileException {
     String text = values.get(attribute);
-    if (text == null || text.equalsIgnoreCase("NaN")) {
+    if (text == null || isNotANumber(text)) {
       return null;
     }
     BigDecimal number = parseNumber(text);
@@ -73,7 +125,7 @@ final class Element {
     return number.setScale(0, RoundingMode.FLOOR).compareTo(number) == 0;
   }
 
-  private static @Nullable BigDecimal parseNumber(String text) {
+  static @Nullable BigDecimal parseNumber(String text) {
     try {
       BigDecimal number = text.length() > MAX_NUMBER_LENGTH ? null : new BigDecimal(text);
       return number == null || Math.abs((long) number.scale()) > MAX_NUMBER_LENGTH ? null : number;
@@ -87,9 +139,14 @@ final class Element {
   }
 
   InvalidFileException createValueException(Attribute attribute, String cause) {
-    String text = String.valueOf(values.get(attribute));
+    return createValueException(
+        new Field(attribute.toString(), String.valueOf(values.get(attribute))), cause);
+  }
+
+  InvalidFileException createValueException(Field field, String cause) {
+    String text = field.value();
     String excerpt = text.length() > 80 ? text.substring(0, 80) + "..." : text;
-    return createException(attribute + " \"" + excerpt + "\" " + cause);
+    return createException(field.key() + " \"" + excerpt + "\" " + cause);
   }
 
   InvalidFileException createException(String cause) {

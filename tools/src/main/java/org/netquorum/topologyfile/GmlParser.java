@@ -2,19 +2,21 @@ package org.netquorum.topologyfile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.InvalidFileException;
 
 /** Parses the Graph Modelling Language: nested lists of key-value pairs. */
 final class GmlParser {
   private static final Pattern KEY = Pattern.compile("[A-Za-z_][A-Za-z0-9_.-]*");
-  private static final Pattern ENTITY = Pattern.compile("&(#[0-9]{1,6}|amp|quot|lt|gt);");
+  private static final int MAX_DEPTH = 100;
   private static final char BYTE_ORDER_MARK = 0xfeff;
 
   private final Path file;
@@ -31,14 +33,20 @@ final class GmlParser {
   }
 
   static ParsedGraph parse(Path file, byte[] content) throws InvalidFileException {
-    return new GmlParser(file, new String(content, UTF_8)).parseDocument();
+    ByteBuffer bytes = ByteBuffer.wrap(content);
+    try {
+      return new GmlParser(file, UTF_8.newDecoder().decode(bytes).toString()).parseDocument();
+    } catch (CharacterCodingException e) {
+      throw new InvalidFileException(
+          file, "byte " + bytes.position() + " is not UTF-8; save the file as UTF-8");
+    }
   }
 
   private ParsedGraph parseDocument() throws InvalidFileException {
     ParsedGraph graph = null;
     for (String token = readToken(); !token.isEmpty(); token = readToken()) {
-      if (!validateKey(token).equals("graph")) {
-        readValue(token);
+      if (!validateKey(token).equalsIgnoreCase("graph")) {
+        readValue(null, token, 0);
       } else if (graph == null) {
         graph = parseGraph();
       } else {
@@ -55,27 +63,30 @@ final class GmlParser {
     List<Element> nodes = new ArrayList<>();
     List<Element> edges = new ArrayList<>();
     boolean directed = false;
+    boolean isMultigraph = true;
     readListStart("graph");
     for (String key = readKey(); key != null; key = readKey()) {
-      switch (key) {
+      switch (key.toLowerCase(Locale.ROOT)) {
         case "node" -> nodes.add(parseElement(key));
         case "edge" -> edges.add(parseElement(key));
-        case "directed" -> directed = "1".equals(readValue(key));
-        default -> readValue(key);
+        case "directed" -> directed = readFlag(key);
+        case "multigraph" -> isMultigraph = readFlag(key);
+        default -> readValue(null, key, 0);
       }
     }
-    return new ParsedGraph(nodes, edges, directed);
+    return new ParsedGraph(
+        nodes, edges, directed, isMultigraph, text.contains("\n  node [\n    id 0\n    label "));
   }
 
   private Element parseElement(String listKey) throws InvalidFileException {
     Element element = new Element(file, tokenLine, tokenColumn);
     readListStart(listKey);
     for (String key = readKey(); key != null; key = readKey()) {
-      if (key.equals("node") || key.equals("edge")) {
+      if (key.equalsIgnoreCase("node") || key.equalsIgnoreCase("edge")) {
         throw createException(
             "expected \"]\" to close the " + listKey + " of line " + element.getLine());
       }
-      element.setIfAbsent(Attribute.find(key), readValue(key));
+      readValue(element, key, 0);
     }
     return element;
   }
@@ -98,37 +109,40 @@ final class GmlParser {
       throw createException(
           "expected a key in UTF-8, found \"" + excerpt.replaceAll("\\p{Cc}", "?") + "\"");
     }
-    return token.toLowerCase(Locale.ROOT);
+    return token;
   }
 
-  /** Returns a scalar value; skips a list and returns null. */
-  private @Nullable String readValue(String key) throws InvalidFileException {
+  /** Adds a scalar, or all scalars of a nested list, to {@code element} unless that is null. */
+  private void readValue(@Nullable Element element, String key, int depth)
+      throws InvalidFileException {
     String token = readRequiredToken();
     if (token.equals("]")) {
       throw createException(key + " has no value");
     }
     if (token.equals("[")) {
-      for (int depth = 1; depth > 0; ) {
-        String nested = readRequiredToken();
-        depth += nested.equals("[") ? 1 : nested.equals("]") ? -1 : 0;
+      if (depth == MAX_DEPTH) {
+        throw createException("lists are nested more than " + MAX_DEPTH + " levels deep");
       }
-      return null;
+      for (String nested = readKey(); nested != null; nested = readKey()) {
+        readValue(element, key + "." + nested, depth + 1);
+      }
+    } else if (element != null) {
+      boolean isString = token.startsWith("\"");
+      element.addValue(
+          key,
+          isString
+              ? StringEscapeUtils.unescapeHtml4(token.substring(1, token.length() - 1))
+              : token,
+          !isString);
     }
-    return token.startsWith("\"") ? decodeEntities(token.substring(1, token.length() - 1)) : token;
   }
 
-  private static String decodeEntities(String value) {
-    return ENTITY
-        .matcher(value)
-        .replaceAll(match ->
-            Matcher.quoteReplacement(
-                switch (match.group(1)) {
-                  case "amp" -> "&";
-                  case "quot" -> "\"";
-                  case "lt" -> "<";
-                  case "gt" -> ">";
-                  default -> Character.toString(Integer.parseInt(match.group(1).substring(1)));
-                }));
+  private boolean readFlag(String key) throws InvalidFileException {
+    String token = readRequiredToken();
+    if (!token.equals("0") && !token.equals("1")) {
+      throw createException(key + " must be 0 or 1");
+    }
+    return token.equals("1");
   }
 
   private String readRequiredToken() throws InvalidFileException {

@@ -3,9 +3,12 @@ package org.netquorum.topologyfile;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -17,7 +20,8 @@ import org.netquorum.config.InvalidFileException;
 /** Parses GraphML with one flat graph. DTDs and external entities are never loaded. */
 final class GraphmlParser {
   /** A {@code <key>} declaration; {@code domain} is its {@code for} attribute. */
-  private record Key(@Nullable Attribute attribute, String domain, @Nullable String defaultValue) {}
+  private record Key(
+      String name, boolean isNumeric, String domain, @Nullable String defaultValue) {}
 
   private final Path file;
   private final XMLStreamReader reader;
@@ -49,7 +53,7 @@ final class GraphmlParser {
     }
   }
 
-  private ParsedGraph parseDocument() throws XMLStreamException {
+  private ParsedGraph parseDocument() throws XMLStreamException, InvalidFileException {
     if (!advanceToChild() || !reader.getLocalName().equals("graphml")) {
       throw createException("the root element must be <graphml>");
     }
@@ -77,7 +81,8 @@ final class GraphmlParser {
 
   private void parseKey() throws XMLStreamException {
     String id = getAttribute("id", "");
-    Attribute attribute = Attribute.find(getAttribute("attr.name", id));
+    String name = getAttribute("attr.name", id);
+    boolean isNumeric = !getAttribute("attr.type", "string").equals("string");
     String domain = getAttribute("for", "all");
     String defaultValue = null;
     while (advanceToChild()) {
@@ -85,15 +90,18 @@ final class GraphmlParser {
       String text = consumeText();
       defaultValue = isDefault ? text : defaultValue;
     }
-    keys.put(id, new Key(attribute, domain, defaultValue));
+    keys.put(id, new Key(name, isNumeric, domain, defaultValue));
   }
 
-  private ParsedGraph parseGraph() throws XMLStreamException {
+  private ParsedGraph parseGraph() throws XMLStreamException, InvalidFileException {
     ParsedGraph graph =
         new ParsedGraph(
             new ArrayList<>(),
             new ArrayList<>(),
-            getAttribute("edgedefault", "undirected").equals("directed"));
+            getAttribute("edgedefault", "undirected").equals("directed"),
+            true,
+            // NetworkX numbers its keys, and declares the last one first.
+            List.copyOf(keys.keySet()).indexOf("d0") == keys.size() - 1 && !keys.isEmpty());
     while (advanceToChild()) {
       switch (reader.getLocalName()) {
         case "node" -> graph.nodes().add(parseElement("node"));
@@ -105,24 +113,34 @@ final class GraphmlParser {
     return graph;
   }
 
-  private Element parseElement(String domain) throws XMLStreamException {
+  private Element parseElement(String domain) throws XMLStreamException, InvalidFileException {
     Location location = reader.getLocation();
     Element element = new Element(file, location.getLineNumber(), location.getColumnNumber());
+    Set<String> statedNames = new HashSet<>();
     for (int index = 0; index < reader.getAttributeCount(); index++) {
-      element.setIfAbsent(
-          Attribute.find(reader.getAttributeLocalName(index)), reader.getAttributeValue(index));
+      String name = reader.getAttributeLocalName(index);
+      // GraphML's own sourceport and targetport name the connection points of a drawing.
+      if (!name.equals("sourceport") && !name.equals("targetport")) {
+        element.addValue(name, reader.getAttributeValue(index), false);
+        statedNames.add(name);
+      }
     }
     while (advanceToChild()) {
       if (reader.getLocalName().equals("graph")) {
         throw createException("a nested <graph> is not supported");
       }
       String keyId = getAttribute("key", "");
-      Key key = keys.get(keyId);
-      element.setIfAbsent(key == null ? Attribute.find(keyId) : key.attribute(), consumeText());
+      Key key = keys.getOrDefault(keyId, new Key(keyId, false, domain, null));
+      String value = consumeText();
+      if (!value.isBlank()) {
+        element.addValue(key.name(), value, key.isNumeric());
+        statedNames.add(key.name());
+      }
     }
     for (Key key : keys.values()) {
-      if (key.domain().equals(domain) || key.domain().equals("all")) {
-        element.setIfAbsent(key.attribute(), key.defaultValue());
+      if ((key.domain().equals(domain) || key.domain().equals("all"))
+          && !statedNames.contains(key.name())) {
+        element.addValue(key.name(), key.defaultValue(), key.isNumeric());
       }
     }
     return element;

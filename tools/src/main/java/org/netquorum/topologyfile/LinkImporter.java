@@ -1,167 +1,157 @@
 package org.netquorum.topologyfile;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Link;
+import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.topologyfile.EdgeMerger.Edge;
 import org.netquorum.topologyfile.NodeImporter.ImportedNode;
 
-/** Validates a file's edges and derives missing capacities, delays and ports. */
+/** Turns a file's edges into links, and gives new links the values that the file omits. */
 final class LinkImporter {
-  static final long MAX_CAPACITY_MBPS = 1_000_000_000;
-  static final long MAX_DELAY_MICROS = 10_000_000;
-
-  private static final long MAX_DISTANCE_KILOMETERS = 1_000_000;
-
-  private record Port(String switchId, int number) {}
-
-  /** One direction of a link; a port is 0 if the file gives none. */
-  private record Direction(Port source, Port target) {}
+  private static final Pattern PORT_KEY =
+      Pattern.compile("\\b(ports\\b|ofport|port( no| number)? ?$)");
 
   private final Map<String, ImportedNode> nodes;
+
+  /** The switches of the file in its order, and then the other stored switches. */
+  private final Map<String, Integer> switchIndexes = new HashMap<>();
+
   private final ImportDefaults defaults;
   private final ImportSummary summary;
-  private final Map<Port, Element> elementByPort = new HashMap<>();
-  private final Map<String, Integer> lastAssignedPorts = new HashMap<>();
-  private final Map<Direction, ArrayDeque<Link.Builder>> unpairedEdges = new HashMap<>();
+  private final LinkValues values;
+  private final PortAssigner ports;
 
-  LinkImporter(Map<String, ImportedNode> nodes, ImportDefaults defaults, ImportSummary summary) {
+  LinkImporter(
+      Map<String, ImportedNode> nodes,
+      ImportDefaults defaults,
+      Topology stored,
+      ImportSummary summary) {
     this.nodes = nodes;
     this.defaults = defaults;
     this.summary = summary;
+    values = new LinkValues(summary);
+    ports = new PortAssigner(stored, summary);
+    nodes.keySet().forEach(id -> switchIndexes.put(id, switchIndexes.size()));
+    stored
+        .getNodesList()
+        .forEach(node -> switchIndexes.putIfAbsent(node.getId(), switchIndexes.size()));
   }
 
   List<Link> importLinks(ParsedGraph graph) throws InvalidFileException {
-    List<Link.Builder> links = new ArrayList<>();
-    for (Element edge : graph.edges()) {
-      ImportedNode source = getEndpoint(edge, Attribute.SOURCE);
-      ImportedNode target = getEndpoint(edge, Attribute.TARGET);
-      if (source.node().getId().equals(target.node().getId())) {
+    boolean mayHaveSwappedEnds =
+        graph.hasNetworkxLayout() && !defaults.portsAsWritten() && isSortedByNode(graph.edges());
+    List<Edge> edges = new ArrayList<>();
+    for (Element element : graph.edges()) {
+      Link.Builder link = readEnds(element);
+      if (link.getSource().equals(link.getTarget())) {
         summary.count("self-loops, omitted because no path can use them");
         continue;
       }
-      Link.Builder link =
-          Link.newBuilder()
-              .setSource(source.node().getId())
-              .setTarget(target.node().getId())
-              .setSourcePort(edge.findPositiveInteger(Attribute.SOURCE_PORT))
-              .setTargetPort(edge.findPositiveInteger(Attribute.TARGET_PORT))
-              .setCapacityMbps(computeCapacityMbps(edge))
-              .setDelayUs(computeDelayMicros(edge, source.coordinates(), target.coordinates()));
-      Port sourcePort = new Port(link.getSource(), link.getSourcePort());
-      Port targetPort = new Port(link.getTarget(), link.getTargetPort());
-      String directed = edge.findText(Attribute.DIRECTED);
-      if ((directed == null ? graph.directed() : Boolean.parseBoolean(directed))
-          && mergeWithReverse(link, sourcePort, targetPort)) {
-        continue;
+      String directed = element.findText(Attribute.DIRECTED);
+      boolean isDirected = directed == null ? graph.directed() : Boolean.parseBoolean(directed);
+      if (mayHaveSwappedEnds && !isDirected) {
+        requireKnownOrientation(element, link);
       }
-      claimPort(edge, Attribute.SOURCE_PORT, sourcePort);
-      claimPort(edge, Attribute.TARGET_PORT, targetPort);
-      links.add(link);
+      Optional.ofNullable(values.readCapacityMbps(element)).ifPresent(link::setCapacityMbps);
+      Optional.ofNullable(values.readDelayMicros(element)).ifPresent(link::setDelayUs);
+      edges.add(new Edge(link, element, isDirected));
     }
-    unpairedEdges.values().stream()
-        .flatMap(Collection::stream)
-        .forEach(_ -> summary.count("directed edges without a reverse edge, made bidirectional"));
-    for (Link.Builder link : links) {
-      if (link.getSourcePort() == 0) {
-        link.setSourcePort(assignPort(link.getSource()));
-      }
-      if (link.getTargetPort() == 0) {
-        link.setTargetPort(assignPort(link.getTarget()));
-      }
-    }
-    return links.stream().map(Link.Builder::build).toList();
+    edges = new EdgeMerger(summary).mergeEdges(edges, graph.isMultigraph());
+    ports.assignPorts(edges);
+    edges.stream()
+        .map(edge -> edge.link)
+        .filter(link -> !ports.isStored(link))
+        .forEach(this::applyDefaults);
+    return edges.stream().map(edge -> edge.link.build()).toList();
   }
 
-  private ImportedNode getEndpoint(Element edge, Attribute attribute) throws InvalidFileException {
-    ImportedNode node = nodes.get(edge.getText(attribute));
-    if (node == null) {
+  private Link.Builder readEnds(Element edge) throws InvalidFileException {
+    getSwitchIndex(edge, Attribute.SOURCE);
+    getSwitchIndex(edge, Attribute.TARGET);
+    String source = edge.getText(Attribute.SOURCE);
+    String target = edge.getText(Attribute.TARGET);
+    String portOwner = edge.findText(Attribute.SOURCE_SWITCH);
+    boolean isSwapped = target.equals(portOwner);
+    if (portOwner != null && !isSwapped && !source.equals(portOwner)) {
+      throw edge.createValueException(Attribute.SOURCE_SWITCH, "is neither source nor target");
+    }
+    Link.Builder link =
+        Link.newBuilder()
+            .setSource(isSwapped ? target : source)
+            .setTarget(isSwapped ? source : target)
+            .setSourcePort(edge.findPositiveInteger(Attribute.SOURCE_PORT))
+            .setTargetPort(edge.findPositiveInteger(Attribute.TARGET_PORT));
+    if (link.getSourcePort() == 0 || link.getTargetPort() == 0) {
+      edge.refuseUnreadField(PORT_KEY, "source_port or target_port");
+    }
+    return link;
+  }
+
+  private int getSwitchIndex(Element edge, Attribute attribute) throws InvalidFileException {
+    Integer index = switchIndexes.get(edge.getText(attribute));
+    if (index == null) {
       throw edge.createValueException(attribute, "is not the id of a node");
     }
-    return node;
+    return index;
   }
 
-  /** Returns true if an earlier edge is the reverse of {@code link}, which then adds no link. */
-  private boolean mergeWithReverse(Link.Builder link, Port source, Port target) {
-    ArrayDeque<Link.Builder> candidates = unpairedEdges.get(new Direction(target, source));
-    Link.Builder reverse = candidates == null ? null : candidates.poll();
-    if (reverse == null) {
-      unpairedEdges
-          .computeIfAbsent(new Direction(source, target), _ -> new ArrayDeque<>(1))
-          .add(link);
-      return false;
+  /**
+   * NetworkX writes each undirected edge from the end that it lists first among the nodes,
+   * whichever end the program passed first.
+   */
+  private boolean isSortedByNode(List<Element> edges) throws InvalidFileException {
+    int previous = 0;
+    for (Element edge : edges) {
+      int source = getSwitchIndex(edge, Attribute.SOURCE);
+      if (source < previous || source > getSwitchIndex(edge, Attribute.TARGET)) {
+        return false;
+      }
+      previous = source;
     }
-    reverse.setCapacityMbps(Math.min(reverse.getCapacityMbps(), link.getCapacityMbps()));
-    reverse.setDelayUs(Math.max(reverse.getDelayUs(), link.getDelayUs()));
-    summary.count("pairs of directed edges, merged with the lower capacity and the higher delay");
     return true;
   }
 
-  private void claimPort(Element edge, Attribute attribute, Port port) throws InvalidFileException {
-    Element first = port.number() == 0 ? null : elementByPort.put(port, edge);
-    if (first != null) {
-      throw edge.createValueException(
-          attribute,
-          "of switch \"%s\" is already used by the link at line %d"
-              .formatted(port.switchId(), first.getLine()));
-    }
-  }
-
-  private int assignPort(String switchId) {
-    int number = lastAssignedPorts.getOrDefault(switchId, 0) + 1;
-    while (elementByPort.containsKey(new Port(switchId, number))) {
-      number++;
-    }
-    lastAssignedPorts.put(switchId, number);
-    summary.count("link ends without port, given the switch's lowest unused one");
-    return number;
-  }
-
-  private long computeCapacityMbps(Element edge) throws InvalidFileException {
-    BigDecimal mbps = edge.findNumber(Attribute.CAPACITY_MBPS, 0, MAX_CAPACITY_MBPS);
-    if (mbps == null) {
-      BigDecimal bps = edge.findNumber(Attribute.CAPACITY_BPS, 0, MAX_CAPACITY_MBPS * 1_000_000);
-      if (bps == null) {
-        summary.count("links without capacity, set to " + defaults.capacityMbps() + " Mbit/s");
-        return defaults.capacityMbps();
-      }
-      summary.count("links with capacity from LinkSpeedRaw");
-      mbps = bps.movePointLeft(6);
-    }
-    return roundValue(mbps, RoundingMode.FLOOR, "links with capacity rounded down to whole Mbit/s");
-  }
-
-  private long computeDelayMicros(
-      Element edge, @Nullable Coordinates source, @Nullable Coordinates target)
+  private void requireKnownOrientation(Element edge, Link.Builder link)
       throws InvalidFileException {
-    BigDecimal micros = edge.findNumber(Attribute.DELAY_MICROS, 0, MAX_DELAY_MICROS);
-    if (micros != null) {
-      return roundValue(micros, RoundingMode.CEILING, "links with delay rounded up to whole us");
+    if (link.getSourcePort() != link.getTargetPort()
+        && edge.findText(Attribute.SOURCE_SWITCH) == null
+        && !ports.isStored(link)) {
+      throw edge.createValueException(
+          Attribute.SOURCE_PORT,
+          "may belong to \"%s\" or \"%s\", since NetworkX reorders the ends of undirected edges; add source_switch to name its switch, or pass --ports-as-written to topology load or convert"
+              .formatted(link.getSource(), link.getTarget()));
     }
-    BigDecimal kilometers = edge.findNumber(Attribute.DISTANCE_KM, 0, MAX_DISTANCE_KILOMETERS);
-    if (kilometers != null) {
-      summary.count("links with delay from dist, at 5 us/km");
-      return Math.round(kilometers.doubleValue() * Coordinates.MICROS_PER_KILOMETER);
+  }
+
+  private void applyDefaults(Link.Builder link) {
+    if (!link.hasCapacityMbps()) {
+      summary.count("links without capacity, set to " + defaults.capacityMbps() + " Mbit/s");
+      link.setCapacityMbps(defaults.capacityMbps());
     }
+    if (link.hasDelayUs()) {
+      return;
+    }
+    Coordinates source = findCoordinates(link.getSource());
+    Coordinates target = findCoordinates(link.getTarget());
     if (source != null && target != null) {
       summary.count("links with delay from coordinates, at 5 us/km");
-      return Math.round(source.computeKilometers(target) * Coordinates.MICROS_PER_KILOMETER);
+      link.setDelayUs(
+          Math.round(source.computeKilometers(target) * Coordinates.MICROS_PER_KILOMETER));
+    } else {
+      summary.count("links without delay or coordinates, set to " + defaults.delayMicros() + " us");
+      link.setDelayUs(defaults.delayMicros());
     }
-    summary.count("links without delay or coordinates, set to " + defaults.delayMicros() + " us");
-    return defaults.delayMicros();
   }
 
-  private long roundValue(BigDecimal value, RoundingMode mode, String description) {
-    if (!Element.isInteger(value)) {
-      summary.count(description);
-    }
-    return value.setScale(0, mode).longValueExact();
+  private @Nullable Coordinates findCoordinates(String switchId) {
+    ImportedNode node = nodes.get(switchId);
+    return node == null ? null : node.coordinates();
   }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.topologyfile;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,47 +11,66 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Node;
+import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.model.RegionNames;
 
 /** Validates a file's nodes and assigns missing dpids and regions. */
 final class NodeImporter {
   /** A switch being imported; {@code coordinates} is null if the file gives none. */
   record ImportedNode(Node.Builder node, Element element, @Nullable Coordinates coordinates) {}
 
+  private static final Pattern DPID_KEY = Pattern.compile("dpid|datapath ?id");
+
   private NodeImporter() {}
 
-  /** Returns the switches by id, in file order. */
+  /** Returns the switches by id, in file order. Those of {@code stored} get no defaults. */
   static Map<String, ImportedNode> importNodes(
-      List<Element> elements, ImportDefaults defaults, ImportSummary summary)
+      List<Element> elements, ImportDefaults defaults, Topology stored, ImportSummary summary)
       throws InvalidFileException {
     Map<String, ImportedNode> nodes = new LinkedHashMap<>();
     Map<Long, Element> elementByDpid = new HashMap<>();
+    boolean hasPositions = hasGeographicPositions(elements, summary);
     for (Element element : elements) {
       Node.Builder node =
           Node.newBuilder()
               .setId(element.getText(Attribute.ID))
-              .setDpid(parseDpid(element))
               .setRegion(Objects.requireNonNullElse(element.findText(Attribute.REGION), ""));
       ImportedNode sameId =
-          nodes.put(node.getId(), new ImportedNode(node, element, parseCoordinates(element)));
+          nodes.put(
+              node.getId(),
+              new ImportedNode(node, element, parseCoordinates(element, hasPositions)));
       requireUnique(element, Attribute.ID, sameId == null ? null : sameId.element());
-      if (node.getDpid() != 0) {
+      if (element.findText(Attribute.DPID) == null) {
+        element.refuseUnreadField(DPID_KEY, "dpid");
+      } else {
+        node.setDpid(parseDpid(element));
         requireUnique(element, Attribute.DPID, elementByDpid.put(node.getDpid(), element));
       }
     }
+    checkRegionSpellings(nodes.values(), defaults);
+    Set<String> storedIds = stored.getNodesList().stream().map(Node::getId).collect(toSet());
+    Set<Long> storedDpids = stored.getNodesList().stream().map(Node::getDpid).collect(toSet());
+    List<ImportedNode> newNodes =
+        nodes.values().stream()
+            .filter(imported -> !storedIds.contains(imported.node().getId()))
+            .toList();
     long dpid = 0;
-    for (ImportedNode imported : nodes.values()) {
-      if (imported.node().getDpid() == 0) {
+    for (ImportedNode imported : newNodes) {
+      if (!imported.node().hasDpid()) {
         do {
           dpid++;
-        } while (elementByDpid.containsKey(dpid));
+        } while (elementByDpid.containsKey(dpid) || storedDpids.contains(dpid));
         imported.node().setDpid(dpid);
         summary.count("switches without dpid, given the lowest unused one");
       }
     }
-    assignRegions(nodes.values(), defaults.regions(), summary);
+    assignRegions(newNodes, defaults.regions(), summary);
     return nodes;
   }
 
@@ -58,6 +79,21 @@ final class NodeImporter {
     if (first != null) {
       throw element.createValueException(
           attribute, "is already used by the node at line " + first.getLine());
+    }
+  }
+
+  private static void checkRegionSpellings(Collection<ImportedNode> nodes, ImportDefaults defaults)
+      throws InvalidFileException {
+    RegionNames regions =
+        new RegionNames(
+            Stream.concat(
+                nodes.stream().map(imported -> imported.node().getRegion()),
+                defaults.regions().stream()));
+    for (ImportedNode imported : nodes) {
+      String conflict = regions.describeConflict(imported.node().getRegion());
+      if (conflict != null) {
+        throw imported.element().createValueException(Attribute.REGION, conflict);
+      }
     }
   }
 
@@ -78,25 +114,63 @@ final class NodeImporter {
     }
   }
 
-  private static @Nullable Coordinates parseCoordinates(Element element)
+  /**
+   * Returns whether {@code pos} holds degrees. Layout tools use the same key, for values in [-1, 1]
+   * or in pixels.
+   */
+  private static boolean hasGeographicPositions(List<Element> elements, ImportSummary summary) {
+    List<Coordinates> positions =
+        elements.stream().flatMap(element -> Stream.ofNullable(parsePosition(element))).toList();
+    if (areWithin(positions, 1.001, 1.001) || !areWithin(positions, 180, 90)) {
+      positions.forEach(_ -> summary.count("switches whose pos is a drawing layout, not degrees"));
+      return false;
+    }
+    return true;
+  }
+
+  private static boolean areWithin(List<Coordinates> positions, double longitude, double latitude) {
+    return positions.stream()
+        .allMatch(position ->
+            Math.abs(position.longitude()) <= longitude
+                && Math.abs(position.latitude()) <= latitude);
+  }
+
+  private static @Nullable Coordinates parsePosition(Element element) {
+    String x = element.findText(Attribute.POSITION_X);
+    String y = element.findText(Attribute.POSITION_Y);
+    return x == null || y == null
+        ? null
+        : createCoordinates(Element.parseNumber(x), Element.parseNumber(y));
+  }
+
+  private static @Nullable Coordinates parseCoordinates(Element element, boolean hasPositions)
       throws InvalidFileException {
-    BigDecimal longitude = element.findNumber(Attribute.LONGITUDE, -180, 360);
-    BigDecimal latitude = element.findNumber(Attribute.LATITUDE, -90, 90);
+    Coordinates stated =
+        createCoordinates(
+            element.findNumber(Attribute.LONGITUDE, -180, 360),
+            element.findNumber(Attribute.LATITUDE, -90, 90));
+    return stated == null && hasPositions ? parsePosition(element) : stated;
+  }
+
+  private static @Nullable Coordinates createCoordinates(
+      @Nullable BigDecimal longitude, @Nullable BigDecimal latitude) {
     return longitude == null || latitude == null
         ? null
         : new Coordinates(longitude.doubleValue(), latitude.doubleValue());
   }
 
-  /** Returns 0 if absent. Accepts decimal and the hexadecimal forms that switches print. */
+  /** Accepts decimal and the hexadecimal forms that switches print. */
   private static long parseDpid(Element element) throws InvalidFileException {
-    String text = element.findText(Attribute.DPID);
-    if (text == null) {
-      return 0;
-    }
+    String text = element.getText(Attribute.DPID);
     String digits = text.toLowerCase(Locale.ROOT).replaceFirst("^(0x|of:)", "").replace(":", "");
     boolean hexadecimal =
         digits.length() != text.length()
             || (digits.length() == 16 && digits.matches("0.*|.*[a-f].*"));
+    if (!hexadecimal && !element.hasNumericDpid() && digits.matches("[0-9]{16}|0+[1-9][0-9]+")) {
+      throw element.createValueException(
+          Attribute.DPID,
+          "may be decimal or hexadecimal; add the prefix 0x, or write a decimal dpid as a number and not as a string");
+    }
     try {
       long dpid =
           hexadecimal

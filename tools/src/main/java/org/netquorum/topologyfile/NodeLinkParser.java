@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.config.JsonFiles;
 
@@ -15,6 +17,7 @@ import org.netquorum.config.JsonFiles;
 final class NodeLinkParser {
   private final Path file;
   private final JsonParser parser;
+  private boolean hasNetworkxLayout;
 
   private NodeLinkParser(Path file, JsonParser parser) {
     this.file = file;
@@ -36,6 +39,7 @@ final class NodeLinkParser {
     List<Element> nodes = List.of();
     List<Element> edges = null;
     boolean directed = false;
+    boolean isMultigraph = true;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       parser.nextToken();
       switch (key) {
@@ -46,7 +50,8 @@ final class NodeLinkParser {
           }
           edges = parseElements(key);
         }
-        case "directed" -> directed = parser.getValueAsBoolean();
+        case "directed" -> directed = parseFlag(key);
+        case "multigraph" -> isMultigraph = parseFlag(key);
         default -> {}
       }
       parser.skipChildren();
@@ -55,7 +60,7 @@ final class NodeLinkParser {
       throw createException("the key \"links\" (or \"edges\") is required");
     }
     JsonFiles.requireEnd(file, parser);
-    return new ParsedGraph(nodes, edges, directed);
+    return new ParsedGraph(nodes, edges, directed, isMultigraph, hasNetworkxLayout);
   }
 
   private List<Element> parseElements(String listKey) throws IOException {
@@ -70,34 +75,36 @@ final class NodeLinkParser {
       JsonLocation location = parser.currentTokenLocation();
       Element element = new Element(file, location.getLineNr(), location.getColumnNr());
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-        JsonToken token = parser.nextToken();
-        Attribute attribute = Attribute.find(key);
-        if (key.equals("pos") && token == JsonToken.START_ARRAY) {
-          parsePosition(element);
-        } else if (attribute == null) {
-          parser.skipChildren();
-        } else if (token.isStructStart()) {
+        if (parser.nextToken().isStructStart() && Attribute.find(key) != null) {
           throw createException(key + " must be a string or a number");
-        } else {
-          element.setIfAbsent(attribute, parser.getValueAsString());
         }
+        // NetworkX writes the ends of an edge after its attributes.
+        hasNetworkxLayout |=
+            key.equals("source") && element.findText(Attribute.SOURCE_PORT) != null;
+        parseValue(element, key);
       }
       elements.add(element);
     }
     return elements;
   }
 
-  /** Reads [longitude, latitude]. Layout tools use the same key, so other values are ignored. */
-  private void parsePosition(Element element) throws IOException {
-    List<Double> values = new ArrayList<>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      values.add(parser.getValueAsDouble(Double.NaN));
-      parser.skipChildren();
+  private void parseValue(Element element, String key) throws IOException {
+    if (parser.currentToken().isStructStart()) {
+      for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
+        parseValue(
+            element, key + "." + Objects.toString(parser.currentName(), Integer.toString(index)));
+      }
+    } else {
+      element.addValue(key, parser.getValueAsString(), parser.currentToken().isNumeric());
     }
-    if (values.size() == 2 && Math.abs(values.get(0)) <= 180 && Math.abs(values.get(1)) <= 90) {
-      element.setIfAbsent(Attribute.LONGITUDE, values.get(0).toString());
-      element.setIfAbsent(Attribute.LATITUDE, values.get(1).toString());
-    }
+  }
+
+  private boolean parseFlag(String key) throws IOException {
+    return switch (parser.getText().toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default -> throw createException(key + " must be true or false");
+    };
   }
 
   private InvalidFileException createException(String cause) {

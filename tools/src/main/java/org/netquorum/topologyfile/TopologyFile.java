@@ -22,6 +22,10 @@ public record TopologyFile(
         .formatted(
             topology.getNodesCount(),
             topology.getLinksCount(),
-            topology.getNodesList().stream().map(node -> node.getRegion()).distinct().count());
+            topology.getNodesList().stream()
+                .map(node -> node.getRegion())
+                .filter(region -> !region.isEmpty())
+                .distinct()
+                .count());
   }
 }

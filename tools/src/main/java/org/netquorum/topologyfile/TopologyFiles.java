@@ -36,18 +36,29 @@ public final class TopologyFiles {
     return read(file, ImportDefaults.STANDARD);
   }
 
-  /** Reads the format that the extension names; a bad file throws {@link InvalidFileException}. */
   public static TopologyFile read(Path file, ImportDefaults defaults) throws IOException {
+    return read(file, defaults, Topology.getDefaultInstance());
+  }
+
+  /**
+   * Reads the format that the extension names; a bad file throws {@link InvalidFileException}.
+   *
+   * @param stored the inventory that the file adds to. For its switches and links, the fields that
+   *     the file omits stay unset.
+   */
+  public static TopologyFile read(Path file, ImportDefaults defaults, Topology stored)
+      throws IOException {
     ParsedGraph graph = selectParser(file).parse(file, InputFiles.read(file, MAX_MEBIBYTES));
-    if (graph.nodes().isEmpty()) {
+    if (graph.nodes().isEmpty() && graph.edges().isEmpty()) {
       throw new InvalidFileException(file, "contains no nodes");
     }
     ImportSummary summary = new ImportSummary();
-    Map<String, ImportedNode> nodes = NodeImporter.importNodes(graph.nodes(), defaults, summary);
+    Map<String, ImportedNode> nodes =
+        NodeImporter.importNodes(graph.nodes(), defaults, stored, summary);
     Topology topology =
         Topology.newBuilder()
             .addAllNodes(nodes.values().stream().map(imported -> imported.node().build()).toList())
-            .addAllLinks(new LinkImporter(nodes, defaults, summary).importLinks(graph))
+            .addAllLinks(new LinkImporter(nodes, defaults, stored, summary).importLinks(graph))
             .build();
     List<String> lines = new ArrayList<>(List.of(TopologyFile.describeSize(topology)));
     lines.addAll(summary.formatLines());

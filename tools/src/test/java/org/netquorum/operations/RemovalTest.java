@@ -67,7 +67,8 @@ class RemovalTest {
               .DELETE()
               .build();
       assertEquals(
-          "{\"switch_count\":3,\"link_count\":2}\n",
+          "{\"switch_count\":3,\"link_count\":2,\"added_switch_count\":0,\"added_link_count\":0,"
+              + "\"changed_value_count\":0,\"changed_values\":[]}\n",
           http.send(removal, HttpResponse.BodyHandlers.ofString()).body());
       waitForPath(cluster, "a", "d", "c");
       assertEquals(Set.of("transit"), TestCluster.listReservations(cluster.client).keySet());

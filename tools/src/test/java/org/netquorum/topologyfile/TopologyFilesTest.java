@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.Node;
+import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
 
 class TopologyFilesTest {
@@ -164,6 +166,180 @@ class TopologyFilesTest {
         assertThrows(InvalidFileException.class, () -> TopologyFiles.read(path)).getMessage();
 
     assertTrue(message.startsWith(path + expected), message);
+  }
+
+  private Path writeEdges(String graphKeys, String edges) throws IOException {
+    return writeFile(
+        "t.json",
+        "{"
+            + graphKeys
+            + "'nodes': [{'id': 'a'}, {'id': 'b'}], 'links': ["
+            + edges
+                .replace("A_B", "'source': 'a', 'target': 'b'")
+                .replace("B_A", "'source': 'b', 'target': 'a'")
+            + "]}");
+  }
+
+  private static void assertRefused(Path path, String expected) {
+    String message =
+        assertThrows(InvalidFileException.class, () -> TopologyFiles.read(path)).getMessage();
+    assertTrue(message.contains(expected), message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'LinkSpeed': '34', 'LinkSpeedUnits': 'M' | 34 | 1000
+          'capacityMbps': 50, 'delay_ms': 20 | 50 | 20000
+          'Bandwidth (Gbit/s)': 2.5, 'latency_ns': 1500 | 2500 | 2
+          'bw': '100 Mbps', 'delay': '5ms' | 100 | 5000
+          'capacity_mbps': 9000, 'speed': 10, 'delay_us': 7, 'rtt': 1 | 9000 | 7
+          'speed_gbps': 10, 'bandwidth_mbps': 40, 'length_km': 10 | 40 | 50
+          'LinkLabel': '2-34 Mbit/s' | 2 | 1000
+          'LinkLabel': 'OC12/STM4' | 622 | 1000
+          'LinkLabel': 'Lit Fibre', 'weight': 3, 'transport': 'fiber', 'bw': null | 10000 | 1000
+          """)
+  void statedValueIsRead(String attributes, long capacityMbps, long delayMicros)
+      throws IOException {
+    assertEquals(
+        List.of("a:1 b:1 %d Mbit/s %d us".formatted(capacityMbps, delayMicros)),
+        describeLinks(TopologyFiles.read(writeEdges("", "{A_B, " + attributes + "}"))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'bw': 10 | bw "10" has no known unit; state it as capacity_mbps
+          'capacity': '10 MB/s' | capacity "10 MB/s" has no known unit
+          'LinkSpeed': '34' | LinkSpeed "34" has no known unit
+          'delay': 20 | delay "20" has no known unit; state it as delay_us
+          'capcity_mbps': 5 | capcity_mbps "5" is not read
+          'data': {'maxBandwidth': 5} | data.maxBandwidth "5" is not read
+          'dist': 5, 'rtt_ms': 4 | rtt_ms "4" is not read
+          'ports': {'a': 4, 'b': 5} | ports.a "4" is not read
+          'source_port': 1, 'src_port': 2 | src_port "2" contradicts
+          """)
+  void statedValueThatCannotBeReadIsRefused(String attributes, String expected) throws IOException {
+    assertRefused(writeEdges("", "{A_B, " + attributes + "}"), expected);
+  }
+
+  @Test
+  void parallelDirectedEdgesArePairedByTheirValues() throws IOException {
+    Path path =
+        writeEdges(
+            "'directed': true,",
+            "{A_B, 'capacity_mbps': 100}, {A_B, 'capacity_mbps': 1000}, {B_A, 'capacity_mbps': 1000}, {B_A, 'capacity_mbps': 100, 'delay_us': 3}");
+
+    assertEquals(
+        List.of("a:1 b:1 100 Mbit/s 3 us", "a:2 b:2 1000 Mbit/s 1000 us"),
+        describeLinks(TopologyFiles.read(path)));
+  }
+
+  @Test
+  void graphThatIsNoMultigraphHasOneLinkPerSwitchPair() throws IOException {
+    Path path =
+        writeEdges(
+            "'multigraph': false,", "{A_B, 'capacity_mbps': 100}, {B_A, 'capacity_mbps': 90}");
+
+    assertEquals(List.of("a:1 b:1 90 Mbit/s 1000 us"), describeLinks(TopologyFiles.read(path)));
+  }
+
+  /** NetworkX writes these files for add_edge("b", "a", source_port=5, target_port=7). */
+  @Test
+  void portsOfAnEdgeThatNetworkxMayHaveReversedNeedTheirSwitch() throws IOException {
+    assertRefused(
+        writeFile(
+            "t.graphml",
+            """
+            <graphml><key id='d1' for='edge' attr.name='target_port' attr.type='long'/>
+            <key id='d0' for='edge' attr.name='source_port' attr.type='long'/>
+            <graph edgedefault='undirected'><node id='a'/><node id='b'/>
+            <edge source='a' target='b'><data key='d0'>5</data><data key='d1'>7</data></edge></graph></graphml>
+            """),
+        "NetworkX reorders");
+    assertRefused(
+        writeFile(
+            "t.gml",
+            "graph [\n  node [\n    id 0\n    label 'a' ] node [ id 1 label 'b' ] edge [ source 0 target 1 source_port 5 target_port 7 ] ]"),
+        "NetworkX reorders");
+    Path path = writeEdges("", "{'source_port': 5, 'target_port': 7, A_B}");
+    assertRefused(path, "source_port \"5\" may belong to \"a\" or \"b\"");
+    assertEquals(
+        List.of("a:5 b:7 1 Mbit/s 1 us"),
+        describeLinks(TopologyFiles.read(path, new ImportDefaults(1, 1, List.of("r"), true))));
+
+    path = writeEdges("", "{'source_switch': 'b', 'source_port': 5, 'target_port': 7, A_B}");
+    assertEquals(List.of("b:5 a:7 10000 Mbit/s 1000 us"), describeLinks(TopologyFiles.read(path)));
+  }
+
+  @Test
+  void dpidStringThatMayBeDecimalOrHexadecimalIsRefused() throws IOException {
+    String template = "{'nodes': [{'id': 0, 'dpid': DPID}], 'links': []}";
+    assertRefused(
+        writeFile("t.json", template.replace("DPID", "'1000000000000009'")),
+        "decimal or hexadecimal");
+    assertRefused(
+        writeFile("t.json", template.replace("DPID", "'000000000010'")), "decimal or hexadecimal");
+    assertEquals(
+        1000000000000009L,
+        TopologyFiles.read(writeFile("t.json", template.replace("DPID", "1000000000000009")))
+            .topology()
+            .getNodes(0)
+            .getDpid());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1.0, 0.3", "20, 400"})
+  void layoutPositionsGiveNoDelay(String x, String y) throws IOException {
+    Path path =
+        writeFile(
+            "t.json",
+            "{'nodes': [{'id': 0, 'pos': [1, 0]}, {'id': 1, 'pos': [0, 1]}, {'id': 2, 'pos': [%s, %s]}], 'links': [{'source': 0, 'target': 1}]}"
+                .formatted(x, y));
+
+    assertEquals(List.of("0:1 1:1 10000 Mbit/s 1000 us"), describeLinks(TopologyFiles.read(path)));
+  }
+
+  @Test
+  void regionHasOneSpelling() throws IOException {
+    Path path =
+        writeFile(
+            "t.gml",
+            "graph [ node [ id 0 region 'S&uuml;d' ] node [ id 1 region 'S&#252;d' ] node [ id 2 region 'S&#xFC;d' ] ]");
+    assertEquals(
+        List.of("Süd", "Süd", "Süd"),
+        TopologyFiles.read(path).topology().getNodesList().stream().map(Node::getRegion).toList());
+
+    assertRefused(
+        writeFile("t.gml", "graph [ node [ id 0 region 'Denver' ] node [ id 1 region 'denver' ] ]"),
+        "region \"Denver\" is another spelling of the region \"denver\"");
+    assertRefused(
+        Files.writeString(
+            path, "graph [ node [ id 0 region \"Süd\" ] ]", StandardCharsets.ISO_8859_1),
+        "byte 29 is not UTF-8");
+  }
+
+  @Test
+  void edgeWithoutPortsMustIdentifyOneStoredLink() throws IOException {
+    Path path = writeEdges("", "{A_B, 'delay_us': 1}, {B_A, 'delay_us': 2}");
+    Topology stored = TopologyFiles.read(path).topology();
+    assertEquals(
+        List.of("a:1 b:1 0 Mbit/s 1 us", "b:2 a:2 0 Mbit/s 2 us"),
+        describeLinks(TopologyFiles.read(path, ImportDefaults.STANDARD, stored)));
+
+    writeEdges("", "{A_B, 'delay_us': 3}");
+    String message =
+        assertThrows(
+                InvalidFileException.class,
+                () -> TopologyFiles.read(path, ImportDefaults.STANDARD, stored))
+            .getMessage();
+    assertTrue(message.contains("the inventory has 2 links between"), message);
   }
 
   @Test

@@ -27,16 +27,26 @@ final class InventoryRules {
     inventory = InventoryChanges.applyChange(base, change, index);
   }
 
+  /** Returns why {@link #applyChange} would have no effect, or null. */
+  @Nullable InventoryRefusal findRefusal() {
+    return findRefusal(
+        new LinkBookings(inventory, state.store.getBookings()), findTerminatedRecords());
+  }
+
+  private @Nullable InventoryRefusal findRefusal(
+      LinkBookings bookings, List<ReservationRecord> terminated) {
+    List<ReservationRecord> unreleased =
+        terminated.stream().filter(record -> record.phase() != Phase.RELEASED).toList();
+    return !unreleased.isEmpty() && !change.getReleasesReservations()
+        ? new InventoryRefusal.SwitchInUse(unreleased)
+        : checkLinks(bookings);
+  }
+
   /** Returns null after the change, or why it has no effect. */
   @Nullable InventoryRefusal applyChange(Consumer<Inventory> listener) {
     LinkBookings bookings = new LinkBookings(inventory, state.store.getBookings());
     List<ReservationRecord> terminated = findTerminatedRecords();
-    List<ReservationRecord> unreleased =
-        terminated.stream().filter(record -> record.phase() != Phase.RELEASED).toList();
-    InventoryRefusal refusal =
-        !unreleased.isEmpty() && !change.getReleasesReservations()
-            ? new InventoryRefusal.SwitchInUse(unreleased)
-            : checkLinks(bookings);
+    InventoryRefusal refusal = findRefusal(bookings, terminated);
     if (refusal != null) {
       return refusal;
     }

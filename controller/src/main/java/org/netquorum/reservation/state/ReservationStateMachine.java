@@ -225,6 +225,13 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.getSlotLimit();
   }
 
+  /** Returns why the change would be refused now, or null. Changes nothing. */
+  public @Nullable InventoryRefusal findRefusal(InventoryChange change) {
+    return change.getBaseRevision() == getInventory().getRevision()
+        ? new InventoryRules(state, change, change.getBaseRevision()).findRefusal()
+        : new InventoryRefusal.Conflict();
+  }
+
   public ReservationCounts getCounts() {
     return state.store.getCounts();
   }

@@ -22,6 +22,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.InventoryUpdate;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.state.LinkBookings;
 
@@ -68,16 +69,12 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   private void changeInventory(
       StreamObserver<LoadTopologyResponse> observer,
-      Consumer<CompletableFuture<Inventory>> change) {
+      Consumer<CompletableFuture<InventoryUpdate>> change) {
     Replies.reply(
         observer,
         () ->
             Replies.submit(logThread, change)
-                .thenApply(inventory ->
-                    LoadTopologyResponse.newBuilder()
-                        .setSwitchCount(inventory.getPresentSwitchCount())
-                        .setLinkCount(inventory.getPresentLinkCount())
-                        .build()));
+                .thenApplyAsync(InventoryUpdate::encodeResponse, backgroundPool));
   }
 
   @Override

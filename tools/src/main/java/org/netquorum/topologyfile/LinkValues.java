@@ -1,0 +1,228 @@
+package org.netquorum.topologyfile;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.config.InvalidFileException;
+import org.netquorum.topologyfile.Element.Field;
+
+/**
+ * Reads the capacity and the delay that an edge states. A unit is never guessed: it is part of the
+ * key or of the value, or the edge is refused.
+ */
+final class LinkValues {
+  static final long MAX_CAPACITY_MBPS = 1_000_000_000;
+  static final long MAX_DELAY_MICROS = 10_000_000;
+
+  /**
+   * @param standardKey the key that overrides all others, and whose unit the result has
+   * @param keyPattern matches a normalized key; group 1 is its unit, if any
+   * @param factors by unit
+   * @param selectSafer chooses between two values of one edge
+   */
+  private record Quantity(
+      String name,
+      String standardKey,
+      long maximum,
+      Pattern keyPattern,
+      Map<String, String> factors,
+      BinaryOperator<BigDecimal> selectSafer) {}
+
+  private static final Quantity CAPACITY =
+      new Quantity(
+          "capacity",
+          "capacity_mbps",
+          MAX_CAPACITY_MBPS,
+          Pattern.compile(
+              "(?:link)?(?:capacity|bandwidth|bw|speed|rate)(raw|[kmgt]?(?:bps|bits?))?"),
+          Map.of(
+              "raw", "1e-6", "bps", "1e-6", "kbps", "1e-3", "mbps", "1", "gbps", "1e3", "tbps",
+              "1e6"),
+          BigDecimal::min);
+  private static final Quantity DELAY =
+      new Quantity(
+          "delay",
+          "delay_us",
+          MAX_DELAY_MICROS,
+          Pattern.compile("(?:link)?(?:delay|latency)([numµμ]?s)?"),
+          Map.of("ns", "1e-3", "us", "1", "µs", "1", "μs", "1", "ms", "1e3", "s", "1e6"),
+          BigDecimal::max);
+  private static final Quantity DISTANCE =
+      new Quantity(
+          "distance",
+          "dist",
+          1_000_000,
+          Pattern.compile("(?:link)?(?:dist|distance|length)(km|m)?"),
+          Map.of("km", "1", "m", "1e-3"),
+          BigDecimal::max);
+
+  private static final Pattern CAPACITY_KEY =
+      Pattern.compile(
+          "capacity|bandwidth|speed|\\b(cap|bw|rate|bitrate|[kmgt]?bps|[kmgt]bits?)\\b");
+  private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(rtt|[num]s)\\b");
+  private static final Pattern DISTANCE_KEY = Pattern.compile("distance|\\b(dist|km|miles)\\b");
+  private static final Pattern NUMBER_AND_UNIT = Pattern.compile("([-+0-9.eE]+)\\s*(.*)");
+
+  /** "MB/s" and "MBps" may mean bytes, so they do not match. */
+  private static final String RATE_UNIT = "([kKmMgGtT])(?:b(?:ps|/s|its?(?:/s)?)?)?";
+
+  private static final Pattern RATE_UNIT_PATTERN = Pattern.compile(RATE_UNIT);
+
+  /** A rate, a range of rates, or a SONET or SDH level, as in the Topology Zoo's link labels. */
+  private static final Pattern LABEL_RATE =
+      Pattern.compile(
+          "(?<![0-9.,])([0-9]{1,9}(?:\\.[0-9]{1,9})?)(?: ?- ?[0-9.]+)? ?"
+              + RATE_UNIT
+              + "E?\\b|\\b(OC|STM)-?([0-9]{1,4})");
+
+  private static final BigDecimal OC1_MBPS = new BigDecimal("51.84");
+  private static final BigDecimal STM1_MBPS = new BigDecimal("155.52");
+
+  private final ImportSummary summary;
+
+  LinkValues(ImportSummary summary) {
+    this.summary = summary;
+  }
+
+  /** Returns null if the edge states no capacity. */
+  @Nullable Long readCapacityMbps(Element edge) throws InvalidFileException {
+    BigDecimal mbps = readQuantity(edge, CAPACITY);
+    if (mbps == null) {
+      edge.refuseUnreadField(CAPACITY_KEY, CAPACITY.standardKey());
+      mbps = readLabelMbps(edge);
+    }
+    return mbps == null
+        ? null
+        : roundValue(mbps, RoundingMode.FLOOR, "links with capacity rounded down to whole Mbit/s");
+  }
+
+  /** Returns null if the edge states neither a delay nor a distance. */
+  @Nullable Long readDelayMicros(Element edge) throws InvalidFileException {
+    BigDecimal micros = readQuantity(edge, DELAY);
+    if (micros != null) {
+      return roundValue(micros, RoundingMode.CEILING, "links with delay rounded up to whole us");
+    }
+    edge.refuseUnreadField(DELAY_KEY, DELAY.standardKey());
+    BigDecimal kilometers = readQuantity(edge, DISTANCE);
+    if (kilometers == null) {
+      edge.refuseUnreadField(DISTANCE_KEY, DISTANCE.standardKey());
+      return null;
+    }
+    summary.count("links with delay from dist, at 5 us/km");
+    return Math.round(kilometers.doubleValue() * Coordinates.MICROS_PER_KILOMETER);
+  }
+
+  private @Nullable BigDecimal readQuantity(Element edge, Quantity quantity)
+      throws InvalidFileException {
+    BigDecimal result = null;
+    for (Field field : edge.getOtherFields()) {
+      if (field.key().strip().equalsIgnoreCase(quantity.standardKey())) {
+        BigDecimal value = checkRange(edge, field, Element.parseNumber(field.value()), quantity);
+        result = result == null ? value : quantity.selectSafer().apply(result, value);
+      }
+    }
+    if (result != null) {
+      return result;
+    }
+    String resultKey = null;
+    for (Field field : edge.getOtherFields()) {
+      Matcher key = quantity.keyPattern().matcher(Attribute.normalizeKey(field.key()));
+      if (key.matches()) {
+        BigDecimal value = convertValue(edge, field, key.group(1), quantity);
+        result = result == null ? value : quantity.selectSafer().apply(result, value);
+        resultKey = result.compareTo(value) == 0 ? field.key() : resultKey;
+      }
+    }
+    if (resultKey != null) {
+      summary.count("links with " + quantity.name() + " from " + resultKey);
+    }
+    return result;
+  }
+
+  private static BigDecimal convertValue(
+      Element edge, Field field, @Nullable String keyUnit, Quantity quantity)
+      throws InvalidFileException {
+    String number = field.value();
+    String unit = keyUnit;
+    Matcher parts = NUMBER_AND_UNIT.matcher(number);
+    if (unit == null && parts.matches()) {
+      number = parts.group(1);
+      unit =
+          parts.group(2).isEmpty() && field.key().equalsIgnoreCase("LinkSpeed")
+              ? edge.findText(Attribute.LINK_SPEED_UNITS)
+              : parts.group(2);
+    }
+    BigDecimal factor = unit == null ? null : findFactor(quantity, unit);
+    if (factor == null) {
+      throw edge.createValueException(
+          field, "has no known unit; state it as " + quantity.standardKey() + ", or remove it");
+    }
+    BigDecimal value = Element.parseNumber(number);
+    return checkRange(edge, field, value == null ? null : value.multiply(factor), quantity);
+  }
+
+  private static @Nullable BigDecimal findFactor(Quantity quantity, String unit) {
+    Matcher rate = RATE_UNIT_PATTERN.matcher(unit);
+    String factor =
+        quantity
+            .factors()
+            .get(
+                quantity.equals(CAPACITY) && rate.matches()
+                    ? rate.group(1).toLowerCase(Locale.ROOT) + "bps"
+                    : unit);
+    return factor == null ? null : new BigDecimal(factor);
+  }
+
+  /** Returns the lowest rate that the label names, or null if it names none. */
+  private @Nullable BigDecimal readLabelMbps(Element edge) throws InvalidFileException {
+    String label = edge.findText(Attribute.LINK_LABEL);
+    BigDecimal mbps =
+        label == null
+            ? null
+            : LABEL_RATE
+                .matcher(label)
+                .results()
+                .map(rate ->
+                    rate.group(1) == null
+                        ? new BigDecimal(rate.group(4))
+                            .multiply(rate.group(3).equals("OC") ? OC1_MBPS : STM1_MBPS)
+                        : new BigDecimal(rate.group(1))
+                            .multiply(Objects.requireNonNull(findFactor(CAPACITY, rate.group(2)))))
+                .reduce(BigDecimal::min)
+                .orElse(null);
+    if (label == null || mbps == null) {
+      return null;
+    }
+    summary.count("links with capacity from LinkLabel");
+    return checkRange(edge, new Field("LinkLabel", label), mbps, CAPACITY);
+  }
+
+  private static BigDecimal checkRange(
+      Element edge, Field field, @Nullable BigDecimal value, Quantity quantity)
+      throws InvalidFileException {
+    if (value == null
+        || value.signum() < 0
+        || value.compareTo(BigDecimal.valueOf(quantity.maximum())) > 0) {
+      throw edge.createValueException(
+          field,
+          "must be a number, with "
+              + quantity.standardKey()
+              + " in the range 0 to "
+              + quantity.maximum());
+    }
+    return value;
+  }
+
+  private long roundValue(BigDecimal value, RoundingMode mode, String description) {
+    if (!Element.isInteger(value)) {
+      summary.count(description);
+    }
+    return value.setScale(0, mode).longValueExact();
+  }
+}
