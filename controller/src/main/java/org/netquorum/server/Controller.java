@@ -37,8 +37,11 @@ import org.netquorum.server.service.OwnershipGrpcService;
 import org.netquorum.server.service.QuorumGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.server.service.ReservationGrpcService;
-import org.netquorum.server.service.StatusReporter;
 import org.netquorum.server.service.ViewGrpcService;
+import org.netquorum.server.status.NetworkMonitor;
+import org.netquorum.server.status.QuorumProblems;
+import org.netquorum.server.status.Readiness;
+import org.netquorum.server.status.StatusReporter;
 import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.southbound.IsolationDetector;
@@ -66,6 +69,8 @@ public final class Controller {
   private static final int VIEW_TOPIC = 5;
   private static final int POLICY_TOPIC = 6;
 
+  private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
+
   private final ControllerConfig config;
   private final EventLoopScheduler logThread;
   private final EventLoopScheduler switchThread;
@@ -82,6 +87,7 @@ public final class Controller {
   private final Southbound southbound;
   private final PolicyRunner policy;
   private final Readiness readiness;
+  private final NetworkMonitor networkMonitor;
   private final StatusReporter status;
   private final List<BindableService> services;
 
@@ -133,7 +139,7 @@ public final class Controller {
             random.split());
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);
-    readiness = new Readiness(log, logThread);
+    readiness = new Readiness(log, new QuorumProblems(log, health), logThread);
     reservationState = new ReservationStateMachine(config.id());
     view =
         new NetworkView(
@@ -195,8 +201,24 @@ public final class Controller {
             view,
             ownership::isDraining,
             InstantSource.system());
+    networkMonitor =
+        new NetworkMonitor(
+            reservationState::getInventory,
+            view.getLinkStates(),
+            view.getSwitchStates(),
+            logThread::getNanos);
     status =
-        new StatusReporter(config, log, health, reservationState, ownershipState, view, southbound);
+        new StatusReporter(
+            config,
+            log,
+            health,
+            reservationState,
+            ownershipState,
+            view,
+            southbound,
+            networkMonitor,
+            readiness,
+            logThread);
     services = createServices();
 
     log.addListener(
@@ -221,6 +243,13 @@ public final class Controller {
     new IsolationDetector(log::getMembers, network.getHealth(), southbound::setIsolated)
         .start(logThread);
     policy.start();
+    logThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);
+  }
+
+  private void logNetworkFaults() {
+    if (readiness.hasCaughtUp()) {
+      backgroundPool.execute(() -> networkMonitor.describeChanges().forEach(LOG::warn));
+    }
   }
 
   private List<BindableService> createServices() {
@@ -261,7 +290,8 @@ public final class Controller {
         switchThread.getEventLoop(),
         new InetSocketAddress(config.bindAddress(), local.openflowPort()),
         credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
-    PrometheusMeterRegistry registry = StatusMetrics.createRegistry(logThread, status);
+    PrometheusMeterRegistry registry =
+        StatusMetrics.createRegistry(logThread, status, networkMonitor);
     StatusMetrics.registerQuorums(registry, policy, view);
     StatusMetrics.registerReservations(registry, reservations);
     new ApiServer(

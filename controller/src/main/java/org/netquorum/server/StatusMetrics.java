@@ -2,12 +2,15 @@ package org.netquorum.server;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
 import org.netquorum.api.ClusterStatus;
@@ -17,7 +20,9 @@ import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationManager;
-import org.netquorum.server.service.StatusReporter;
+import org.netquorum.server.status.NetworkFault;
+import org.netquorum.server.status.NetworkMonitor;
+import org.netquorum.server.status.StatusReporter;
 import org.netquorum.view.NetworkView;
 
 /**
@@ -38,6 +43,11 @@ final class StatusMetrics {
                       status.getControllersList().stream()
                           .filter(ControllerStatus::getAlive)
                           .count()),
+          Map.entry("problems", ClusterStatus::getProblemsCount));
+
+  /** These are NaN until the controller has caught up. */
+  private static final Map<String, ToDoubleFunction<ClusterStatus>> STATE_GAUGES =
+      Map.ofEntries(
           Map.entry("switches", ClusterStatus::getSwitchCount),
           Map.entry("switches_owned", ClusterStatus::getOwnedSwitchCount),
           Map.entry("switches_reconciled_here", ClusterStatus::getReconciledSwitchCount),
@@ -46,8 +56,12 @@ final class StatusMetrics {
           Map.entry("reservations", ClusterStatus::getReservationCount),
           Map.entry("reservations_down", ClusterStatus::getDownReservationCount),
           Map.entry("reservations_pending", ClusterStatus::getPendingReservationCount),
-          Map.entry("view_age_seconds", status -> status.getViewAgeMs() / 1000),
-          Map.entry("problems", ClusterStatus::getProblemsCount));
+          Map.entry("view_age_seconds", status -> status.getViewAgeMs() / 1000));
+
+  private static final long REFRESH_PERIOD_NANOS = 5_000_000_000L;
+
+  /** Bounds the number of time series during a storm. */
+  private static final int MAX_ELEMENTS_PER_FAULT = 100;
 
   private StatusMetrics() {}
 
@@ -79,15 +93,44 @@ final class StatusMetrics {
     }
   }
 
-  static PrometheusMeterRegistry createRegistry(Scheduler logThread, StatusReporter reporter) {
+  static PrometheusMeterRegistry createRegistry(
+      Scheduler logThread, StatusReporter reporter, NetworkMonitor network) {
     AtomicReference<ClusterStatus> latest =
         new AtomicReference<>(ClusterStatus.getDefaultInstance());
     logThread.execute(
-        () -> logThread.repeat(5_000_000_000L, () -> latest.set(reporter.getStatus())));
+        () -> logThread.repeat(REFRESH_PERIOD_NANOS, () -> latest.set(reporter.getStatus())));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     GAUGES.forEach((name, getValue) ->
         Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))
             .register(registry));
+    STATE_GAUGES.forEach((name, getValue) ->
+        Gauge.builder(
+                "netquorum_" + name,
+                () ->
+                    Objects.requireNonNull(latest.get()).getCaughtUp()
+                        ? getValue.applyAsDouble(latest.get())
+                        : Double.NaN)
+            .register(registry));
+    for (NetworkFault fault : NetworkFault.values()) {
+      Tags tags = Tags.of("fault", fault.getMetricLabel());
+      Gauge.builder("netquorum_network_faults", () -> network.getScan().getCount(fault))
+          .description("Links or switches that have the fault")
+          .tags(tags)
+          .register(registry);
+      MultiGauge elements =
+          MultiGauge.builder("netquorum_faulty_element")
+              .description(
+                  "1 for each link or switch that has the fault, up to " + MAX_ELEMENTS_PER_FAULT)
+              .tags(tags)
+              .register(registry);
+      Runnable refresh =
+          () ->
+              elements.register(
+                  network.getScan().getNames(fault, MAX_ELEMENTS_PER_FAULT).stream()
+                      .map(name -> MultiGauge.Row.of(Tags.of("element", name), 1))
+                      .toList());
+      logThread.execute(() -> logThread.repeat(REFRESH_PERIOD_NANOS, refresh));
+    }
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     return registry;

@@ -31,6 +31,9 @@ import org.netquorum.view.wire.ViewMessage;
  * public methods are callable from any thread.
  */
 public final class NetworkView implements WeakQuorums {
+  /** The age beyond which a report is stale. */
+  public static final long MAX_AGE_NANOS = ViewClock.MAX_AGE_NANOS;
+
   /** The first change is sent at once, and later ones at most this often. */
   private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
 

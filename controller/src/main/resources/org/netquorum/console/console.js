@@ -65,6 +65,7 @@ async function updateStatus() {
   getElement("identity").textContent =
     `cluster ${status.cluster_id}, seen from ${status.controller}, term ${status.term}`;
   getElement("problems").replaceChildren(...status.problems.map((text) => createElement("li", {}, text)));
+  getElement("totals").style.visibility = status.caught_up ? "" : "hidden";
   getElement("totals").replaceChildren(
     createTotal("Reservations", formatNumber(status.reservation_count),
       `${formatNumber(status.down_reservation_count)} down, ${formatNumber(status.pending_reservation_count)} pending`),

@@ -21,6 +21,10 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
     return status.getReady() ? 0 : 1;
   }
 
+  private static String formatCounts(ClusterStatus status, String counts) {
+    return status.getCaughtUp() ? counts : "unknown";
+  }
+
   @Override
   void printResponse(ClusterStatus status, PrintWriter output) {
     new Table("cluster", status.getClusterId())
@@ -36,21 +40,32 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
                     status.getAppliedIndex()))
         .addRow(
             "switches",
-            "%d (%d owned)".formatted(status.getSwitchCount(), status.getOwnedSwitchCount()))
+            formatCounts(
+                status,
+                "%d (%d owned, %d unreachable)"
+                    .formatted(
+                        status.getSwitchCount(),
+                        status.getOwnedSwitchCount(),
+                        status.getUnreachableSwitchCount())))
         .addRow(
             "links",
-            "%d (%d fresh, view age %s ms)"
-                .formatted(
-                    status.getLinkCount(),
-                    status.getFreshLinkCount(),
-                    Table.formatCell(status.getViewAgeMs())))
+            formatCounts(
+                status,
+                "%d (%d down, %d fresh, view age %s ms)"
+                    .formatted(
+                        status.getLinkCount(),
+                        status.getDownLinkCount(),
+                        status.getFreshLinkCount(),
+                        Table.formatCell(status.getViewAgeMs()))))
         .addRow(
             "reservations",
-            "%d (%d down, %d pending)"
-                .formatted(
-                    status.getReservationCount(),
-                    status.getDownReservationCount(),
-                    status.getPendingReservationCount()))
+            formatCounts(
+                status,
+                "%d (%d down, %d pending)"
+                    .formatted(
+                        status.getReservationCount(),
+                        status.getDownReservationCount(),
+                        status.getPendingReservationCount())))
         .print(output);
     output.println();
     Table table =

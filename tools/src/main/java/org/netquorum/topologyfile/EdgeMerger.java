@@ -56,7 +56,8 @@ final class EdgeMerger {
             new Key(
                 Port.getSource(edge.link), Port.getTarget(edge.link), getValues.apply(edge.link));
         ArrayDeque<Edge> candidates =
-            unpaired.get(new Key(key.target(), key.source(), key.values()));
+            unpaired.get(
+                new Key(/* source= */ key.target(), /* target= */ key.source(), key.values()));
         Edge reverse = candidates == null ? null : candidates.poll();
         if (reverse != null) {
           reverse.lacksReverse = false;

@@ -102,6 +102,7 @@ final class StubServices {
             .setLinkCount(120_000)
             .setReservationCount(RESERVATION_COUNT)
             .setViewAgeMs(120)
+            .setCaughtUp(true)
             .addProblems("unknown switch " + MARKUP);
     for (int index = 0; index < 48; index++) {
       status.addControllers(

@@ -19,6 +19,7 @@ import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.model.Member;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.server.status.StatusReporter;
 
 /** The API of the cluster's status and lifecycle. */
 public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {

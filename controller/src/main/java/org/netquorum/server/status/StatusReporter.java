@@ -1,7 +1,5 @@
-package org.netquorum.server.service;
+package org.netquorum.server.status;
 
-import java.util.List;
-import java.util.stream.Collectors;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.config.ControllerConfig;
@@ -11,7 +9,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PeerHealth;
-import org.netquorum.model.StateClass;
+import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.southbound.Southbound;
@@ -28,6 +26,10 @@ public final class StatusReporter {
   private final OwnerTable owners;
   private final NetworkView view;
   private final Southbound southbound;
+  private final NetworkMonitor network;
+  private final QuorumProblems quorum;
+  private final Readiness readiness;
+  private final Scheduler logThread;
 
   public StatusReporter(
       ControllerConfig config,
@@ -36,7 +38,10 @@ public final class StatusReporter {
       ReservationStateMachine reservations,
       OwnerTable owners,
       NetworkView view,
-      Southbound southbound) {
+      Southbound southbound,
+      NetworkMonitor network,
+      Readiness readiness,
+      Scheduler logThread) {
     this.config = config;
     this.log = log;
     this.health = health;
@@ -44,11 +49,16 @@ public final class StatusReporter {
     this.owners = owners;
     this.view = view;
     this.southbound = southbound;
+    this.network = network;
+    this.readiness = readiness;
+    this.logThread = logThread;
+    quorum = new QuorumProblems(log, health);
   }
 
   public ClusterStatus getStatus() {
     LogAdministration.LogStatus logStatus = log.getAdministration().getStatus();
-    Inventory inventory = reservations.getInventory();
+    NetworkMonitor.Scan scan = network.getScan();
+    Inventory inventory = scan.inventory();
     ReservationCounts counts = reservations.getCounts();
     int[] ownedCounts = new int[Member.MAX_ID + 1];
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
@@ -59,7 +69,8 @@ public final class StatusReporter {
         ClusterStatus.newBuilder()
             .setClusterId(config.clusterId())
             .setController(Member.formatId(config.id()))
-            .setReady(log.isReady())
+            .setReady(quorum.isReady())
+            .setCaughtUp(log.isReady() || readiness.hasCaughtUp())
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
             .setAppliedIndex(log.getAppliedIndex())
@@ -68,10 +79,12 @@ public final class StatusReporter {
             .setOwnedSwitchCount(inventory.getPresentSwitchCount() - ownedCounts[0])
             .setReconciledSwitchCount(southbound.getReconciledSwitchCount())
             .setFreshLinkCount(view.getFreshLinkCount())
+            .setDownLinkCount(scan.getCount(NetworkFault.LINK_DOWN))
+            .setUnreachableSwitchCount(scan.getCount(NetworkFault.SWITCH_UNREACHABLE))
             .setReservationCount(counts.total())
             .setDownReservationCount(counts.down())
             .setPendingReservationCount(counts.unsettled())
-            .setViewAgeMs(view.getAgeMillis());
+            .setViewAgeMs(getViewAgeMillis(scan));
     for (Member member : log.getMembers()) {
       status.addControllers(
           ControllerStatus.newBuilder()
@@ -83,67 +96,23 @@ public final class StatusReporter {
               .setOwnedSwitchCount(ownedCounts[member.id()])
               .setRoundTripMs(health.getRoundTripNanos(member.id()) / 1e6));
     }
-    addQuorumProblems(status, logStatus);
-    addNetworkProblems(status);
+    status.addAllProblems(quorum.describeProblems());
+    if (status.getCaughtUp()) {
+      addNetworkProblems(status, scan);
+    } else {
+      status.addProblems(
+          "the numbers of switches, links and reservations are unknown until this controller has caught up");
+    }
     return status.build();
   }
 
-  private void addQuorumProblems(
-      ClusterStatus.Builder status, LogAdministration.LogStatus logStatus) {
-    if (log.getMembers().stream().noneMatch(member -> member.id() == config.id())) {
-      status.addProblems("this controller is not a member; if it was removed, stop its process");
-      return;
-    }
-    int memberCount = status.getControllersCount();
-    List<String> silentIds =
-        status.getControllersList().stream()
-            .filter(controller -> !controller.getAlive())
-            .map(ControllerStatus::getId)
-            .toList();
-    int liveCount = memberCount - silentIds.size();
-    if (!silentIds.isEmpty()) {
-      status.addProblems("no answer from " + String.join(", ", silentIds));
-    }
-    if (liveCount <= memberCount / 2) {
-      status.addProblems(
-          "no quorum: this controller reaches "
-              + liveCount
-              + " of "
-              + memberCount
-              + " controllers and needs "
-              + (memberCount / 2 + 1));
-    } else if (log.getLeaderId() == 0
-        && !logStatus.confirmed()
-        && !logStatus.awaitedIds().isEmpty()) {
-      status.addProblems(
-          "no leader: after a restart the election waits for "
-              + logStatus.awaitedIds().stream()
-                  .map(Member::formatId)
-                  .collect(Collectors.joining(", "))
-              + "; if they are lost and no disk was rolled back, run \"netquorum accept-disks\"");
-    } else if (log.getLeaderId() == 0) {
-      status.addProblems("no leader: an election is in progress");
-    } else if (!status.getReady()) {
-      status.addProblems(
-          "this controller is catching up and has applied the log through index "
-              + status.getAppliedIndex());
-    }
-    for (StateClass stateClass : List.of(StateClass.RESERVATION, StateClass.OWNERSHIP)) {
-      LogAdministration.QuorumSetting quorum = log.getAdministration().getQuorum(stateClass);
-      if (liveCount > memberCount / 2 && liveCount < quorum.size().write()) {
-        status.addProblems(
-            stateClass.getApiName()
-                + " writes wait: write_quorum is "
-                + quorum.size().write()
-                + (quorum.adaptive() ? "" : ", pinned,")
-                + " and "
-                + liveCount
-                + " controllers answer");
-      }
-    }
+  private double getViewAgeMillis(NetworkMonitor.Scan scan) {
+    return scan.getCount(NetworkFault.SWITCH_STALE) == 0
+        ? view.getAgeMillis()
+        : (NetworkView.MAX_AGE_NANOS + logThread.getNanos() - scan.staleSinceNanos()) / 1e6;
   }
 
-  private void addNetworkProblems(ClusterStatus.Builder status) {
+  private void addNetworkProblems(ClusterStatus.Builder status, NetworkMonitor.Scan scan) {
     if (status.getReady() && status.getSwitchCount() == 0) {
       status.addProblems("the inventory is empty; run \"netquorum topology load\"");
     }
@@ -151,10 +120,7 @@ public final class StatusReporter {
         status,
         status.getSwitchCount() - status.getOwnedSwitchCount(),
         "switches without an owner, waiting for a connection");
-    addCount(
-        status,
-        status.getLinkCount() - status.getFreshLinkCount(),
-        "links that are stale or have an unreachable switch");
+    status.addAllProblems(network.describeProblems(scan));
     addCount(
         status,
         status.getDownReservationCount(),

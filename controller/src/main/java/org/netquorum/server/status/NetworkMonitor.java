@@ -1,0 +1,197 @@
+package org.netquorum.server.status;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+
+/**
+ * Finds the faulty links and switches of the whole network in the local view. Every text names a
+ * bounded number of them. Thread-safe.
+ */
+public final class NetworkMonitor {
+  private static final int MAX_NAMES_PER_LINE = 10;
+
+  /**
+   * The result of one scan.
+   *
+   * @param elements switch indexes, or for links the indexes of their first direction
+   * @param staleSinceNanos when a scan first found the longest-stale switch stale
+   */
+  public record Scan(
+      Inventory inventory, Map<NetworkFault, BitSet> elements, long staleSinceNanos) {
+
+    public int getCount(NetworkFault fault) {
+      return getElements(fault).cardinality();
+    }
+
+    public List<String> getNames(NetworkFault fault, int limit) {
+      return getElements(fault).stream()
+          .limit(limit)
+          .mapToObj(index -> formatName(inventory, fault, index))
+          .toList();
+    }
+
+    private BitSet getElements(NetworkFault fault) {
+      return requireNonNull(elements.get(fault));
+    }
+  }
+
+  private final Supplier<Inventory> inventories;
+  private final LinkStateTable links;
+  private final SwitchStateTable switches;
+  private final LongSupplier clock;
+
+  /** By switch index; valid for the switches that are stale in {@link #scan}. */
+  private long[] staleSinceNanos = new long[0];
+
+  private long scannedChangeCount;
+  private Scan scan;
+  private Scan describedScan;
+
+  public NetworkMonitor(
+      Supplier<Inventory> inventories,
+      LinkStateTable links,
+      SwitchStateTable switches,
+      LongSupplier clock) {
+    this.inventories = inventories;
+    this.links = links;
+    this.switches = switches;
+    this.clock = clock;
+    scan = scanNetwork(Inventory.EMPTY, _ -> false);
+    describedScan = scan;
+  }
+
+  public synchronized Scan getScan() {
+    long changeCount = switches.getChangeCount() + links.getChangeCount();
+    Inventory inventory = inventories.get();
+    if (changeCount != scannedChangeCount || !inventory.equals(scan.inventory())) {
+      scannedChangeCount = changeCount;
+      scan = scanNetwork(inventory, scan.getElements(NetworkFault.SWITCH_STALE)::get);
+    }
+    return scan;
+  }
+
+  private Scan scanNetwork(Inventory inventory, IntPredicate wasStale) {
+    Map<NetworkFault, BitSet> elements = new EnumMap<>(NetworkFault.class);
+    for (NetworkFault fault : NetworkFault.values()) {
+      BitSet indexes = new BitSet();
+      int count =
+          fault.concernsLink ? inventory.getDirectedLinkCount() : inventory.getSwitchCount();
+      for (int index = 0; index < count; index += fault.concernsLink ? 2 : 1) {
+        if (hasFault(inventory, fault, index)
+            && !(fault.concernsLink
+                ? inventory.isLinkRemoved(index)
+                : inventory.isSwitchRemoved(index))) {
+          indexes.set(index);
+        }
+      }
+      elements.put(fault, indexes);
+    }
+    long nowNanos = clock.getAsLong();
+    BitSet stale = requireNonNull(elements.get(NetworkFault.SWITCH_STALE));
+    if (stale.length() > staleSinceNanos.length) {
+      staleSinceNanos = Arrays.copyOf(staleSinceNanos, inventory.getSwitchCount());
+    }
+    stale.stream().filter(wasStale.negate()).forEach(index -> staleSinceNanos[index] = nowNanos);
+    return new Scan(
+        inventory,
+        elements,
+        stale.stream().mapToLong(index -> staleSinceNanos[index]).min().orElse(nowNanos));
+  }
+
+  private boolean hasFault(Inventory inventory, NetworkFault fault, int index) {
+    return switch (fault) {
+      case LINK_DOWN -> links.getState(index) == LinkState.DOWN;
+      case PORT_TOO_SLOW -> isPortTooSlow(inventory, index) || isPortTooSlow(inventory, index ^ 1);
+      case SWITCH_UNREACHABLE -> switches.getSwitchState(index) == SwitchState.UNREACHABLE;
+      case SWITCH_STALE -> switches.getSwitchState(index) == SwitchState.STALE;
+      case SWITCH_CONDITION -> !switches.getConditions(index).isEmpty();
+    };
+  }
+
+  private boolean isPortTooSlow(Inventory inventory, int link) {
+    int speedMbps =
+        switches.getPortSpeedMbps(inventory.getSource(link), inventory.getSourcePort(link));
+    return speedMbps != 0 && speedMbps < inventory.getCapacityMbps(link);
+  }
+
+  /** Returns one line for each kind of fault in {@code current}. */
+  List<String> describeProblems(Scan current) {
+    return Arrays.stream(NetworkFault.values())
+        .filter(fault -> current.getCount(fault) > 0)
+        .map(fault ->
+            "%s: %d (%s)"
+                .formatted(
+                    fault.description,
+                    current.getCount(fault),
+                    listElements(current.inventory(), fault, current.getElements(fault))))
+        .toList();
+  }
+
+  /** Returns one line for each kind of fault whose elements changed since the previous call. */
+  public synchronized List<String> describeChanges() {
+    Scan current = getScan();
+    List<String> lines = new ArrayList<>();
+    for (NetworkFault fault : NetworkFault.values()) {
+      if (!current.getElements(fault).equals(describedScan.getElements(fault))) {
+        lines.add(
+            fault.description
+                + ": "
+                + current.getCount(fault)
+                + describeDifference("; new: ", fault, current, describedScan)
+                + describeDifference("; no longer: ", fault, describedScan, current));
+      }
+    }
+    describedScan = current;
+    return lines;
+  }
+
+  private String describeDifference(
+      String prefix, NetworkFault fault, Scan included, Scan excluded) {
+    BitSet indexes = (BitSet) included.getElements(fault).clone();
+    indexes.andNot(excluded.getElements(fault));
+    return indexes.isEmpty() ? "" : prefix + listElements(included.inventory(), fault, indexes);
+  }
+
+  private String listElements(Inventory inventory, NetworkFault fault, BitSet indexes) {
+    int omittedCount = indexes.cardinality() - MAX_NAMES_PER_LINE;
+    return indexes.stream()
+        .limit(MAX_NAMES_PER_LINE)
+        .mapToObj(index -> formatName(inventory, fault, index) + formatDetails(fault, index))
+        .collect(joining(", ", "", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
+  }
+
+  private String formatDetails(NetworkFault fault, int index) {
+    return fault == NetworkFault.SWITCH_CONDITION
+        ? switches.getConditions(index).values().stream()
+            .map(detail -> " " + detail)
+            .collect(joining(" and"))
+        : "";
+  }
+
+  private static String formatName(Inventory inventory, NetworkFault fault, int index) {
+    return fault.concernsLink
+        ? formatSource(inventory, index) + " to " + formatSource(inventory, index ^ 1)
+        : inventory.getSwitch(index).id();
+  }
+
+  private static String formatSource(Inventory inventory, int link) {
+    return inventory.getSwitch(inventory.getSource(link)).id()
+        + ":"
+        + Integer.toUnsignedString(inventory.getSourcePort(link));
+  }
+}

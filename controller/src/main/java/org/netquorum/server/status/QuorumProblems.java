@@ -1,0 +1,117 @@
+package org.netquorum.server.status;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ConsensusModule;
+import org.netquorum.consensus.LogAdministration;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.StateClass;
+
+/** Says what keeps this controller from serving writes and linearizable reads. Log thread only. */
+public final class QuorumProblems {
+  private final ConsensusModule log;
+  private final PeerHealth health;
+
+  public QuorumProblems(ConsensusModule log, PeerHealth health) {
+    this.log = log;
+    this.health = health;
+  }
+
+  /** The policy soon lowers an adaptive write quorum, but only an operator lowers a pinned one. */
+  boolean isReady() {
+    if (!log.isReady()) {
+      return false;
+    }
+    LogAdministration.QuorumSetting quorum =
+        log.getAdministration().getQuorum(StateClass.RESERVATION);
+    return quorum.adaptive() || countWorkingMembers() >= quorum.size().write();
+  }
+
+  List<String> describeProblems() {
+    if (selectIds(id -> id == log.getLocalId()).isEmpty()) {
+      return List.of("this controller is not a member; if it was removed, stop its process");
+    }
+    List<String> problems = new ArrayList<>();
+    List<Integer> silentIds = selectIds(id -> !health.isAlive(id));
+    if (!silentIds.isEmpty()) {
+      problems.add("no answer from " + formatIds(silentIds));
+    }
+    List<Integer> stalledIds =
+        log.getAdministration().getStalledIds().stream().filter(health::isAlive).toList();
+    if (!stalledIds.isEmpty()) {
+      problems.add(
+          "the log is not stored in time by "
+              + formatIds(stalledIds)
+              + "; check for a hung or slow disk");
+    }
+    int memberCount = log.getMembers().size();
+    int liveCount = memberCount - silentIds.size();
+    if (liveCount <= memberCount / 2) {
+      problems.add(
+          "no quorum: this controller reaches %d of %d controllers and needs %d"
+              .formatted(liveCount, memberCount, memberCount / 2 + 1));
+      return problems;
+    }
+    String leaderProblem = describeLeaderProblem();
+    if (leaderProblem != null) {
+      problems.add(leaderProblem);
+      return problems;
+    }
+    if (!log.isReady() && !stalledIds.contains(log.getLocalId())) {
+      problems.add(
+          "this controller is catching up and has applied the log through index "
+              + log.getAppliedIndex());
+    }
+    int workingCount = countWorkingMembers();
+    for (StateClass stateClass : List.of(StateClass.RESERVATION, StateClass.OWNERSHIP)) {
+      LogAdministration.QuorumSetting quorum = log.getAdministration().getQuorum(stateClass);
+      if (workingCount < quorum.size().write()) {
+        problems.add(
+            "%s writes wait: write_quorum is %d%s and %d controllers store the log"
+                    .formatted(
+                        stateClass.getApiName(),
+                        quorum.size().write(),
+                        quorum.adaptive() ? "" : ", pinned,",
+                        workingCount)
+                + (quorum.adaptive()
+                    ? ""
+                    : "; run \"netquorum quorum " + stateClass.getApiName() + " --adaptive\""));
+      }
+    }
+    return problems;
+  }
+
+  private @Nullable String describeLeaderProblem() {
+    if (log.getLeaderId() != 0) {
+      return null;
+    }
+    LogAdministration.LogStatus status = log.getAdministration().getStatus();
+    return status.confirmed() || status.awaitedIds().isEmpty()
+        ? "no leader: an election is in progress"
+        : "no leader: after a restart the election waits for "
+            + formatIds(status.awaitedIds())
+            + "; if they are lost and no disk was rolled back, run \"netquorum accept-disks\"";
+  }
+
+  /** Returns the number of members that count toward a write quorum. */
+  private int countWorkingMembers() {
+    List<Integer> confirmedIds = log.getAdministration().getStatus().confirmedIds();
+    List<Integer> stalledIds = log.getAdministration().getStalledIds();
+    return selectIds(
+            id -> health.isAlive(id) && confirmedIds.contains(id) && !stalledIds.contains(id))
+        .size();
+  }
+
+  private List<Integer> selectIds(Predicate<Integer> condition) {
+    return log.getMembers().stream().map(Member::id).filter(condition).toList();
+  }
+
+  private static String formatIds(List<Integer> ids) {
+    return ids.stream().map(Member::formatId).collect(joining(", "));
+  }
+}

@@ -1,0 +1,46 @@
+package org.netquorum.server.status;
+
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Publishes the controller's readiness to other threads, and logs its changes. */
+public final class Readiness {
+  private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
+
+  private volatile boolean ready;
+  private volatile boolean caughtUp;
+
+  public Readiness(ReplicatedLog log, QuorumProblems quorum, Scheduler logThread) {
+    logThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onProgress() {
+            // A pinned quorum is checked by the timer, and not for each batch of entries.
+            update(log, ready ? log.isReady() : quorum.isReady());
+          }
+        });
+  }
+
+  public boolean isReady() {
+    return ready;
+  }
+
+  /** Returns whether the log has been ready since boot. */
+  public boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  private void update(ReplicatedLog log, boolean isReady) {
+    if (!caughtUp && log.isReady()) {
+      caughtUp = true;
+    }
+    if (isReady != ready) {
+      ready = isReady;
+      String problem = log.getLeaderId() == 0 ? "not ready" : "stalled by the local disk";
+      LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());
+    }
+  }
+}
