@@ -211,7 +211,7 @@ public final class Controller {
         new StatusReporter(
             config,
             log,
-            health,
+            network,
             reservationState,
             ownershipState,
             view,

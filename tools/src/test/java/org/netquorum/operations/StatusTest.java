@@ -27,6 +27,7 @@ class StatusTest {
     try (TestCluster cluster = new TestCluster(directory);
         EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
       checkFailedElements(cluster, emulators);
+      checkEditedConfigFile(cluster);
       checkManyStaleSwitches(cluster);
       checkStalledPin(cluster);
 
@@ -58,6 +59,17 @@ class StatusTest {
     emulators.setSwitchUp("e", true).get();
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     waitForLogLine(cluster, "c1", "links that are down: .*no longer: a:1 to b:1");
+  }
+
+  private static void checkEditedConfigFile(TestCluster cluster) throws Exception {
+    cluster.injectFault(Fault.KILL, "c2");
+    Path file = cluster.getConfigFile("c2");
+    Files.writeString(file, Files.readString(file).replace("east", "west"));
+    cluster.injectFault(Fault.RESTART, "c2");
+    for (String id : TestCluster.CONTROLLERS) {
+      waitForProblem(cluster, id, "the config.json of c2 states (region west,");
+      waitUntil(cluster.connect(id)::getStatus, ClusterStatus::getReady);
+    }
   }
 
   private static void checkManyStaleSwitches(TestCluster cluster) throws Exception {

@@ -13,6 +13,7 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.southbound.Southbound;
+import org.netquorum.transport.PeerNetwork;
 import org.netquorum.view.NetworkView;
 
 /**
@@ -21,6 +22,7 @@ import org.netquorum.view.NetworkView;
 public final class StatusReporter {
   private final ControllerConfig config;
   private final ConsensusModule log;
+  private final PeerNetwork peers;
   private final PeerHealth health;
   private final ReservationStateMachine reservations;
   private final OwnerTable owners;
@@ -34,7 +36,7 @@ public final class StatusReporter {
   public StatusReporter(
       ControllerConfig config,
       ConsensusModule log,
-      PeerHealth health,
+      PeerNetwork peers,
       ReservationStateMachine reservations,
       OwnerTable owners,
       NetworkView view,
@@ -44,7 +46,8 @@ public final class StatusReporter {
       Scheduler logThread) {
     this.config = config;
     this.log = log;
-    this.health = health;
+    this.peers = peers;
+    health = peers.getHealth();
     this.reservations = reservations;
     this.owners = owners;
     this.view = view;
@@ -95,8 +98,9 @@ public final class StatusReporter {
               .setConfirmed(logStatus.confirmedIds().contains(member.id()))
               .setOwnedSwitchCount(ownedCounts[member.id()])
               .setRoundTripMs(health.getRoundTripNanos(member.id()) / 1e6));
+      addConfigurationProblem(status, member);
     }
-    status.addAllProblems(quorum.describeProblems());
+    status.addAllProblems(quorum.describeProblems()).addAllProblems(peers.getProblems());
     if (status.getCaughtUp()) {
       addNetworkProblems(status, scan);
     } else {
@@ -104,6 +108,31 @@ public final class StatusReporter {
           "the numbers of switches, links and reservations are unknown until this controller has caught up");
     }
     return status.build();
+  }
+
+  private void addConfigurationProblem(ClusterStatus.Builder status, Member member) {
+    Member configured =
+        member.id() == config.id()
+            ? config.getLocalMember()
+            : peers.findConfiguredMember(member.id());
+    if (configured != null && !configured.equals(member)) {
+      status.addProblems(
+          "the config.json of %s states %s, but the cluster uses %s; restore the file, or replace the controller"
+              .formatted(
+                  Member.formatId(member.id()),
+                  describeMember(configured),
+                  describeMember(member)));
+    }
+  }
+
+  private static String describeMember(Member member) {
+    return "(region %s, host %s, peer_port %d, api_port %d, openflow_port %d)"
+        .formatted(
+            member.region(),
+            member.host(),
+            member.peerPort(),
+            member.apiPort(),
+            member.openflowPort());
   }
 
   private double getViewAgeMillis(NetworkMonitor.Scan scan) {
