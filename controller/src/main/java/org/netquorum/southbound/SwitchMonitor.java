@@ -102,7 +102,6 @@ final class SwitchMonitor {
     reporting = false;
     portsXid = SwitchSession.NO_XID;
     checkedInventory = null;
-    owned.clearProblem(Problems.Kind.UNKNOWN_PORTS);
     owned.clearProblem(Problems.Kind.MISSING_PORTS);
   }
 
@@ -286,7 +285,7 @@ final class SwitchMonitor {
     }
   }
 
-  /** Compares the ports with the inventory, and repeats that while there are unknown ports. */
+  /** Compares the ports with the inventory. */
   @SuppressWarnings("ReferenceEquality")
   private void checkPorts() {
     Inventory inventory = context.inventory().get();
@@ -299,27 +298,16 @@ final class SwitchMonitor {
     }
     IntStream missingPorts = linkPorts.intStream().filter(port -> !portsByNumber.containsKey(port));
     reportPorts(Problems.Kind.MISSING_PORTS, "lacks ports that the inventory lists", missingPorts);
-    IntStream unknownPorts =
-        portsByNumber.keySet().stream()
-            .mapToInt(Integer::intValue)
-            .filter(port -> !linkPorts.contains(port) && !owned.getRules().isAccessPort(port));
-    boolean reported =
-        reportPorts(
-            Problems.Kind.UNKNOWN_PORTS,
-            "has ports that no inventory link and no reservation match names",
-            unknownPorts);
-    checkedInventory = reported ? null : inventory;
+    checkedInventory = inventory;
   }
 
-  /** Returns whether {@code ports} is not empty. */
-  private boolean reportPorts(Problems.Kind kind, String predicate, IntStream ports) {
+  private void reportPorts(Problems.Kind kind, String predicate, IntStream ports) {
     List<String> numbers = ports.sorted().mapToObj(Integer::toUnsignedString).toList();
     if (numbers.isEmpty()) {
       owned.clearProblem(kind);
-      return false;
+      return;
     }
     String listed = String.join(", ", numbers.subList(0, Math.min(numbers.size(), 16)));
     owned.reportProblem(kind, predicate + ": " + listed + (numbers.size() > 16 ? ", ..." : ""));
-    return true;
   }
 }

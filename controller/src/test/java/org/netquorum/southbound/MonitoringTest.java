@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 
@@ -211,13 +210,8 @@ class MonitoringTest {
   }
 
   @Test
-  void unknownPortIsReportedUntilAReservationUsesIt() {
+  void unusedAccessPortIsNoProblem() {
     monitored.setPortUp(9, true);
-    fixture.events.runFor(1100);
-    assertEquals(
-        List.of("switch \"s2\" has ports that no inventory link and no reservation match names: 9"),
-        owner.southbound.getProblems());
-    fixture.reserve(new TrafficMatch(9, 0, 0, 0, 0, 0, 10), 10, 2, 0);
     fixture.events.runFor(1100);
     assertEquals(List.of(), owner.southbound.getProblems());
   }

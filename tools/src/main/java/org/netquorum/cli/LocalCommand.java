@@ -13,6 +13,8 @@ import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.local.FaultInjector;
 import org.netquorum.local.LocalCluster;
+import org.netquorum.validation.Ranges;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,7 +28,8 @@ import picocli.CommandLine.Spec;
       LocalCommand.Up.class,
       LocalCommand.Down.class,
       LocalCommand.InjectFault.class,
-      LocalCommand.ChangeNetwork.class
+      LocalCommand.ChangeNetwork.class,
+      LocalCommand.ChangeSwitch.class
     })
 final class LocalCommand {
   private LocalCommand() {}
@@ -141,7 +144,9 @@ final class LocalCommand {
     }
   }
 
-  @Command(name = "network", description = "Fail or repair an emulated link or switch.")
+  @Command(
+      name = "network",
+      description = "Fail or repair an emulated link, access port or switch.")
   @SuppressWarnings("NullAway.Init")
   static final class ChangeNetwork extends Subcommand {
     private enum State {
@@ -159,17 +164,65 @@ final class LocalCommand {
         index = "2",
         arity = "0..1",
         paramLabel = "PORT",
-        description = "The port of the link. Default: the whole switch.")
+        description = "A link port or an access port. Default: the whole switch.")
     private @Nullable Integer port;
 
     @Override
     public Integer call() throws IOException {
       try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
         boolean up = state == State.UP;
-        (port == null
-                ? emulators.setSwitchUp(switchId, up)
-                : emulators.setLinkUp(switchId, port, up))
-            .join();
+        if (port == null) {
+          emulators.setSwitchUp(switchId, up).join();
+        } else {
+          emulators.setPortUp(switchId, port, up);
+        }
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "switch", description = "Change the configuration of an emulated switch.")
+  @SuppressWarnings("NullAway.Init")
+  static final class ChangeSwitch extends Subcommand {
+    static final class Change {
+      @Option(names = "--add-port", paramLabel = "PORT", description = "Add an access port.")
+      @Nullable Integer addedPort;
+
+      @Option(names = "--remove-port", paramLabel = "PORT", description = "Remove an access port.")
+      @Nullable Integer removedPort;
+
+      @Option(
+          names = "--table-limit",
+          paramLabel = "N",
+          description = "Refuse new rules while the table has at least N.")
+      @Nullable Integer tableLimit;
+
+      @Option(
+          names = "--dpid",
+          paramLabel = "N",
+          description = "Reconnect with this datapath id, in decimal.")
+      @Nullable Long datapathId;
+    }
+
+    @Parameters(index = "0", paramLabel = "SWITCH", description = "The switch's id.")
+    private String switchId;
+
+    @ArgGroup(multiplicity = "1")
+    private Change change;
+
+    @Override
+    public Integer call() throws IOException {
+      try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
+        if (change.addedPort != null) {
+          emulators.addAccessPort(switchId, change.addedPort);
+        } else if (change.removedPort != null) {
+          emulators.removeAccessPort(switchId, change.removedPort);
+        } else if (change.tableLimit != null) {
+          Ranges.requireRange("--table-limit", change.tableLimit, 0, Integer.MAX_VALUE);
+          emulators.setTableLimit(switchId, change.tableLimit);
+        } else if (change.datapathId != null) {
+          emulators.setDatapathId(switchId, change.datapathId);
+        }
       }
       return 0;
     }

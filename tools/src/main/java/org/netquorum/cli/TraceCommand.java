@@ -50,6 +50,11 @@ final class TraceCommand extends ClientCommand<Trace> {
   @Option(names = "--ipv4-destination", paramLabel = "ADDRESS", description = "Default: 0.0.0.0.")
   private String destination = "";
 
+  @Option(
+      names = "--cached",
+      description = "Apply the first switch's rule of 270 ms ago, as its flow cache may.")
+  private boolean cached;
+
   @Override
   Trace sendRequest(NetquorumClient client) throws IOException {
     Path directory = command.findOption("--directory").getValue();
@@ -57,7 +62,7 @@ final class TraceCommand extends ClientCommand<Trace> {
       throw new IllegalArgumentException(
           "--directory is required, since cluster.json lists the emulators");
     }
-    Packet packet = createPacket(client);
+    Packet packet = createPacket(client).toBuilder().setCached(cached).build();
     try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
       return emulators.tracePackets(List.of(packet)).getFirst();
     }

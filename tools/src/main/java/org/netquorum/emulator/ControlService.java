@@ -19,6 +19,7 @@ import org.netquorum.emulator.wire.FailureResult;
 import org.netquorum.emulator.wire.FlapStorm;
 import org.netquorum.emulator.wire.PacketBatch;
 import org.netquorum.emulator.wire.RuleLimit;
+import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.TraceBatch;
 import org.netquorum.emulator.wire.TrafficBatch;
 
@@ -62,7 +63,9 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
             TraceBatch.newBuilder()
                 .addAllTraces(
                     request.getPacketsList().stream()
-                        .map(packet -> PacketTracer.tracePacket(network, packet))
+                        .map(packet ->
+                            PacketTracer.tracePacket(
+                                network, packet, EventRecorder.getTimeMicros()))
                         .toList())
                 .build());
   }
@@ -86,6 +89,17 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
   @Override
   public void setRuleLimit(RuleLimit request, StreamObserver<Empty> observer) {
     runCommand(observer, () -> network.setRuleLimit(request.getChangesPerSecond()));
+  }
+
+  @Override
+  public void changeSwitch(SwitchChange request, StreamObserver<Empty> observer) {
+    runCommand(
+        observer,
+        () ->
+            network
+                .getHostedSwitch(
+                    NetworkLayout.resolveSwitch(network.inventory, request.getSwitch()))
+                .applyChange(request));
   }
 
   @Override

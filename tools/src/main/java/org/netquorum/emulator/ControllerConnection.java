@@ -19,7 +19,6 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private static final int MAX_DEFERRED_BYTES = 8 << 20;
   private static final int ONF_EXPERIMENTER = 0x4f4e4600;
   private static final int ONF_ROLE_STATUS = 1911;
-  private static final int PORT_REASON_MODIFY = 2;
 
   final EmulatedSwitch device;
   final int controllerIndex;
@@ -37,6 +36,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private int masterPortReasons = -1;
   private int slavePortReasons = -1;
   private boolean closed;
+  private long closeNanos;
   private long lastReadNanos = System.nanoTime();
   private @Nullable ByteBuf output;
 
@@ -55,6 +55,10 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   boolean isClosed() {
     return closed;
+  }
+
+  long getCloseNanos() {
+    return closeNanos;
   }
 
   /** Returns the time of the last read, or of the connection attempt if there was none. */
@@ -122,6 +126,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
     if (!closed) {
       flush();
       closed = true;
+      closeNanos = System.nanoTime();
       handshake.complete(false);
       deferredRequests = null;
       device.connections.remove(this);
@@ -145,19 +150,13 @@ final class ControllerConnection extends ByteToMessageDecoder {
     flush();
   }
 
-  /**
-   * Queues a PORT_STATUS with the reason MODIFY until the next {@link #flush}, unless it is masked.
-   */
-  void writePortStatus(int link) {
-    if (((role == OpenFlow.ROLE_SLAVE ? slavePortReasons : masterPortReasons)
-            & (1 << PORT_REASON_MODIFY))
-        == 0) {
-      return;
+  /** Queues a PORT_STATUS until the next {@link #flush}, unless {@code reason} is masked. */
+  void writePortStatus(int reason, int port) {
+    int enabledReasons = role == OpenFlow.ROLE_SLAVE ? slavePortReasons : masterPortReasons;
+    if ((enabledReasons & (1 << reason)) != 0) {
+      MultipartReply.writePort(
+          startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong((long) reason << 56), device, port);
     }
-    MultipartReply.writePort(
-        startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong((long) PORT_REASON_MODIFY << 56),
-        device.network,
-        link);
   }
 
   /** Queues a FLOW_REMOVED with the reason DELETE until the next {@link #flush}. */
@@ -282,7 +281,13 @@ final class ControllerConnection extends ByteToMessageDecoder {
     switch (type) {
       case OpenFlow.ECHO_REQUEST ->
           startMessage(OpenFlow.ECHO_REPLY, length, xid).writeBytes(input, offset + 8, length - 8);
-      case OpenFlow.BARRIER_REQUEST -> startMessage(OpenFlow.BARRIER_REPLY, 8, xid);
+      case OpenFlow.BARRIER_REQUEST -> {
+        if (device.withheldBarrierCount > 0) {
+          device.withheldBarrierCount--;
+        } else {
+          startMessage(OpenFlow.BARRIER_REPLY, 8, xid);
+        }
+      }
       case OpenFlow.MULTIPART_REQUEST ->
           MultipartReply.writeReply(device, input, offset, length, getOutput());
       case OpenFlow.ROLE_REQUEST -> {
@@ -296,7 +301,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
       // No buffers, one table, and the capabilities FLOW_STATS and PORT_STATS.
       case OpenFlow.FEATURES_REQUEST ->
           startMessage(OpenFlow.FEATURES_REPLY, 32, xid)
-              .writeLong(device.network.inventory.getSwitch(device.index).dpid())
+              .writeLong(device.datapathId)
               .writeInt(0)
               .writeInt(1 << 24)
               .writeInt(5)

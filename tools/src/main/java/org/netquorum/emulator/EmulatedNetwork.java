@@ -110,6 +110,14 @@ final class EmulatedNetwork {
     updateLink(linkIndex, timeMicros);
   }
 
+  /** Queues a PORT_STATUS on each connection of the switch until {@link #flushPortEvents}. */
+  void writePortStatus(EmulatedSwitch device, int reason, int port) {
+    for (ControllerConnection connection : device.connections) {
+      connection.writePortStatus(reason, port);
+      unflushedConnections.add(connection);
+    }
+  }
+
   void flushPortEvents() {
     unflushedConnections.forEach(ControllerConnection::flush);
     unflushedConnections.clear();
@@ -175,9 +183,6 @@ final class EmulatedNetwork {
     downPorts.set(link, !up);
     traffic.markPortChange(link);
     recorder.recordPort(device, inventory.getSourcePort(link), up, timeMicros);
-    for (ControllerConnection connection : device.connections) {
-      connection.writePortStatus(link);
-      unflushedConnections.add(connection);
-    }
+    writePortStatus(device, OpenFlow.PORT_REASON_MODIFY, inventory.getSourcePort(link));
   }
 }

@@ -1,18 +1,24 @@
 package org.netquorum.emulator;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.Event;
+import org.netquorum.emulator.wire.ForeignRule;
+import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.model.Inventory;
+import org.netquorum.validation.Ranges;
 
 /** The state of one switch: tables, connections and roles. */
 final class EmulatedSwitch {
+  private static final long FOREIGN_COOKIE = 0;
+
   final EmulatedNetwork network;
   final int index;
+  final SwitchPorts ports;
+  final FlowCache cache = new FlowCache();
   final Int2ObjectOpenHashMap<Meter> meters = new Int2ObjectOpenHashMap<>(0);
 
   /** The connections that have completed the HELLO exchange. */
@@ -26,7 +32,14 @@ final class EmulatedSwitch {
   /** Runs when the switch fails, to close its connections. */
   Runnable failureListener = () -> {};
 
-  private final Int2IntOpenHashMap linksByPort;
+  // The configuration, which survives a restart.
+  long datapathId;
+  long tableLimit = Long.MAX_VALUE;
+  boolean isOpenVSwitch = true;
+
+  /** The number of future barrier requests that get no reply. */
+  long withheldBarrierCount;
+
   private boolean hasGeneration;
   private long generation = -1;
   private long nextChangeNanos = System.nanoTime();
@@ -34,15 +47,37 @@ final class EmulatedSwitch {
   EmulatedSwitch(EmulatedNetwork network, Inventory inventory, int index) {
     this.network = network;
     this.index = index;
-    linksByPort = new Int2IntOpenHashMap(inventory.getOutgoingLinks(index).length);
-    for (int link : inventory.getOutgoingLinks(index)) {
-      linksByPort.put(inventory.getSourcePort(link), link);
-    }
+    datapathId = inventory.getSwitch(index).dpid();
+    ports = new SwitchPorts(this, inventory);
   }
 
-  /** Returns the directed link that leaves on {@code port}, or -1. */
-  int findLink(int port) {
-    return linksByPort.getOrDefault(port, -1);
+  /** Applies a change that an operator or a fault makes, outside OpenFlow. */
+  void applyChange(SwitchChange change) {
+    long timeMicros = EventRecorder.getTimeMicros();
+    switch (change.getChangeCase()) {
+      case ACCESS_PORT_UP -> ports.setAccessPortUp(change.getPort(), change.getAccessPortUp());
+      case ADD_ACCESS_PORT -> ports.addAccessPort(change.getPort());
+      case REMOVE_ACCESS_PORT -> ports.removeAccessPort(change.getPort());
+      case PORT_SPEED_MBPS ->
+          ports.setSpeed(change.getPort(), Integer.toUnsignedLong(change.getPortSpeedMbps()));
+      case TABLE_LIMIT -> tableLimit = Integer.toUnsignedLong(change.getTableLimit());
+      case WITHHELD_BARRIER_COUNT ->
+          withheldBarrierCount = Integer.toUnsignedLong(change.getWithheldBarrierCount());
+      case DATAPATH_ID -> {
+        datapathId = change.getDatapathId();
+        closeConnections();
+      }
+      case OPEN_VSWITCH -> {
+        isOpenVSwitch = change.getOpenVswitch();
+        closeConnections();
+      }
+      case ADD_FOREIGN_RULE -> addForeignRule(change.getAddForeignRule(), timeMicros);
+      case DELETE_FOREIGN_RULES ->
+          table
+              .selectRules(rule -> rule.cookie == FOREIGN_COOKIE)
+              .forEach(rule -> removeRule(rule, timeMicros));
+      case CHANGE_NOT_SET -> throw new IllegalArgumentException("change is required");
+    }
   }
 
   /** Returns the highest accepted generation; like Open vSwitch, all ones if there is none. */
@@ -100,8 +135,14 @@ final class EmulatedSwitch {
     return 0;
   }
 
-  /** Adds a rule whose meter exists and whose match and priority are new to the table. */
+  /** Adds a rule whose meter exists. It replaces the rule with the same match and priority. */
   void addRule(FlowRule rule) {
+    FlowRule previous = table.findRule(rule.match, rule.priority);
+    if (previous == null) {
+      ErrorCode.TABLE_FULL.require(table.getRuleCount() < tableLimit);
+    } else {
+      removeRule(previous, rule.timeMicros);
+    }
     table.addRule(rule);
     if (rule.actions.meterId() != 0) {
       meters.get(rule.actions.meterId()).rules.add(rule);
@@ -109,8 +150,9 @@ final class EmulatedSwitch {
     network.traffic.addRule(this, rule);
   }
 
-  void removeRule(FlowRule rule) {
+  void removeRule(FlowRule rule, long timeMicros) {
     table.removeRule(rule);
+    cache.retainRule(rule, timeMicros);
     if (rule.actions.meterId() != 0) {
       meters.get(rule.actions.meterId()).rules.remove(rule);
     }
@@ -120,9 +162,10 @@ final class EmulatedSwitch {
   /** Closes the connections, and discards the rules, meters and generation. */
   void resetState() {
     failureListener.run();
-    List.copyOf(connections).forEach(ControllerConnection::close);
+    closeConnections();
     table.forEachRule(rule -> network.traffic.removeRule(this, rule));
     table = new FlowTable();
+    cache.clear();
     meters.clear();
     hasGeneration = false;
     generation = -1;
@@ -138,11 +181,26 @@ final class EmulatedSwitch {
     table.forEachRule(rule -> tables.addRules(rule.toMessage()));
     for (var entry : meters.int2ObjectEntrySet()) {
       tables.putMetersKbps(entry.getIntKey(), entry.getValue().rateKbps);
+      tables.putMeterBurstsKilobits(entry.getIntKey(), entry.getValue().getBucketKilobits());
     }
     ControllerConnection master = findMaster();
     if (master != null) {
       tables.setMaster(network.controllerIds.get(master.controllerIndex));
     }
     return tables.build();
+  }
+
+  private void addForeignRule(ForeignRule rule, long timeMicros) {
+    Ranges.requireRange("priority", rule.getPriority(), 0, 0xffff);
+    Ranges.requireRange("in_port", rule.getInPort(), 0, OpenFlow.MAX_PORT_NUMBER);
+    Ranges.requireRange("out_port", rule.getOutPort(), 0, OpenFlow.MAX_PORT_NUMBER);
+    FlowMatch match =
+        FlowMatch.createForPort(rule.getInPort() == 0 ? FlowMatch.WILDCARD : rule.getInPort());
+    FlowActions actions = FlowActions.createOutput(match, rule.getOutPort());
+    addRule(new FlowRule(match, rule.getPriority(), false, FOREIGN_COOKIE, actions, timeMicros));
+  }
+
+  private void closeConnections() {
+    List.copyOf(connections).forEach(ControllerConnection::close);
   }
 }

@@ -26,9 +26,11 @@ import org.netquorum.emulator.wire.EventPage;
 import org.netquorum.emulator.wire.EventRequest;
 import org.netquorum.emulator.wire.Failure;
 import org.netquorum.emulator.wire.FlapStorm;
+import org.netquorum.emulator.wire.ForeignRule;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.PacketBatch;
 import org.netquorum.emulator.wire.RuleLimit;
+import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceBatch;
@@ -168,6 +170,66 @@ public final class EmulatorClient implements AutoCloseable {
     return applyFailure(Failure.newBuilder().setSwitch(switchId).setUp(up).build());
   }
 
+  /** Fails or repairs an access port, or both ends of the link on {@code port}. */
+  public void setPortUp(String switchId, int port, boolean up) {
+    Inventory inventory = layout.inventory;
+    if (inventory.findLink(NetworkLayout.resolveSwitch(inventory, switchId), port) >= 0) {
+      setLinkUp(switchId, port, up).join();
+    } else {
+      changeSwitch(switchId, SwitchChange.newBuilder().setPort(port).setAccessPortUp(up));
+    }
+  }
+
+  /** Adds an access port. At the start, the ports from 1 to 64 without a link are access ports. */
+  public void addAccessPort(String switchId, int port) {
+    changeSwitch(
+        switchId,
+        SwitchChange.newBuilder().setPort(port).setAddAccessPort(Empty.getDefaultInstance()));
+  }
+
+  public void removeAccessPort(String switchId, int port) {
+    changeSwitch(
+        switchId,
+        SwitchChange.newBuilder().setPort(port).setRemoveAccessPort(Empty.getDefaultInstance()));
+  }
+
+  /** Sets the speed that a link port or an access port reports. */
+  public void setPortSpeed(String switchId, int port, int speedMbps) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setPort(port).setPortSpeedMbps(speedMbps));
+  }
+
+  /** Makes the switch refuse new rules while it has at least {@code ruleCount}. */
+  public void setTableLimit(String switchId, int ruleCount) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setTableLimit(ruleCount));
+  }
+
+  /** Makes the switch reconnect with {@code datapathId}, which may be that of another switch. */
+  public void setDatapathId(String switchId, long datapathId) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setDatapathId(datapathId));
+  }
+
+  /** Makes the switch reconnect as Open vSwitch, or as a switch with only the standard actions. */
+  public void setOpenVSwitch(String switchId, boolean isOpenVSwitch) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setOpenVswitch(isOpenVSwitch));
+  }
+
+  /** Adds another writer's rule; {@code inPort} 0 matches any port, and {@code outPort} 0 drops. */
+  public void addForeignRule(String switchId, int priority, int inPort, int outPort) {
+    ForeignRule.Builder rule =
+        ForeignRule.newBuilder().setPriority(priority).setInPort(inPort).setOutPort(outPort);
+    changeSwitch(switchId, SwitchChange.newBuilder().setAddForeignRule(rule));
+  }
+
+  public void deleteForeignRules(String switchId) {
+    changeSwitch(
+        switchId, SwitchChange.newBuilder().setDeleteForeignRules(Empty.getDefaultInstance()));
+  }
+
+  /** Leaves the switch's next {@code count} barrier requests without a reply. */
+  public void withholdBarrierReplies(String switchId, int count) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setWithheldBarrierCount(count));
+  }
+
   /** Flaps the links (indexes into the topology file's links), and returns at once. */
   public void startFlapStorm(List<Integer> linkIndexes, int eventsPerSecond, long durationMillis) {
     FlapStorm storm =
@@ -240,6 +302,15 @@ public final class EmulatorClient implements AutoCloseable {
         .reduce(
             CompletableFuture.completedFuture(Long.MAX_VALUE),
             (first, second) -> first.thenCombine(second, Math::min));
+  }
+
+  private void changeSwitch(String switchId, SwitchChange.Builder change) {
+    SwitchChange request = change.setSwitch(switchId).build();
+    channels
+        .<Empty>callEmulator(
+            layout.getEmulatorIndex(NetworkLayout.resolveSwitch(layout.inventory, switchId)),
+            (stub, observer) -> stub.changeSwitch(request, observer))
+        .join();
   }
 
   /** Continues each unfinished trace through one process. */

@@ -39,6 +39,11 @@ record FlowMatch(
         : new FlowMatch(inPort, OpenFlow.ETHER_TYPE_MPLS, vlan, label, 1, 0, 0, 0, 0);
   }
 
+  /** Returns the match of all packets on {@code inPort}, which may be {@link #WILDCARD}. */
+  static FlowMatch createForPort(int inPort) {
+    return new FlowMatch(inPort, WILDCARD, WILDCARD, WILDCARD, WILDCARD, 0, 0, 0, 0);
+  }
+
   /** Returns the offset that follows the match at {@code offset} and its padding. */
   static int findEnd(ByteBuf input, int offset) {
     return offset + OpenFlow.padLength(input.getUnsignedShort(offset + 2));
@@ -82,7 +87,10 @@ record FlowMatch(
       ErrorCode.BAD_WILDCARDS.require((value & ~mask) == 0);
       // A prerequisite must precede the field that depends on it.
       switch (field) {
-        case FIELD_IN_PORT -> inPort = value;
+        case FIELD_IN_PORT -> {
+          ErrorCode.BAD_VALUE.require(OpenFlow.isPortNumber(value) || value == OpenFlow.PORT_LOCAL);
+          inPort = value;
+        }
         case FIELD_ETHER_TYPE -> etherType = value;
         case FIELD_VLAN -> vlan = value;
         case FIELD_LABEL -> {

@@ -42,6 +42,11 @@ final class FlowRule {
     return Math.max(0, match.label());
   }
 
+  /** Returns whether this rule matches the packet, and has a higher priority than {@code other}. */
+  boolean matchesBefore(@Nullable FlowRule other, FlowMatch packet) {
+    return (other == null || priority > other.priority) && match.covers(packet);
+  }
+
   long getAgeNanos(long nowMicros) {
     return Math.max(0, nowMicros - timeMicros) * 1000;
   }
@@ -61,6 +66,7 @@ final class FlowRule {
         .setPushesLabel(actions.pushesLabel())
         .setPopsLabel(actions.popsLabel())
         .setOutLabel(actions.outLabel())
+        .setQueueId(actions.queueId())
         .setOutPort(actions.outPort())
         .setTimeUs(timeMicros)
         .build();

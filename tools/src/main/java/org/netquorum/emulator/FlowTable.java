@@ -65,12 +65,12 @@ final class FlowTable {
     return buckets.get(createKey(inPort, label));
   }
 
-  /** Returns the highest-priority rule that matches the packet. */
-  @Nullable FlowRule matchPacket(FlowMatch packet) {
-    FlowRule best = matchBucket(packet.inPort(), packet.label(), packet, null);
-    best = matchBucket(FlowMatch.WILDCARD, packet.label(), packet, best);
-    best = matchBucket(packet.inPort(), FlowMatch.WILDCARD, packet, best);
-    return matchBucket(FlowMatch.WILDCARD, FlowMatch.WILDCARD, packet, best);
+  /** Returns the highest-priority matching rule among those written by {@code timeMicros}. */
+  @Nullable FlowRule matchPacket(FlowMatch packet, long timeMicros) {
+    FlowRule best = matchBucket(packet.inPort(), packet.label(), packet, timeMicros, null);
+    best = matchBucket(FlowMatch.WILDCARD, packet.label(), packet, timeMicros, best);
+    best = matchBucket(packet.inPort(), FlowMatch.WILDCARD, packet, timeMicros, best);
+    return matchBucket(FlowMatch.WILDCARD, FlowMatch.WILDCARD, packet, timeMicros, best);
   }
 
   /** Visits all rules; {@code visitor} must not add or remove any. */
@@ -93,9 +93,9 @@ final class FlowTable {
   }
 
   private @Nullable FlowRule matchBucket(
-      int inPort, int label, FlowMatch packet, @Nullable FlowRule best) {
+      int inPort, int label, FlowMatch packet, long timeMicros, @Nullable FlowRule best) {
     for (FlowRule rule = getBucket(inPort, label); rule != null; rule = rule.next) {
-      if ((best == null || rule.priority > best.priority) && rule.match.covers(packet)) {
+      if (rule.timeMicros <= timeMicros && rule.matchesBefore(best, packet)) {
         return rule;
       }
     }

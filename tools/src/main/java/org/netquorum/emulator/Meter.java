@@ -5,10 +5,25 @@ import java.util.List;
 
 /** A meter with one drop band. */
 final class Meter {
+  private static final int FLAG_BURST = 4;
+  private static final int FULL_FRAME_KILOBITS = 13;
+
   /** The rules that use the meter. */
   final List<FlowRule> rules = new ArrayList<>(1);
 
   int flags;
   long rateKbps;
   int burstKilobits;
+
+  /** Returns the size of the token bucket. Open vSwitch's default is one second of the rate. */
+  long getBucketKilobits() {
+    return (flags & FLAG_BURST) == 0 || burstKilobits == 0
+        ? rateKbps
+        : Integer.toUnsignedLong(burstKilobits);
+  }
+
+  /** A bucket must hold one frame, and Open vSwitch never refills one below 1 ms of the rate. */
+  boolean passesPackets() {
+    return getBucketKilobits() >= FULL_FRAME_KILOBITS && getBucketKilobits() * 1000 >= rateKbps;
+  }
 }

@@ -2,11 +2,13 @@ package org.netquorum.emulator;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** Answers one multipart request, in as many messages as the 64 KiB limit requires. */
 final class MultipartReply {
   private static final int DESCRIPTION = 0;
   private static final int FLOWS = 1;
+  private static final int AGGREGATE = 2;
   private static final int PORT_STATISTICS = 4;
   private static final int METER_CONFIGURATION = 10;
   private static final int METER_FEATURES = 11;
@@ -40,12 +42,17 @@ final class MultipartReply {
             device, output, input.getUnsignedShort(offset + 8), input.getInt(offset + 4));
     switch (reply.type) {
       case DESCRIPTION -> reply.writeDescription();
-      case FLOWS -> reply.writeFlows(input, offset, length);
+      case FLOWS -> reply.writeFlows(reply.selectRules(input, offset, length));
+      case AGGREGATE ->
+          output
+              .writeZero(16)
+              .writeInt(reply.selectRules(input, offset, length).size())
+              .writeInt(0);
       case PORT_STATISTICS -> reply.writePortStatistics(readSelector(input, offset, length));
       case METER_CONFIGURATION -> reply.writeMeters(readSelector(input, offset, length));
       case METER_FEATURES ->
           output
-              .writeInt(1 << 18)
+              .writeInt(TableCommands.MAX_METER_COUNT)
               .writeInt(1 << TableCommands.BAND_DROP)
               .writeInt(0xd)
               .writeInt(1 << 24);
@@ -55,15 +62,17 @@ final class MultipartReply {
     OpenFlow.finishMessage(output, reply.messageOffset);
   }
 
-  /** Writes the 64-byte {@code ofp_port} of a directed link, or of LOCAL if {@code link} is -1. */
-  static void writePort(ByteBuf output, EmulatedNetwork network, int link) {
-    int port = link < 0 ? OpenFlow.PORT_LOCAL : network.inventory.getSourcePort(link);
-    int speedKbps =
-        link < 0 ? 0 : (int) Math.min(0xffffffffL, network.inventory.getCapacityMbps(link) * 1000);
-    output.writeInt(port).writeInt(0).writeShort(0x0200).writeInt(link).writeShort(0);
-    writeText(output, link < 0 ? "local" : "p" + Integer.toUnsignedString(port), 16);
+  /** Writes the 64-byte {@code ofp_port}. */
+  static void writePort(ByteBuf output, EmulatedSwitch device, int port) {
+    long speedMbps = device.ports.getSpeedMbps(port);
+    // A speed that the 32-bit field cannot hold is reported as 0, which means unknown.
+    int speedKbps = speedMbps * 1000 > 0xffffffffL ? 0 : (int) (speedMbps * 1000);
+    output.writeInt(port).writeInt(0);
+    // A locally administered MAC address, and padding.
+    output.writeByte(2).writeMedium(device.index).writeShort(port).writeShort(0);
+    writeText(output, port == OpenFlow.PORT_LOCAL ? "local" : "p" + port, 16);
     // The state is LIVE or LINK_DOWN.
-    output.writeInt(0).writeInt(link < 0 || network.isPortUp(link) ? 4 : 1);
+    output.writeInt(0).writeInt(device.ports.isUp(port) ? 4 : 1);
     output.writeZero(16).writeInt(speedKbps).writeInt(speedKbps);
   }
 
@@ -77,12 +86,14 @@ final class MultipartReply {
   }
 
   private void writeDescription() {
-    writeText(output, "netquorum", 256);
-    writeText(output, "emulator", 256);
-    output.writeZero(256 + 32 + 256);
+    writeText(output, device.isOpenVSwitch ? "Nicira, Inc." : "netquorum", 256);
+    writeText(output, device.isOpenVSwitch ? "Open vSwitch" : "OpenFlow 1.3 switch", 256);
+    writeText(output, device.isOpenVSwitch ? "3.1.0" : "None", 256);
+    writeText(output, "None", 32);
+    writeText(output, "netquorum emulator", 256);
   }
 
-  private void writeFlows(ByteBuf input, int offset, int length) {
+  private List<FlowRule> selectRules(ByteBuf input, int offset, int length) {
     ErrorCode.BAD_LENGTH.require(length >= 56);
     RuleFilter filter =
         new RuleFilter(
@@ -92,11 +103,14 @@ final class MultipartReply {
             input.getInt(offset + 20),
             input.getInt(offset + 24));
     int tableId = input.getUnsignedByte(offset + 16);
-    if (tableId != 0 && tableId != OpenFlow.ALL_TABLES) {
-      return;
-    }
+    return tableId == 0 || tableId == OpenFlow.ALL_TABLES
+        ? device.table.selectRules(filter)
+        : List.of();
+  }
+
+  private void writeFlows(List<FlowRule> rules) {
     long nowMicros = EventRecorder.getTimeMicros();
-    for (FlowRule rule : device.table.selectRules(filter)) {
+    for (FlowRule rule : rules) {
       reserveBytes(MAX_FLOW_PREFIX_LENGTH + rule.actions.encoded().length);
       int start = output.writerIndex();
       output.writeInt(0);
@@ -126,10 +140,10 @@ final class MultipartReply {
   }
 
   private void writePorts() {
-    writePort(output, device.network, -1);
-    for (int link : device.network.inventory.getOutgoingLinks(device.index)) {
+    writePort(output, device, OpenFlow.PORT_LOCAL);
+    for (int port : device.ports.listPorts().toArray()) {
       reserveBytes(64);
-      writePort(output, device.network, link);
+      writePort(output, device, port);
     }
   }
 

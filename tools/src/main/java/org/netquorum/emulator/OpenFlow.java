@@ -35,7 +35,13 @@ final class OpenFlow {
   static final int ROLE_MASTER = 2;
   static final int ROLE_SLAVE = 3;
 
-  static final int PORT_MAX = 0xffffff00;
+  static final int PORT_REASON_ADD = 0;
+  static final int PORT_REASON_DELETE = 1;
+  static final int PORT_REASON_MODIFY = 2;
+
+  /** The port numbers of Open vSwitch have 16 bits, and the highest 256 are reserved. */
+  static final int MAX_PORT_NUMBER = 0xfeff;
+
   static final int PORT_IN = 0xfffffff8;
   static final int PORT_LOCAL = 0xfffffffe;
 
@@ -62,6 +68,10 @@ final class OpenFlow {
 
   static void writeDuration(ByteBuf output, long nanos) {
     output.writeInt((int) (nanos / 1_000_000_000)).writeInt((int) (nanos % 1_000_000_000));
+  }
+
+  static boolean isPortNumber(int port) {
+    return port >= 1 && port <= MAX_PORT_NUMBER;
   }
 
   static int padLength(int length) {

@@ -10,7 +10,7 @@ import org.netquorum.model.Inventory;
 final class PacketTracer {
   private PacketTracer() {}
 
-  static Trace tracePacket(EmulatedNetwork network, Packet packet) {
+  static Trace tracePacket(EmulatedNetwork network, Packet packet, long nowMicros) {
     Inventory inventory = network.inventory;
     EmulatedSwitch device =
         network.getHostedSwitch(NetworkLayout.resolveSwitch(inventory, packet.getSwitch()));
@@ -30,28 +30,51 @@ final class PacketTracer {
       if (!network.isSwitchUp(device.index)) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.SWITCH_DOWN).build();
       }
+      if (device.ports.findLink(inPort) < 0 && !device.ports.isUp(inPort)) {
+        return trace.addHops(hop).setOutcome(Trace.Outcome.PORT_DOWN).build();
+      }
+      FlowMatch headers =
+          FlowMatch.createForPacket(
+              inPort, vlan, label, packet.getIpv4Source(), packet.getIpv4Destination());
+      FlowRule cachedRule =
+          packet.getCached() && trace.getHopsCount() == 0
+              ? device.cache.matchPacket(device.table, headers, nowMicros)
+              : null;
       FlowRule rule =
-          device.table.matchPacket(
-              FlowMatch.createForPacket(
-                  inPort, vlan, label, packet.getIpv4Source(), packet.getIpv4Destination()));
-      int outPort = rule == null ? 0 : rule.actions.computeOutPort(inPort);
-      if (rule == null || outPort == 0) {
+          cachedRule == null ? device.table.matchPacket(headers, Long.MAX_VALUE) : cachedRule;
+      if (rule == null) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.NO_RULE).build();
+      }
+      int outPort = rule.actions.computeOutPort(inPort);
+      Meter meter = device.meters.get(rule.actions.meterId());
+      hop.setCookie(rule.cookie);
+      if (outPort == 0) {
+        return trace.addHops(hop).setOutcome(Trace.Outcome.DROPPED).build();
+      }
+      if (vlan != 0 && rule.actions.dropsTaggedPackets()) {
+        return trace.addHops(hop).setOutcome(Trace.Outcome.TAGGED_MPLS).build();
+      }
+      if (meter != null && !meter.passesPackets()) {
+        return trace.addHops(hop).setOutcome(Trace.Outcome.BURST_TOO_SMALL).build();
       }
       label = rule.actions.computeOutLabel(label);
       vlan = rule.actions.popsVlan() ? 0 : vlan;
-      Meter meter = device.meters.get(rule.actions.meterId());
       trace.addHops(
           hop.setOutPort(encodePort(outPort))
               .setOutLabel(label)
-              .setCookie(rule.cookie)
               .setMeterKbps(meter == null ? 0 : meter.rateKbps)
+              .setMeterBurstKilobits(meter == null ? 0 : meter.getBucketKilobits())
+              .setOutVlan(vlan)
+              .setQueueId(rule.actions.queueId())
               .setRuleTimeUs(rule.timeMicros));
-      int link = device.findLink(outPort);
-      if (link < 0 || !network.isPortUp(link)) {
+      int link = device.ports.findLink(outPort);
+      if (!device.ports.isUp(outPort)) {
         return trace
-            .setOutcome(link < 0 ? Trace.Outcome.DELIVERED : Trace.Outcome.LINK_DOWN)
+            .setOutcome(link < 0 ? Trace.Outcome.PORT_DOWN : Trace.Outcome.LINK_DOWN)
             .build();
+      }
+      if (link < 0) {
+        return trace.setOutcome(Trace.Outcome.DELIVERED).build();
       }
       inPort = inventory.getTargetPort(link);
       device = network.findHostedSwitch(inventory.getTarget(link));
@@ -63,7 +86,8 @@ final class PacketTracer {
                     .setSwitch(inventory.getSwitch(inventory.getTarget(link)).id())
                     .setInPort(inPort)
                     .setLabel(label)
-                    .setVlan(vlan))
+                    .setVlan(vlan)
+                    .setCached(false))
             .build();
       }
     }

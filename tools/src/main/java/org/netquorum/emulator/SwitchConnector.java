@@ -18,8 +18,8 @@ final class SwitchConnector {
   /** A switch that has had only one regular connection for this long dials a fallback. */
   private static final long SOLE_CONNECTION_NANOS = 2_000_000_000L;
 
-  private static final long MIN_BACKOFF_NANOS = 100_000_000L;
-  private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
+  /** Open vSwitch's shortest backoff, to which docs/deployment.md sets {@code max_backoff}. */
+  private static final long BACKOFF_NANOS = 1_000_000_000L;
 
   /** The time that an unneeded fallback connection has to become the master. */
   private static final long FALLBACK_LINGER_NANOS = 10_000_000_000L;
@@ -98,11 +98,9 @@ final class SwitchConnector {
     }
   }
 
-  /** The current connection to one controller, and the backoff for the next. */
+  /** The current connection to one controller. */
   private final class Target {
     private @Nullable ControllerConnection connection;
-    private long dialNanos;
-    private long backoffNanos;
     private long probeNanos;
 
     boolean isEstablished() {
@@ -110,7 +108,8 @@ final class SwitchConnector {
     }
 
     boolean isDialDue(long nowNanos) {
-      return connection == null || (connection.isClosed() && nowNanos - dialNanos >= backoffNanos);
+      return connection == null
+          || (connection.isClosed() && nowNanos - connection.getCloseNanos() >= BACKOFF_NANOS);
     }
 
     boolean dialController(int controllerIndex, long nowNanos) {
@@ -118,11 +117,7 @@ final class SwitchConnector {
       if (newConnection == null) {
         return false;
       }
-      boolean failedEarly = connection != null && nowNanos - dialNanos < 2 * MAX_BACKOFF_NANOS;
-      backoffNanos =
-          failedEarly ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS) : MIN_BACKOFF_NANOS;
       connection = newConnection;
-      dialNanos = nowNanos;
       probeNanos = nowNanos;
       return true;
     }

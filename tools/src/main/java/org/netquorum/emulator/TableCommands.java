@@ -2,7 +2,6 @@ package org.netquorum.emulator;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.Event;
 
 /** Validates and applies FLOW_MOD and METER_MOD messages. */
@@ -22,6 +21,9 @@ final class TableCommands {
   private static final int METER_FLAG_KBPS = 1;
   private static final int METER_FLAGS_BURST_AND_STATS = 0xc;
   static final int BAND_DROP = 1;
+
+  /** The limit of the kernel datapath. */
+  static final int MAX_METER_COUNT = 199_999;
 
   private TableCommands() {}
 
@@ -44,17 +46,15 @@ final class TableCommands {
       ErrorCode.BUFFER_UNKNOWN.require(input.getInt(offset + 32) == OpenFlow.ANY);
       ErrorCode.BAD_FLOW_FLAGS.require((input.getShort(offset + 44) & ~SUPPORTED_FLOW_FLAGS) == 0);
       actions =
-          FlowActions.decode(input, FlowMatch.findEnd(input, offset + 48), offset + length, match);
+          new ActionDecoder(input, match, device.isOpenVSwitch)
+              .decodeInstructions(FlowMatch.findEnd(input, offset + 48), offset + length);
       ErrorCode.INVALID_METER.require(
           actions.meterId() == 0 || device.meters.containsKey(actions.meterId()));
       if (command == FLOW_ADD) {
-        FlowRule previous = device.table.findRule(match, priority);
         boolean reportsRemoval =
             (input.getShort(offset + 44) & OpenFlow.FLAG_SEND_FLOW_REMOVED) != 0;
-        replaceRule(
-            connection,
-            previous,
-            new FlowRule(match, priority, reportsRemoval, cookie, actions, timeMicros));
+        addRule(
+            connection, new FlowRule(match, priority, reportsRemoval, cookie, actions, timeMicros));
         return;
       }
     }
@@ -82,9 +82,8 @@ final class TableCommands {
         deleteRule(connection, rule, timeMicros);
         reportRemoval(connection, rule, timeMicros);
       } else {
-        replaceRule(
+        addRule(
             connection,
-            rule,
             new FlowRule(
                 rule.match, rule.priority, rule.reportsRemoval, rule.cookie, actions, timeMicros));
       }
@@ -116,6 +115,8 @@ final class TableCommands {
       ErrorCode.METER_EXISTS.require(command != METER_ADD || !device.meters.containsKey(meterId));
       ErrorCode.UNKNOWN_METER.require(
           command != METER_MODIFY || device.meters.containsKey(meterId));
+      ErrorCode.OUT_OF_METERS.require(
+          command != METER_ADD || device.meters.size() < MAX_METER_COUNT);
       Meter meter = device.meters.computeIfAbsent(meterId, _ -> new Meter());
       meter.flags = flags;
       meter.rateKbps = rateKbps;
@@ -147,18 +148,14 @@ final class TableCommands {
     }
   }
 
-  private static void replaceRule(
-      ControllerConnection connection, @Nullable FlowRule previous, FlowRule rule) {
+  private static void addRule(ControllerConnection connection, FlowRule rule) {
     EmulatedSwitch device = connection.device;
-    if (previous != null) {
-      device.removeRule(previous);
-    }
     device.addRule(rule);
     device.network.recorder.recordCommand(Event.Type.RULE_ADDED, connection, rule, rule.timeMicros);
   }
 
   private static void deleteRule(ControllerConnection connection, FlowRule rule, long timeMicros) {
-    connection.device.removeRule(rule);
+    connection.device.removeRule(rule, timeMicros);
     connection.device.network.recorder.recordCommand(
         Event.Type.RULE_DELETED, connection, rule, timeMicros);
   }

@@ -116,7 +116,7 @@ final class TrafficModel {
   }
 
   private long getArrivalRateKbps(EmulatedSwitch device, FlowRule rule) {
-    int reverseLink = device.findLink(rule.match.inPort());
+    int reverseLink = device.ports.findLink(rule.match.inPort());
     long rateKbps =
         reverseLink < 0 ? 0 : flowRatesKbps.get(createFlow(reverseLink ^ 1, rule.match.label()));
     return rateKbps != 0 && device.table.getBucket(rule.match.inPort(), rule.match.label()) == rule
@@ -142,7 +142,7 @@ final class TrafficModel {
   }
 
   private static int findOutLink(EmulatedSwitch device, FlowRule rule) {
-    return device.findLink(rule.actions.computeOutPort(rule.match.inPort()));
+    return device.ports.findLink(rule.actions.computeOutPort(rule.match.inPort()));
   }
 
   private static long createFlow(int link, int label) {

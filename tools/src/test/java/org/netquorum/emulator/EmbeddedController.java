@@ -44,6 +44,11 @@ final class EmbeddedController {
     return replies.getFirst();
   }
 
+  void assertAccepted(byte[] command) {
+    writeBytes(command);
+    assertEquals(List.of(), readMessages());
+  }
+
   void assertAccepted(OFMessage... commands) {
     assertEquals(List.of(), sendMessages(commands));
   }

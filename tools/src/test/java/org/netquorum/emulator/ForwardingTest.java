@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Assertions.*;
 import static org.netquorum.emulator.Messages.*;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.emulator.wire.Failure;
 import org.netquorum.emulator.wire.Packet;
+import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
 import org.projectfloodlight.openflow.protocol.*;
@@ -33,7 +35,7 @@ class ForwardingTest {
 
   @Test
   void packetFollowsTheLabels() {
-    Trace trace = PacketTracer.tracePacket(network, createIngressPacket());
+    Trace trace = tracePacket(createIngressPacket());
     assertEquals(Trace.Outcome.DELIVERED, trace.getOutcome());
     assertEquals(
         List.of(16, 17, 0), trace.getHopsList().stream().map(TraceHop::getOutLabel).toList());
@@ -48,7 +50,7 @@ class ForwardingTest {
             buildRule(createLabelMatch(0, 16), 0, createOutput(OFPort.of(1)))
                 .setPriority(101)
                 .build());
-    assertEquals("NO_RULE at s1", describeTrace(createIngressPacket()));
+    assertEquals("DROPPED at s1", describeTrace(createIngressPacket()));
     controllers
         .get(1)
         .assertAccepted(
@@ -138,8 +140,109 @@ class ForwardingTest {
     assertEquals("DELIVERED at s2", describeTrace(createIngressPacket()));
   }
 
+  @Test
+  void taggedPacketPassesOnlyRulesThatRemoveTheTagWhileTheyPushOrPop() {
+    Match match = FACTORY.buildMatch().setExact(MatchField.ETH_TYPE, EthType.IPv4).build();
+    OFFlowAdd ingress =
+        buildRule(
+                match,
+                1,
+                createSetLabel(16),
+                FACTORY.actions().setQueue(1),
+                createOutput(OFPort.of(2)))
+            .build();
+    Packet packet = Packet.newBuilder().setSwitch("s0").setInPort(10).setVlan(7).build();
+    controllers.get(0).assertAccepted(prependActions(ingress, PUSH_LABEL));
+    assertEquals("TAGGED_MPLS at s0", describeTrace(packet));
+    assertEquals("DELIVERED at s2", describeTrace(packet.toBuilder().clearVlan().build()));
+
+    controllers
+        .get(0)
+        .assertAccepted(prependActions(ingress, SAVE_TAG + CLEAR_TAG + PUSH_LABEL + RESTORE_TAG));
+    assertEquals("TAGGED_MPLS at s2", describeTrace(packet));
+    controllers
+        .get(2)
+        .assertAccepted(prependActions(createEgressRule(17), SAVE_TAG + CLEAR_TAG + RESTORE_TAG));
+    assertEquals("TAGGED_MPLS at s2", describeTrace(packet));
+
+    controllers
+        .get(2)
+        .assertAccepted(
+            prependActions(createEgressRule(17), SAVE_TAG + CLEAR_TAG + CLONE_DECAP + RESTORE_TAG));
+    assertEquals("DELIVERED at s2", describeTrace(packet));
+    assertEquals(7, tracePacket(packet).getHops(2).getOutVlan());
+    assertEquals(1, tracePacket(packet).getHops(0).getQueueId());
+  }
+
+  @Test
+  void accessPortThatIsDownOrAbsentCarriesNoPacket() {
+    controllers
+        .get(2)
+        .assertAccepted(buildRule(createLabelMatch(1, 17), 0, createOutput(OFPort.of(99))).build());
+    assertEquals("PORT_DOWN at s2", describeTrace(createIngressPacket()));
+    controllers
+        .get(2)
+        .assertAccepted(buildRule(createLabelMatch(1, 17), 0, createOutput(OFPort.of(10))).build());
+    Packet packet = createIngressPacket().toBuilder().setInPort(10).build();
+    assertEquals("DELIVERED at s2", describeTrace(packet));
+    SwitchChange failure = SwitchChange.newBuilder().setPort(10).setAccessPortUp(false).build();
+    network.getHostedSwitch(2).applyChange(failure);
+    assertEquals("PORT_DOWN at s2", describeTrace(packet));
+    network.getHostedSwitch(0).applyChange(failure);
+    assertEquals("PORT_DOWN at s0", describeTrace(packet));
+  }
+
+  @Test
+  void meterBurstDefaultsToOneSecondAndMustHoldOneMillisecond() {
+    assertEquals(8000, tracePacket(createIngressPacket()).getHops(0).getMeterBurstKilobits());
+    OFMeterMod.Builder meter =
+        createMeterMod(OFMeterModCommand.MODIFY, 1, 1)
+            .createBuilder()
+            .setFlags(Set.of(OFMeterFlags.KBPS, OFMeterFlags.BURST));
+    controllers
+        .get(0)
+        .assertAccepted(meter.setMeters(List.of(FACTORY.meterBands().drop(600_000, 600))).build());
+    assertEquals(600, tracePacket(createIngressPacket()).getHops(0).getMeterBurstKilobits());
+    controllers
+        .get(0)
+        .assertAccepted(meter.setMeters(List.of(FACTORY.meterBands().drop(601_000, 600))).build());
+    assertEquals("BURST_TOO_SMALL at s0", describeTrace(createIngressPacket()));
+  }
+
+  @Test
+  void cachedPacketGetsTheOldActionsUntilRevalidation() {
+    EmulatedSwitch ingress = network.getHostedSwitch(0);
+    FlowRule rule = ingress.table.selectRules(_ -> true).getFirst();
+    long replacementMicros = rule.timeMicros + 1_000_000;
+    ingress.addRule(
+        new FlowRule(
+            rule.match,
+            rule.priority,
+            false,
+            0,
+            FlowActions.createOutput(rule.match, 0),
+            replacementMicros));
+    Packet cached = createIngressPacket().toBuilder().setCached(true).build();
+    long revalidationMicros = replacementMicros + FlowCache.REVALIDATION_MICROS;
+    assertEquals("DROPPED at s0", describeTrace(createIngressPacket()));
+    assertEquals(
+        Trace.Outcome.DELIVERED,
+        PacketTracer.tracePacket(network, cached, revalidationMicros - 1).getOutcome());
+    controllers.get(1).assertAccepted(FACTORY.buildFlowDelete().build());
+    assertEquals(
+        Trace.Outcome.NO_RULE,
+        PacketTracer.tracePacket(network, cached, revalidationMicros - 1).getOutcome());
+    assertEquals(
+        Trace.Outcome.DROPPED,
+        PacketTracer.tracePacket(network, cached, revalidationMicros).getOutcome());
+  }
+
+  private Trace tracePacket(Packet packet) {
+    return PacketTracer.tracePacket(network, packet, EventRecorder.getTimeMicros());
+  }
+
   private String describeTrace(Packet packet) {
-    Trace trace = PacketTracer.tracePacket(network, packet);
+    Trace trace = tracePacket(packet);
     return trace.getOutcome() + " at " + trace.getHopsList().getLast().getSwitch();
   }
 

@@ -22,6 +22,7 @@ class FramingTest {
           createTransitRule(16, 17),
           createEgressRule(17),
           FACTORY.buildFlowStatsRequest().build(),
+          FACTORY.buildAggregateStatsRequest().build(),
           FACTORY.buildPortStatsRequest().build(),
           FACTORY.buildFlowDelete().setMatch(createLabelMatch(1, 16)).build(),
           createRoleRequest(OFControllerRole.ROLE_MASTER, 1),
@@ -36,7 +37,12 @@ class FramingTest {
       controller.writeBytes(new byte[] {value});
     }
     assertEquals(
-        List.of(OFType.STATS_REPLY, OFType.STATS_REPLY, OFType.ROLE_REPLY, OFType.ECHO_REPLY),
+        List.of(
+            OFType.STATS_REPLY,
+            OFType.STATS_REPLY,
+            OFType.STATS_REPLY,
+            OFType.ROLE_REPLY,
+            OFType.ECHO_REPLY),
         controller.readMessages().stream().map(OFMessage::getType).toList());
     assertEquals(2, network.getStatus().getRuleCount());
   }

@@ -22,6 +22,15 @@ final class Messages {
   static final OFFactory FACTORY = OFFactories.getFactory(OFVersion.OF_13);
   static final int BINDING_LABEL = 1000;
 
+  // The bytes that ovs-ofctl sends for push:vlan_tci, set_field:0->vlan_tci, pop:vlan_tci,
+  // clone(decap()) and push_mpls:0x8847.
+  static final String SAVE_TAG = "ffff001800002320001b0000000008020010000000000000";
+  static final String CLEAR_TAG = "00190010000008020000000000000000";
+  static final String RESTORE_TAG = "ffff001800002320001c0000000008020010000000000000";
+  static final String CLONE_DECAP =
+      "ffff002000002320002a000000000000ffff001000002320002f00000000fffe";
+  static final String PUSH_LABEL = "0013000888470000";
+
   private Messages() {}
 
   /** Returns a ring of switches s0, s1, ...; port 2 of each connects to port 1 of the next. */
@@ -92,6 +101,22 @@ final class Messages {
             FACTORY.actions().popMpls(EthType.IPv4),
             createOutput(OFPort.LOCAL))
         .build();
+  }
+
+  /** Encodes a rule of {@link #buildRule}, with {@code actionsHex} before its actions. */
+  static byte[] prependActions(OFFlowAdd rule, String actionsHex) {
+    byte[] original = encodeMessages(rule);
+    ByteBuf instruction = Unpooled.buffer();
+    rule.getInstructions().getLast().writeTo(instruction);
+    int instructionOffset = original.length - instruction.readableBytes();
+    ByteBuf message =
+        Unpooled.buffer()
+            .writeBytes(original, 0, instructionOffset + 8)
+            .writeBytes(ByteBufUtil.decodeHexDump(actionsHex))
+            .writeBytes(instruction.skipBytes(8));
+    message.setShort(2, message.writerIndex());
+    message.setShort(instructionOffset + 2, message.writerIndex() - instructionOffset);
+    return ByteBufUtil.getBytes(message);
   }
 
   static OFMeterMod createMeterMod(OFMeterModCommand command, int meterId, long rateKbps) {

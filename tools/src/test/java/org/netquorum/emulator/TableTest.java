@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.projectfloodlight.openflow.protocol.*;
 import org.projectfloodlight.openflow.protocol.match.*;
@@ -27,11 +28,12 @@ class TableTest {
         ((OFPortDescStatsReply) controller.sendRequest(FACTORY.buildPortDescStatsRequest().build()))
             .getEntries();
     assertEquals(
-        List.of(OFPort.LOCAL, OFPort.of(2), OFPort.of(1)),
+        IntStream.rangeClosed(0, 64)
+            .mapToObj(port -> port == 0 ? OFPort.LOCAL : OFPort.of(port))
+            .toList(),
         ports.stream().map(OFPortDesc::getPortNo).toList());
     assertEquals(1_000_000, ports.get(1).getCurrSpeed());
-    assertInstanceOf(
-        OFDescStatsReply.class, controller.sendRequest(FACTORY.buildDescStatsRequest().build()));
+    assertEquals(10_000_000, ports.get(10).getCurrSpeed());
   }
 
   @Test
@@ -148,6 +150,8 @@ class TableTest {
     controller.assertRejected(2, 10, buildRule(ipv4, 0, createSetLabel(16)).build());
     controller.assertRejected(
         2, 10, buildRule(ipv4, 0, FACTORY.actions().popMpls(EthType.IPv4)).build());
+    controller.assertRejected(2, 4, buildRule(ipv4, 0, createOutput(OFPort.of(65_280))).build());
+    controller.assertRejected(4, 7, buildRule(createLabelMatch(65_280, 16), 0).build());
     controller.assertRejected(2, 15, createTransitRule(16, 1 << 20));
     controller.assertRejected(
         4,

@@ -46,11 +46,7 @@ class RemovalTest {
       String output = cluster.runCommand("topology", "remove-switch", "e").assertSuccess();
       assertTrue(output.contains("4 switches and 4 links"), output);
       assertEquals(0, getRetiringMbps(cluster));
-      // The removed link's port still exists on its other switch.
-      waitUntil(
-          () -> listProblems(cluster),
-          List.of("switch \"d\" has ports that no inventory link and no reservation match names: 3")
-              ::equals);
+      waitUntil(() -> listProblems(cluster), List::isEmpty);
       cluster.runCommand("owner", "e").assertFailure("NOT_FOUND");
       for (String id : TestCluster.CONTROLLERS) {
         // A topology read is not linearizable; the inventory read waits for the removal.
