@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.LinkBookings;
@@ -27,6 +28,11 @@ public final class ReservationReader {
   ReservationReader(ReservationLog log, ReservationStateMachine state) {
     this.log = log;
     this.state = state;
+  }
+
+  /** Returns the inventory of this replica, which may lag. Callable from any thread. */
+  public Inventory getLocalInventory() {
+    return state.getInventory();
   }
 
   public void getReservation(String id, CompletableFuture<ReservationView> reply) {

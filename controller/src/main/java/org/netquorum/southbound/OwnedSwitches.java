@@ -78,6 +78,7 @@ final class OwnedSwitches {
       sessions.remove(switchIndex);
     } else {
       sessions.put(switchIndex, session);
+      session.exemptFromEviction();
     }
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null && owned.isHandingOver()) {

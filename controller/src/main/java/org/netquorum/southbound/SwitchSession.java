@@ -87,6 +87,10 @@ final class SwitchSession implements SwitchConnection.Handler {
     }
   }
 
+  void exemptFromEviction() {
+    connection.exemptFromEviction();
+  }
+
   void onSecondElapsed() {
     idleSeconds++;
     if (idleSeconds == TIMEOUT_SECONDS) {

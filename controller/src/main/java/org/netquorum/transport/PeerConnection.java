@@ -209,6 +209,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
     if (state != State.CLOSED) {
       state = State.ESTABLISHED;
+      ConnectionLimiter.PROCESS.exemptConnection(channel);
       endpoint.onEstablished(this);
     }
   }

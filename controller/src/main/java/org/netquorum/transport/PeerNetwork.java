@@ -149,6 +149,8 @@ public final class PeerNetwork implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     channel.pipeline().addLast(new EndpointSelector(endpoints));
+                    ConnectionLimiter.PROCESS.addConnection(
+                        ConnectionLimiter.Listener.PEER, channel, channel::close);
                   }
                 })
             .bind(bindAddress, port)

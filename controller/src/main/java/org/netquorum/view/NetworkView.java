@@ -101,6 +101,10 @@ public final class NetworkView implements WeakQuorums {
     return publisher;
   }
 
+  public Inventory getInventory() {
+    return inventorySupplier.get();
+  }
+
   public LinkStateTable getLinkStates() {
     return table;
   }

@@ -1,7 +1,6 @@
 package org.netquorum.view;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.TopologyViewTest.createRequest;
 
@@ -125,18 +124,7 @@ class TopologyWatchTest {
   }
 
   @Test
-  void watchesPastTheLimitAreRefusedUntilOneIsCancelled() {
-    startCluster(4);
-    List<RecordingStream> streams =
-        Stream.generate(() -> openWatch(createRequest())).limit(64).toList();
-    assertTrue(streams.stream().allMatch(stream -> stream.failure == null));
-    assertEquals(Reason.OVERLOADED, openWatch(createRequest()).failure);
-    streams.getFirst().cancelHandler.run();
-    assertNull(openWatch(createRequest()).failure);
-  }
-
-  @Test
-  void stalledWatchIsEndedAndFreesItsSlot() throws InterruptedException {
+  void onlyAStalledWatchIsEnded() throws InterruptedException {
     startCluster(4);
     List<RecordingStream> streams =
         Stream.generate(() -> openWatch(createRequest())).limit(64).toList();
@@ -145,7 +133,6 @@ class TopologyWatchTest {
     runUntil(() -> streams.getFirst().failure != null);
     assertEquals(Reason.OVERLOADED, streams.getFirst().failure);
     assertTrue(streams.stream().skip(1).allMatch(stream -> stream.failure == null));
-    assertNull(openWatch(createRequest()).failure);
   }
 
   private void startCluster(int switchesPerController) {

@@ -7,7 +7,6 @@ import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
@@ -55,7 +54,7 @@ import org.netquorum.security.TokenFile;
  */
 public final class ApiServer implements AutoCloseable {
   static final int MAX_REQUEST_BYTES = 64 << 10;
-  static final int MAX_TOPOLOGY_BYTES = 64 << 20;
+  static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(60);
   static final int MAX_CALLS_PER_CONNECTION = 16_384;
 
@@ -63,7 +62,7 @@ public final class ApiServer implements AutoCloseable {
    * Four stream windows, so that a call stream that is not being read leaves room for the other
    * calls on its connection.
    */
-  private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
+  private static final int CONNECTION_WINDOW_BYTES = 4 * STREAM_WINDOW_BYTES;
 
   private final String address;
   private final int port;
@@ -100,13 +99,16 @@ public final class ApiServer implements AutoCloseable {
             .unloggedExceptionsReportIntervalMillis(0)
             .maxRequestLength(MAX_REQUEST_BYTES)
             .requestTimeout(HTTP_TIMEOUT)
-            // Pings find watchers that vanished without closing their connection.
+            // Pings find idle clients that vanished without closing their connection.
             .idleTimeout(Duration.ofMinutes(5), true)
             .pingInterval(Duration.ofSeconds(30))
+            .http2InitialStreamWindowSize(STREAM_WINDOW_BYTES)
             .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
             .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
             // A client that fails over cancels all its calls at once.
             .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1);
+    ApiLimits limits = ApiLimits.createForProcess();
+    CallAccounting.applyLimits(builder, limits);
     if (credentials != null) {
       KeyStore.PrivateKeyEntry identity = TlsContexts.readApiIdentity(credentials);
       builder.tls(
@@ -121,16 +123,16 @@ public final class ApiServer implements AutoCloseable {
           .forEach(method ->
               methods.put(
                   method.getMethodDescriptor().getFullMethodName(),
-                  CallTracker.trackMethod(method, registry)));
+                  CallTracker.trackMethod(WatchLimiter.limitMethod(method), registry)));
     }
-    methods.values().forEach(method -> addGrpcMethod(builder, method, authorizer));
-    addGrpcMethod(builder, CallStream.createMethod(methods, authorizer), authorizer);
+    methods.values().forEach(method -> addGrpcMethod(builder, method, authorizer, limits));
+    addGrpcMethod(builder, CallStream.createMethod(methods, authorizer), authorizer, limits);
     builder.route().post("regex:^/netquorum\\.v1\\..*$").build(ApiServer::refuseUnknownMethod);
     HttpGateway gateway = new HttpGateway(methods, authorizer);
     builder
         .route()
         .path(HttpRoute.INVENTORY_PATH)
-        .maxRequestLength(MAX_TOPOLOGY_BYTES)
+        .maxRequestLength(limits.getMaxTopologyBytes())
         .build(gateway);
     builder.serviceUnder("/v1/", gateway);
     addMonitoring(builder, authorizer, registry, ready);
@@ -140,12 +142,15 @@ public final class ApiServer implements AutoCloseable {
 
   /** Binds one method; each has its own gRPC service, since the size limit is per service. */
   private static void addGrpcMethod(
-      ServerBuilder builder, ServerMethodDefinition<?, ?> method, Authorizer authorizer) {
+      ServerBuilder builder,
+      ServerMethodDefinition<?, ?> method,
+      Authorizer authorizer,
+      ApiLimits limits) {
     MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
     boolean isCallStream = descriptor.equals(CallServiceGrpc.getMultiplexCallsMethod());
     int maxBytes =
         descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
-            ? MAX_TOPOLOGY_BYTES
+            ? limits.getMaxTopologyBytes()
             : isCallStream ? CallStream.MAX_BATCH_BYTES : MAX_REQUEST_BYTES;
     NetquorumException sizeError =
         isCallStream
@@ -176,14 +181,10 @@ public final class ApiServer implements AutoCloseable {
   /** Answers a gRPC method that this version lacks with a reason, so that it is not retried. */
   private static HttpResponse refuseUnknownMethod(
       ServiceRequestContext context, HttpRequest request) {
-    return HttpResponse.of(
-        ResponseHeaders.builder(HttpStatus.OK)
-            .endOfStream(true)
-            .add(HttpHeaderNames.CONTENT_TYPE, "application/grpc")
-            .addInt("grpc-status", Status.Code.UNIMPLEMENTED.value())
-            .add("grpc-message", "this controller has no method " + context.path())
-            .add(NetquorumException.REASON_TRAILER, Reason.INVALID_ARGUMENT.name())
-            .build());
+    return HttpErrors.createGrpcResponse(
+        Status.Code.UNIMPLEMENTED,
+        new NetquorumException(
+            Reason.INVALID_ARGUMENT, "this controller has no method " + context.path()));
   }
 
   /** Gives a reason to a request that was too large to reach its service. */

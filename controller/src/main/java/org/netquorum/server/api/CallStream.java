@@ -36,9 +36,14 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
   private final Role role;
   private final Executor eventLoop;
+  private final ApiCall apiCall = ApiCall.getCurrent();
   private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
   private ResultBatch.Builder results = ResultBatch.newBuilder();
   private int resultBytes;
+
+  /** The memory that the stream has used since it was last ready. */
+  private long backlogBytes;
+
   private boolean batchRequested = true;
   private boolean halfClosed;
   private boolean closed;
@@ -105,6 +110,8 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
 
   @Override
   public void onReady() {
+    apiCall.addBytes(-backlogBytes);
+    backlogBytes = 0;
     requestBatch();
   }
 
@@ -208,6 +215,12 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   private void sendResults() {
     if (results.getResultsCount() > 0 && !closed) {
       stream.sendMessage(results.build());
+      if (!stream.isReady()) {
+        // A stream that is not read also buffers one window of requests.
+        long addedBytes = resultBytes + (backlogBytes == 0 ? ApiServer.STREAM_WINDOW_BYTES : 0L);
+        backlogBytes += addedBytes;
+        apiCall.addBytes(addedBytes);
+      }
     }
     results = ResultBatch.newBuilder();
     resultBytes = 0;

@@ -13,6 +13,7 @@ import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
@@ -42,6 +43,18 @@ final class HttpErrors implements ServerErrorHandler {
     }
     return AggregatedHttpResponse.of(
         builder.build(), HttpData.wrap(JsonMessageWriter.toJson(error)));
+  }
+
+  /** Refuses a gRPC call that has not reached a gRPC service. */
+  static HttpResponse createGrpcResponse(Status.Code code, NetquorumException error) {
+    return HttpResponse.of(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .endOfStream(true)
+            .add(HttpHeaderNames.CONTENT_TYPE, "application/grpc")
+            .addInt("grpc-status", code.value())
+            .add("grpc-message", Objects.requireNonNull(error.getMessage()))
+            .add(NetquorumException.REASON_TRAILER, error.getReason().name())
+            .build());
   }
 
   static NetquorumException createPathError(String path) {

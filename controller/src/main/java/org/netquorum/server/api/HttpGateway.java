@@ -21,6 +21,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -30,6 +32,8 @@ import org.netquorum.view.ViewReply;
 final class HttpGateway implements HttpService {
   /** The approximate protobuf size of one link of a view. */
   private static final int VIEW_LINK_BYTES = 64;
+
+  private static final int CHUNK_BYTES = 64 << 10;
 
   private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Authorizer authorizer;
@@ -160,7 +164,15 @@ final class HttpGateway implements HttpService {
             .contentType(MediaType.JSON)
             .contentLength(jsonParts.stream().mapToLong(part -> part.length).sum())
             .build(),
-        StreamMessage.of(jsonParts.stream().map(HttpData::wrap).toArray(HttpData[]::new)));
+        StreamMessage.of(
+            jsonParts.stream().flatMap(HttpGateway::splitIntoChunks).toArray(HttpData[]::new)));
+  }
+
+  /** The transport copies one chunk at a time to direct memory, as the client reads. */
+  private static Stream<HttpData> splitIntoChunks(byte[] data) {
+    return IntStream.iterate(0, offset -> offset < data.length, offset -> offset + CHUNK_BYTES)
+        .mapToObj(
+            offset -> HttpData.wrap(data, offset, Math.min(CHUNK_BYTES, data.length - offset)));
   }
 
   /** Converts a small message at once, and a large one off the event loop. */

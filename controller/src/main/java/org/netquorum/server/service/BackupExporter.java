@@ -1,30 +1,30 @@
 package org.netquorum.server.service;
 
-import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Semaphore;
 import org.netquorum.api.BackupChunk;
-import org.netquorum.api.Reason;
 import org.netquorum.backup.Backup;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.server.api.ApiCall;
 
-/** Streams a backup of the running cluster, one at a time, without delaying the log. */
+/** Streams a backup of the running cluster without delaying the log. */
 public final class BackupExporter {
-  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** The approximate size of the copies of the request history and of the record addresses. */
+  private static final int CAPTURE_BYTES = 48 << 20;
 
   private final Scheduler logThread;
   private final ReplicatedLog log;
   private final ReservationReader reader;
   private final ReservationStateMachine reservations;
   private final OwnershipStateMachine owners;
-  private final Semaphore permit = new Semaphore(1);
 
   public BackupExporter(
       Scheduler logThread,
@@ -40,18 +40,16 @@ public final class BackupExporter {
   }
 
   void exportBackup(ServerCallStreamObserver<BackupChunk> stream) {
-    if (!permit.tryAcquire()) {
-      stream.onError(
-          new NetquorumException(Reason.OVERLOADED, "this controller is exporting another backup")
-              .toStatusException());
-      return;
-    }
-    // Without a handler, sending to a cancelled stream throws.
-    stream.setOnCancelHandler(() -> {});
-    Replies.<Backup>submit(logThread, reply -> reader.readClass(_ -> captureBackup(), reply))
-        .thenAcceptAsync(backup -> sendBackup(backup, stream), Thread::startVirtualThread)
+    BackupChunkStream chunks = new BackupChunkStream(stream, logThread::getNanos);
+    ApiCall.getCurrent()
+        .startLargeReply(
+            CAPTURE_BYTES,
+            () ->
+                Replies.<Backup>submit(
+                        logThread, reply -> reader.readClass(_ -> captureBackup(), reply))
+                    .thenAcceptAsync(
+                        backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {
-          permit.release();
           if (failure == null) {
             stream.onCompleted();
           } else {
@@ -68,19 +66,11 @@ public final class BackupExporter {
         reservations.captureSnapshot());
   }
 
-  private static void sendBackup(Backup backup, ServerCallStreamObserver<BackupChunk> stream) {
-    ByteString.Output output = ByteString.newOutput(CHUNK_BYTES);
+  private static void sendBackup(Backup backup, BackupChunkStream chunks) {
     try {
-      backup.writeTo(output);
+      backup.writeTo(new BufferedOutputStream(chunks, CHUNK_BYTES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-    ByteString data = output.toByteString();
-    for (int offset = 0; offset < data.size(); offset += CHUNK_BYTES) {
-      stream.onNext(
-          BackupChunk.newBuilder()
-              .setData(data.substring(offset, Math.min(data.size(), offset + CHUNK_BYTES)))
-              .build());
     }
   }
 }

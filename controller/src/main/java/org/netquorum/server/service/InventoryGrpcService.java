@@ -25,13 +25,16 @@ import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.InventoryUpdate;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.server.api.ApiCall;
 
 /** The API of the inventory and its bookings. Large replies are built off the log thread. */
 public final class InventoryGrpcService extends InventoryServiceGrpc.InventoryServiceImplBase {
+  /** The approximate size of one link or switch of a reply, as an object and as JSON. */
+  private static final long ELEMENT_BYTES = 256;
+
   private final Scheduler logThread;
   private final ReservationManager manager;
   private final Executor backgroundPool;
-  private final LargeReplyLimiter limiter = new LargeReplyLimiter();
 
   public InventoryGrpcService(
       Scheduler logThread, ReservationManager manager, Executor backgroundPool) {
@@ -79,12 +82,18 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void getInventory(GetInventoryRequest request, StreamObserver<Topology> observer) {
+    Inventory inventory = manager.getReader().getLocalInventory();
+    int elementCount = inventory.getPresentSwitchCount() + inventory.getPresentLinkCount();
     Replies.reply(
         observer,
         () ->
-            limiter.startReply(() ->
-                readClass(LinkBookings::getInventory)
-                    .thenApplyAsync(InventoryGrpcService::encodeInventory, backgroundPool)));
+            ApiCall.getCurrent()
+                .startLargeReply(
+                    ELEMENT_BYTES * elementCount,
+                    () ->
+                        readClass(LinkBookings::getInventory)
+                            .thenApplyAsync(
+                                InventoryGrpcService::encodeInventory, backgroundPool)));
   }
 
   @Override
@@ -96,9 +105,15 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 10_000, 50_000);
           Function<LinkBookings, ListLinksResponse> encode =
               bookings -> encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
+          // The reply is built from a copy of the bookings of all links.
+          int linkCount = manager.getReader().getLocalInventory().getDirectedLinkCount();
+          long replyBytes =
+              ELEMENT_BYTES * Math.min(pageSize, linkCount) + 2L * Long.BYTES * linkCount;
           return request.getSwitch().isEmpty()
-              ? limiter.startReply(
-                  () -> readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool))
+              ? ApiCall.getCurrent()
+                  .startLargeReply(
+                      replyBytes,
+                      () -> readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool))
               : readClass(encode);
         });
   }

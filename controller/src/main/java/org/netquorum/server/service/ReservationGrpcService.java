@@ -21,17 +21,23 @@ import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationReader;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.WriteRequest;
+import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.EncodedPage;
 import org.netquorum.server.watch.ReservationFeed;
 
 /** The API of reservations. */
 public final class ReservationGrpcService
     extends ReservationServiceGrpc.ReservationServiceImplBase {
+  /** The approximate JSON size of one reservation. */
+  private static final long RESERVATION_BYTES = 1024;
+
+  /** Ends a page of long paths early, within the default receive limit of gRPC clients. */
+  private static final int MAX_PAGE_BYTES = 4_000_000;
+
   private final Scheduler logThread;
   private final ReservationManager manager;
   private final ReservationFeed feed;
   private final Executor backgroundPool;
-  private final LargeReplyLimiter limiter = new LargeReplyLimiter();
 
   public ReservationGrpcService(
       Scheduler logThread,
@@ -94,11 +100,15 @@ public final class ReservationGrpcService
         () -> {
           int firstSlot = RequestParser.parsePageToken(request.getPageToken());
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
-          return limiter.startReply(() ->
-              Replies.<ReservationReader.Page>submit(
-                      logThread,
-                      reply -> manager.getReader().listReservations(firstSlot, pageSize, reply))
-                  .thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool));
+          return ApiCall.getCurrent()
+              .startLargeReply(
+                  RESERVATION_BYTES * pageSize,
+                  () ->
+                      Replies.<ReservationReader.Page>submit(
+                              logThread,
+                              reply ->
+                                  manager.getReader().listReservations(firstSlot, pageSize, reply))
+                          .thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool));
         });
   }
 
@@ -116,10 +126,19 @@ public final class ReservationGrpcService
 
   private static ListReservationsResponse encodePage(ReservationReader.Page page) {
     EncodedPage response = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
-    page.reservations()
-        .forEach(view -> response.addElement(ReservationEncoder.encodeReservation(view)));
+    int nextSlot = page.nextSlot();
+    int pageBytes = 0;
+    for (ReservationView view : page.reservations()) {
+      if (pageBytes >= MAX_PAGE_BYTES) {
+        nextSlot = view.record().slot();
+        break;
+      }
+      Reservation reservation = ReservationEncoder.encodeReservation(view);
+      response.addElement(reservation);
+      pageBytes += reservation.getSerializedSize();
+    }
     return response.buildMessage(
         ListReservationsResponse.getDefaultInstance(),
-        page.nextSlot() == 0 ? "" : Integer.toString(page.nextSlot()));
+        nextSlot == 0 ? "" : Integer.toString(nextSlot));
   }
 }

@@ -9,7 +9,6 @@ import io.grpc.stub.ServerCalls.ServerStreamingMethod;
 import io.grpc.stub.ServerCalls.UnaryMethod;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.netquorum.api.Reason;
@@ -21,13 +20,12 @@ import org.netquorum.view.ViewReply;
 
 /** Serves topology and load. The transport encodes each reply, off the switch thread. */
 public final class ViewGrpcService implements BindableService {
-  private static final int MAX_WATCHES = 64;
 
   private final NetworkView view;
   private final BooleanSupplier caughtUp;
   private final Executor watchExecutor;
   private final LongSupplier clock;
-  private final Semaphore watchPermits = new Semaphore(MAX_WATCHES);
+  private final WideViewReads wideReads;
 
   /** {@code caughtUp} tells whether the inventory has caught up with the log since boot. */
   public ViewGrpcService(
@@ -36,6 +34,7 @@ public final class ViewGrpcService implements BindableService {
     this.caughtUp = caughtUp;
     this.watchExecutor = watchExecutor;
     this.clock = clock;
+    wideReads = new WideViewReads(view::getInventory);
   }
 
   @Override
@@ -67,13 +66,13 @@ public final class ViewGrpcService implements BindableService {
 
   private void getTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
     if (checkCaughtUp(observer)) {
-      Replies.reply(observer, () -> view.readTopology(request));
+      Replies.reply(observer, () -> wideReads.startRead(request, () -> view.readTopology(request)));
     }
   }
 
   private void getLoad(ViewRequest request, StreamObserver<ViewReply> observer) {
     if (checkCaughtUp(observer)) {
-      Replies.reply(observer, () -> view.readLoad(request));
+      Replies.reply(observer, () -> wideReads.startRead(request, () -> view.readLoad(request)));
     }
   }
 
@@ -81,21 +80,9 @@ public final class ViewGrpcService implements BindableService {
     if (!checkCaughtUp(observer)) {
       return;
     }
-    if (watchPermits.tryAcquire()) {
-      new ViewWatch(
-              view,
-              request,
-              (ServerCallStreamObserver<ViewReply>) observer,
-              watchExecutor,
-              clock,
-              watchPermits::release)
-          .start();
-    } else {
-      Replies.sendError(
-          observer,
-          new NetquorumException(
-              Reason.OVERLOADED, "this controller already serves " + MAX_WATCHES + " watches"));
-    }
+    new ViewWatch(
+            view, request, (ServerCallStreamObserver<ViewReply>) observer, watchExecutor, clock)
+        .start();
   }
 
   private boolean checkCaughtUp(StreamObserver<?> observer) {

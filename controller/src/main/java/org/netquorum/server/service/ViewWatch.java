@@ -34,7 +34,7 @@ final class ViewWatch {
   private final ServerCallStreamObserver<ViewReply> stream;
   private final Executor executor;
   private final LongSupplier clock;
-  private final Runnable closeListener;
+
   private final TopologyDifference difference = new TopologyDifference();
   private final AtomicBoolean closed = new AtomicBoolean();
   private ViewRequest request;
@@ -48,14 +48,13 @@ final class ViewWatch {
       ViewRequest request,
       ServerCallStreamObserver<ViewReply> stream,
       Executor executor,
-      LongSupplier clock,
-      Runnable closeListener) {
+      LongSupplier clock) {
     this.view = view;
     this.request = request;
     this.stream = stream;
     this.executor = executor;
     this.clock = clock;
-    this.closeListener = closeListener;
+
     readyNanos = clock.getAsLong();
     sentNanos = readyNanos - HEARTBEAT_NANOS;
   }
@@ -130,10 +129,6 @@ final class ViewWatch {
 
   /** Returns false if the watch was closed before. */
   private boolean close() {
-    boolean wasOpen = closed.compareAndSet(false, true);
-    if (wasOpen) {
-      closeListener.run();
-    }
-    return wasOpen;
+    return closed.compareAndSet(false, true);
   }
 }

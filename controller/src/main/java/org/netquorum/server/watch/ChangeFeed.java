@@ -7,8 +7,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.server.api.ApiCall;
 
 /**
  * Streams the visible changes of one class. Each watcher has a virtual thread that waits for the
@@ -28,7 +30,7 @@ import org.netquorum.model.StateClass;
  */
 abstract class ChangeFeed<T, M> {
   private static final int BUFFER_CAPACITY = 1 << 16;
-  private static final int MAX_WATCHERS = 64;
+
   private static final int MESSAGE_CHANGE_COUNT = 2000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
@@ -38,7 +40,7 @@ abstract class ChangeFeed<T, M> {
   private final ReplicatedLog log;
   private final StateClass stateClass;
   private final ChangeBuffer<T> buffer;
-  private final Semaphore permits = new Semaphore(MAX_WATCHERS);
+
   private boolean hasGap;
 
   /** {@code encoder} and {@code decoder} are those of the {@link ChangeBuffer}. */
@@ -73,14 +75,7 @@ abstract class ChangeFeed<T, M> {
   }
 
   public final void startWatch(long resumeIndex, StreamObserver<M> observer) {
-    if (!permits.tryAcquire()) {
-      observer.onError(
-          new NetquorumException(
-                  Reason.OVERLOADED,
-                  "this controller already serves " + MAX_WATCHERS + " watches of the class")
-              .toStatusException());
-      return;
-    }
+    ApiCall call = ApiCall.getCurrent();
     ServerCallStreamObserver<M> stream = (ServerCallStreamObserver<M>) observer;
     // Without a handler, sending to a cancelled stream throws.
     stream.setOnCancelHandler(() -> {});
@@ -89,7 +84,7 @@ abstract class ChangeFeed<T, M> {
             .name("watch")
             .unstarted(() -> {
               try {
-                sendChanges(resumeIndex, stream);
+                sendChanges(resumeIndex, stream, call);
                 stream.onError(
                     new NetquorumException(
                             Reason.NO_QUORUM,
@@ -99,8 +94,6 @@ abstract class ChangeFeed<T, M> {
                 stream.onError(e.toStatusException());
               } catch (InterruptedException e) {
                 stream.onError(e);
-              } finally {
-                permits.release();
               }
             });
     stream.setOnReadyHandler(() -> LockSupport.unpark(watcher));
@@ -108,7 +101,7 @@ abstract class ChangeFeed<T, M> {
   }
 
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
-  private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream)
+  private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
       throws InterruptedException {
     long index = resumeIndex;
     long progressNanos = logThread.getNanos();
@@ -128,7 +121,9 @@ abstract class ChangeFeed<T, M> {
         if (update.reset()
             || update.changes().hasNext()
             || logThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
+          call.addBytes(update.copyBytes());
           sentCount = sendUpdate(update, stream);
+          call.addBytes(-update.copyBytes());
           sendNanos = logThread.getNanos();
         }
         index = update.throughIndex();
@@ -141,18 +136,11 @@ abstract class ChangeFeed<T, M> {
   }
 
   /** Returns the number of changes sent. Only a full state is split into several messages. */
-  private int sendUpdate(Update<T> update, ServerCallStreamObserver<M> stream)
-      throws InterruptedException {
+  private int sendUpdate(Update<T> update, ServerCallStreamObserver<M> stream) {
     Iterator<T> remaining = update.changes();
     int sentCount = 0;
     do {
-      long deadlineNanos = logThread.getNanos() + StallTimeout.NANOS;
-      while (!stream.isReady() && !stream.isCancelled()) {
-        if (logThread.getNanos() > deadlineNanos) {
-          throw StallTimeout.createError();
-        }
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      }
+      StallTimeout.waitUntilReady(stream, logThread::getNanos);
       List<T> changes = new ArrayList<>();
       while (remaining.hasNext() && (!update.reset() || changes.size() < MESSAGE_CHANGE_COUNT)) {
         changes.add(remaining.next());
@@ -182,7 +170,7 @@ abstract class ChangeFeed<T, M> {
             ? null
             : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
     if (batch != null) {
-      result.complete(new Update<>(false, batch.changes().iterator(), batch.throughIndex()));
+      result.complete(new Update<>(false, batch.changes().iterator(), batch.throughIndex(), 0));
       return;
     }
     // The read keeps a watcher that comes from another controller from going back in time.
@@ -192,7 +180,7 @@ abstract class ChangeFeed<T, M> {
         confirmed -> {
           Update<T> update =
               confirmed
-                  ? new Update<>(true, captureState().iterator(), log.getAppliedIndex())
+                  ? Update.createReset(captureState().spliterator(), log.getAppliedIndex())
                   : Update.createUnavailable();
           log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
         });
@@ -200,11 +188,16 @@ abstract class ChangeFeed<T, M> {
 
   /**
    * The next changes of a watcher, or the full state if {@code reset}; {@code throughIndex} is 0
-   * without a quorum.
+   * without a quorum. {@code copyBytes} is the memory that the copy of the full state holds.
    */
-  private record Update<T>(boolean reset, Iterator<T> changes, long throughIndex) {
+  private record Update<T>(boolean reset, Iterator<T> changes, long throughIndex, long copyBytes) {
+    static <T> Update<T> createReset(Spliterator<T> state, long throughIndex) {
+      return new Update<>(
+          true, Spliterators.iterator(state), throughIndex, Integer.BYTES * state.estimateSize());
+    }
+
     static <T> Update<T> createUnavailable() {
-      return new Update<>(false, Collections.emptyIterator(), 0);
+      return new Update<>(false, Collections.emptyIterator(), 0, 0);
     }
   }
 }

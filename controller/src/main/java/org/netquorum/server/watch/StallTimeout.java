@@ -1,17 +1,35 @@
 package org.netquorum.server.watch;
 
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 
-/** Ends a watch of any class whose client does not read, which frees its slot. */
+/** Ends a watch or a backup whose client does not read, which frees its resources. */
 public final class StallTimeout {
   public static final long NANOS = 60_000_000_000L;
 
+  private static final long POLL_INTERVAL_NANOS = 10_000_000L;
+
   private StallTimeout() {}
+
+  /** Parks the thread until {@code stream} is ready or cancelled, or throws the timeout's error. */
+  public static void waitUntilReady(ServerCallStreamObserver<?> stream, LongSupplier clock) {
+    long deadlineNanos = clock.getAsLong() + NANOS;
+    while (!stream.isReady() && !stream.isCancelled()) {
+      if (clock.getAsLong() > deadlineNanos) {
+        throw createError();
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+  }
 
   public static NetquorumException createError() {
     return new NetquorumException(
         Reason.OVERLOADED,
-        "the watcher has not read for " + NANOS / 1_000_000_000 + " s; resume the watch");
+        "the client has not read the stream for "
+            + NANOS / 1_000_000_000
+            + " s; resume or repeat it");
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.transport.ConnectionLimiter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,6 +99,11 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
       LOG.warn("Closing {}: the switch does not read its messages", this);
       close();
     }
+  }
+
+  @Override
+  public void exemptFromEviction() {
+    ConnectionLimiter.PROCESS.exemptConnection(channel);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.transport.ConnectionLimiter;
 import org.netquorum.transport.SocketTransport;
 
 /** Accepts the TCP or TLS connections of switches. */
@@ -44,6 +45,8 @@ public final class OpenFlowListener {
                   channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                 }
                 channel.pipeline().addLast(new OpenFlowChannel(channel, acceptor));
+                ConnectionLimiter.PROCESS.addConnection(
+                    ConnectionLimiter.Listener.OPENFLOW, channel, channel::close);
               }
             })
         .bind(address)

@@ -7,6 +7,9 @@ public interface SwitchConnection {
 
   void flush();
 
+  /** Keeps the connection open when the process reaches its limit of connections. */
+  default void exemptFromEviction() {}
+
   void close();
 
   /** Receives the events of one connection. */

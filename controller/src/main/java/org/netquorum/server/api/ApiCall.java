@@ -1,0 +1,98 @@
+package org.netquorum.server.api;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.netquorum.fairness.ClientId;
+
+/**
+ * One HTTP request or gRPC stream: its client, and the memory that it holds until the last byte of
+ * its reply is written. Thread-safe.
+ */
+public final class ApiCall {
+  private static final AttributeKey<ApiCall> KEY = AttributeKey.valueOf(ApiCall.class, "call");
+
+  /** The approximate size of the server library's objects for one call. */
+  private static final int OVERHEAD_BYTES = 6 << 10;
+
+  final ServiceRequestContext context;
+  final ApiConnection connection;
+  private final CallMemoryLimiter.Account account;
+  private final LargeReplyLimiter largeReplies;
+  private final ClientId client;
+  private volatile boolean hasLargeReply;
+  private long heldBytes;
+  private int lastDataBytes;
+  private boolean finished;
+
+  /** Runs on the event loop of the connection. */
+  ApiCall(
+      ServiceRequestContext context,
+      CallMemoryLimiter.Account account,
+      LargeReplyLimiter largeReplies) {
+    this.context = context;
+    this.account = account;
+    this.largeReplies = largeReplies;
+    connection = account.connection;
+    InetSocketAddress remote = context.remoteAddress();
+    String token = context.request().headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    client = new ClientId(31 * token.hashCode() + remote.getAddress().hashCode(), remote.getPort());
+    context.setAttr(KEY, this);
+    connection.addCalls(1);
+    addBytes(OVERHEAD_BYTES);
+    context.log().whenComplete().thenRun(this::finish);
+  }
+
+  /** Returns the call whose handler is running on this thread. */
+  public static ApiCall getCurrent() {
+    return Objects.requireNonNull(ServiceRequestContext.current().attr(KEY));
+  }
+
+  public ClientId getClient() {
+    return client;
+  }
+
+  /**
+   * Runs {@code work} when there is memory for a reply of about {@code estimatedBytes}, or fails
+   * with {@code OVERLOADED}. The memory stays allotted until the reply is written.
+   */
+  public <T> CompletableFuture<T> startLargeReply(
+      long estimatedBytes, Supplier<CompletableFuture<T>> work) {
+    hasLargeReply = true;
+    return largeReplies.startReply(this, estimatedBytes, work);
+  }
+
+  /** Charges the client for memory, until the call ends or a negative count returns it. */
+  public void addBytes(long byteCount) {
+    synchronized (this) {
+      if (finished) {
+        return;
+      }
+      heldBytes += byteCount;
+    }
+    account.addBytes(byteCount);
+  }
+
+  /** Runs on the event loop, which takes the next data only when the previous is written. */
+  void onResponseData(HttpData data) {
+    if (!hasLargeReply) {
+      addBytes(data.length() - lastDataBytes);
+      lastDataBytes = data.length();
+    }
+  }
+
+  private void finish() {
+    long returnedBytes;
+    synchronized (this) {
+      finished = true;
+      returnedBytes = heldBytes;
+    }
+    account.addBytes(-returnedBytes);
+    connection.addCalls(-1);
+  }
+}

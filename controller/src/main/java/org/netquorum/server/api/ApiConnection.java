@@ -1,0 +1,107 @@
+package org.netquorum.server.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.transport.ConnectionLimiter;
+
+/**
+ * One API connection, observed next to its socket. Confined to its event loop, unless a method says
+ * otherwise.
+ */
+final class ApiConnection extends IdleStateHandler {
+  private static final int PING_INTERVAL_SECONDS = 2;
+  private static final int PING_TIMEOUT_INTERVAL_COUNT = 5;
+
+  /** Without this bound, the kernel would buffer megabytes for each client that does not read. */
+  private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
+
+  /** The watches in progress; any thread may change it. */
+  final AtomicInteger watchCount = new AtomicInteger();
+
+  private final Channel channel;
+  private final ConnectionLimiter.Connection limitedConnection;
+  private int callCount;
+  private int idleIntervalCount;
+  private long submittedBytes;
+
+  ApiConnection(Channel channel, ConnectionLimiter limiter) {
+    super(PING_INTERVAL_SECONDS, 0, 0);
+    this.channel = channel;
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+    channel.pipeline().addFirst(this);
+    limitedConnection = limiter.addConnection(ConnectionLimiter.Listener.API, channel, this::abort);
+  }
+
+  /** Callable from any thread. */
+  @Nullable InetAddress getAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
+  }
+
+  void addCalls(int count) {
+    callCount += count;
+    limitedConnection.recordUse(callCount > 0);
+  }
+
+  /** Returns the number of bytes that the socket has accepted. */
+  long getSentBytes() {
+    long pendingBytes =
+        channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable();
+    return submittedBytes - pendingBytes;
+  }
+
+  /**
+   * Closes the socket without the shutdown of HTTP/2 and TLS, which would wait for the client.
+   * Callable from any thread.
+   */
+  void abort() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (channel.isOpen()) {
+            // An idle connection may still have its last reply in the kernel's buffer.
+            if (callCount > 0) {
+              channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            }
+            channel.pipeline().context(this).close();
+          }
+        });
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof ByteBuf buffer) {
+      submittedBytes += buffer.readableBytes();
+    }
+    context.write(message, promise);
+  }
+
+  /** Detects a vanished watcher. The library does not ping a connection that sends heartbeats. */
+  @Override
+  protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+    ChannelHandlerContext http2 =
+        watchCount.get() == 0 ? null : channel.pipeline().context(Http2ConnectionHandler.class);
+    if (http2 == null) {
+      return;
+    }
+    idleIntervalCount = event.isFirst() ? 1 : idleIntervalCount + 1;
+    if (idleIntervalCount >= PING_TIMEOUT_INTERVAL_COUNT) {
+      abort();
+    } else if (event.isFirst()) {
+      ((Http2ConnectionHandler) http2.handler())
+          .encoder()
+          .writePing(http2, false, 0, http2.newPromise());
+      http2.flush();
+    }
+  }
+}

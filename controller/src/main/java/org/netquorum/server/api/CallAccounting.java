@@ -1,0 +1,76 @@
+package org.netquorum.server.api;
+
+import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.SimpleDecoratingHttpService;
+import io.grpc.Status;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.transport.ConnectionLimiter;
+
+/** Gives each request an {@link ApiCall}, and charges it for the data that it buffers. */
+final class CallAccounting extends SimpleDecoratingHttpService {
+  private static final AttributeKey<CallMemoryLimiter.Account> ACCOUNT =
+      AttributeKey.valueOf(CallAccounting.class, "account");
+
+  private final LargeReplyLimiter largeReplies;
+
+  private CallAccounting(HttpService service, LargeReplyLimiter largeReplies) {
+    super(service);
+    this.largeReplies = largeReplies;
+  }
+
+  /** Applies {@code limits} to all connections and services of a server. */
+  static void applyLimits(ServerBuilder builder, ApiLimits limits) {
+    CallMemoryLimiter memory = new CallMemoryLimiter(limits.callBytes());
+    LargeReplyLimiter largeReplies = new LargeReplyLimiter(limits.largeReplyBytes());
+    builder
+        // The acceptor thread can be ahead of the event loops, which evict connections.
+        .maxNumConnections(2 * ConnectionLimiter.PROCESS.getLimit(ConnectionLimiter.Listener.API))
+        .childChannelPipelineCustomizer(pipeline -> {
+          Channel channel = pipeline.channel();
+          CallMemoryLimiter.Account account =
+              memory.openAccount(new ApiConnection(channel, ConnectionLimiter.PROCESS));
+          channel.attr(ACCOUNT).set(account);
+          channel.closeFuture().addListener(_ -> account.close());
+        })
+        .decorator(service -> new CallAccounting(service, largeReplies));
+  }
+
+  /** The library would otherwise buffer a unary request before it is charged or authorized. */
+  @Override
+  public ExchangeType exchangeType(RoutingContext routingContext) {
+    return super.exchangeType(routingContext).isResponseStreaming()
+        ? ExchangeType.BIDI_STREAMING
+        : ExchangeType.REQUEST_STREAMING;
+  }
+
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
+    CallMemoryLimiter.Account account =
+        Objects.requireNonNull(context.log().partial().channel()).attr(ACCOUNT).get();
+    ApiCall call = new ApiCall(context, account, largeReplies);
+    if (account.isFull()) {
+      NetquorumException refusal =
+          new NetquorumException(
+              Reason.OVERLOADED,
+              "the calls of this connection are at their memory limit; read their replies, then retry");
+      return context.path().startsWith("/netquorum.v1.")
+          ? HttpErrors.createGrpcResponse(Status.Code.RESOURCE_EXHAUSTED, refusal)
+          : HttpResponse.ofFailure(refusal);
+    }
+    // A call stream has no length limit, since it consumes its messages as they arrive.
+    if (context.maxRequestLength() > 0 && !request.isEmpty()) {
+      context.updateRequest(request.peekData(data -> call.addBytes(data.length())));
+    }
+    return unwrap().serve(context, context.request()).peekData(call::onResponseData);
+  }
+}

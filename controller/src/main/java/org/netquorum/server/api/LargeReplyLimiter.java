@@ -1,0 +1,143 @@
+package org.netquorum.server.api;
+
+import com.linecorp.armeria.common.logging.RequestLogProperty;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.fairness.ClientQuota;
+import org.netquorum.fairness.FairQueue;
+
+/**
+ * Bounds the memory of large replies, from before they are built until they are written. A reply
+ * that does not fit waits in a fair queue. While any waits, a client that does not read its reply
+ * loses its connection. Thread-safe.
+ */
+final class LargeReplyLimiter {
+  private static final int CONNECTION_FACTOR = 4;
+  private static final int MAX_WAITING_REPLIES = 1280;
+  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long CHECK_INTERVAL_MILLIS = 250;
+
+  /** A client is stalled if it reads less than MIN_PROGRESS_BYTES during this many checks. */
+  private static final int STALL_CHECK_COUNT = 4;
+
+  private static final int MIN_PROGRESS_BYTES = 64 << 10;
+
+  private final int limitBytes;
+  private final NetquorumException refusal;
+  private final ClientQuota memory = new ClientQuota(CONNECTION_FACTOR);
+  private final ClientQuota waitingCounts = new ClientQuota(CONNECTION_FACTOR);
+  private final FairQueue<Reply> waitingReplies = new FairQueue<>();
+
+  LargeReplyLimiter(int limitBytes) {
+    this.limitBytes = limitBytes;
+    refusal =
+        new NetquorumException(
+            Reason.OVERLOADED,
+            "large replies that are not yet read fill this client's share of "
+                + (limitBytes >> 20)
+                + " MiB; retry later, or request smaller pages");
+  }
+
+  <T> CompletableFuture<T> startReply(
+      ApiCall call, long estimatedBytes, Supplier<CompletableFuture<T>> work) {
+    Reply reply = new Reply(call, Math.clamp(estimatedBytes, 1, limitBytes / 2));
+    if (!admitOrEnqueue(reply)) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    Future<?> timer =
+        call.context
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                reply::checkProgress,
+                CHECK_INTERVAL_MILLIS,
+                CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    CompletableFuture<T> result =
+        reply.admission.thenComposeAsync(
+            _ ->
+                call.context.log().isComplete()
+                    ? CompletableFuture.failedFuture(refusal)
+                    : work.get(),
+            call.context.eventLoop());
+    // The work of a cancelled call still holds its memory.
+    CompletableFuture.allOf(result, call.context.log().whenComplete())
+        .whenComplete((_, _) -> {
+          timer.cancel(false);
+          if (!reply.admission.isCompletedExceptionally()) {
+            releaseMemory(reply);
+          }
+        });
+    return result;
+  }
+
+  private synchronized boolean admitOrEnqueue(Reply reply) {
+    if (reply.tryAcquireMemory()) {
+      reply.admission.complete(true);
+    } else if (waitingCounts.tryAcquire(reply.call.getClient(), 1, MAX_WAITING_REPLIES)) {
+      waitingReplies.add(reply.call.getClient(), reply);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private synchronized void releaseMemory(Reply finished) {
+    memory.addAmount(finished.call.getClient(), -finished.sizeBytes);
+    while (true) {
+      // The connections that queued right after a stalled one probably do not read either.
+      Reply next =
+          finished.evicted
+              ? waitingReplies.pollNewest(Reply::tryAcquireMemory)
+              : waitingReplies.poll(Reply::tryAcquireMemory);
+      if (next == null) {
+        return;
+      }
+      waitingCounts.addAmount(next.call.getClient(), -1);
+      next.admission.complete(true);
+    }
+  }
+
+  private final class Reply {
+    final ApiCall call;
+    final int sizeBytes;
+    final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    private final long arrivalNanos = System.nanoTime();
+    volatile boolean evicted;
+    private long lastSentBytes;
+    private int stalledCheckCount;
+
+    Reply(ApiCall call, int sizeBytes) {
+      this.call = call;
+      this.sizeBytes = sizeBytes;
+    }
+
+    boolean tryAcquireMemory() {
+      return memory.tryAcquire(call.getClient(), sizeBytes, limitBytes);
+    }
+
+    /** Runs on the event loop of the call. */
+    void checkProgress() {
+      if (!admission.isDone()) {
+        if (System.nanoTime() - arrivalNanos >= WAIT_TIMEOUT_NANOS
+            && waitingReplies.poll(this::equals) != null) {
+          waitingCounts.addAmount(call.getClient(), -1);
+          admission.completeExceptionally(refusal);
+        }
+        return;
+      }
+      long sentBytes = call.connection.getSentBytes();
+      if (!call.context.log().isAvailable(RequestLogProperty.RESPONSE_HEADERS)
+          || sentBytes - lastSentBytes >= MIN_PROGRESS_BYTES) {
+        lastSentBytes = sentBytes;
+        stalledCheckCount = 0;
+      } else if (++stalledCheckCount >= STALL_CHECK_COUNT && waitingCounts.getTotal() > 0) {
+        evicted = true;
+        call.connection.abort();
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package org.netquorum.server.api;
+
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.fairness.ClientQuota;
+
+/** Divides the slots of one watch method among clients. One connection gets at most half. */
+final class WatchLimiter<Q, R> implements ServerCallHandler<Q, R> {
+  private static final int MAX_WATCHES = 128;
+  private static final Set<String> WATCH_METHODS =
+      Set.of(
+          ReservationServiceGrpc.getWatchReservationsMethod().getFullMethodName(),
+          OwnershipServiceGrpc.getWatchOwnersMethod().getFullMethodName(),
+          ViewServiceGrpc.getWatchTopologyMethod().getFullMethodName());
+
+  private final ServerCallHandler<Q, R> handler;
+  private final ClientQuota slots = new ClientQuota(1);
+
+  private WatchLimiter(ServerCallHandler<Q, R> handler) {
+    this.handler = handler;
+  }
+
+  /** Returns {@code method} unchanged unless it is a watch. */
+  static <Q, R> ServerMethodDefinition<Q, R> limitMethod(ServerMethodDefinition<Q, R> method) {
+    return WATCH_METHODS.contains(method.getMethodDescriptor().getFullMethodName())
+        ? method.withServerCallHandler(new WatchLimiter<>(method.getServerCallHandler()))
+        : method;
+  }
+
+  @Override
+  public ServerCall.Listener<Q> startCall(ServerCall<Q, R> stream, Metadata headers) {
+    ApiCall call = ApiCall.getCurrent();
+    if (!slots.tryAcquire(call.getClient(), 1, MAX_WATCHES)) {
+      CallTracker.closeCall(
+          stream,
+          new NetquorumException(
+              Reason.OVERLOADED,
+              "this client's share of the controller's "
+                  + MAX_WATCHES
+                  + " watches of the class is in use; close one, or use another controller"));
+      return new ServerCall.Listener<>() {};
+    }
+    call.connection.watchCount.incrementAndGet();
+    AtomicBoolean released = new AtomicBoolean();
+    Runnable releaseSlot =
+        () -> {
+          if (!released.getAndSet(true)) {
+            call.connection.watchCount.decrementAndGet();
+            slots.addAmount(call.getClient(), -1);
+          }
+        };
+    call.context.log().whenComplete().thenRun(releaseSlot);
+    return handler.startCall(
+        new SimpleForwardingServerCall<>(stream) {
+          /** A stalled watcher may never read the end of its stream. */
+          @Override
+          public void close(Status status, Metadata trailers) {
+            releaseSlot.run();
+            super.close(status, trailers);
+          }
+        },
+        headers);
+  }
+}

@@ -1,0 +1,50 @@
+package org.netquorum.server.service;
+
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.model.Inventory;
+import org.netquorum.server.api.ApiCall;
+
+/** Runs the reads of a region or of the whole network as large replies. Thread-safe. */
+final class WideViewReads {
+  /** The approximate JSON size of one directed link. */
+  private static final long LINK_BYTES = 128;
+
+  /** The directed links that start in each region. */
+  private record LinkCounts(Inventory inventory, Multiset<String> regions) {}
+
+  private final Supplier<Inventory> inventories;
+  private volatile LinkCounts linkCounts = countLinks(Inventory.EMPTY);
+
+  WideViewReads(Supplier<Inventory> inventories) {
+    this.inventories = inventories;
+  }
+
+  <T> CompletableFuture<T> startRead(ViewRequest request, Supplier<CompletableFuture<T>> read) {
+    if (!request.getSwitch().isEmpty()) {
+      return read.get();
+    }
+    LinkCounts counts = linkCounts;
+    if (!counts.inventory().equals(inventories.get())) {
+      counts = countLinks(inventories.get());
+      linkCounts = counts;
+    }
+    int linkCount =
+        request.getRegion().isEmpty()
+            ? counts.regions().size()
+            : counts.regions().count(request.getRegion());
+    return ApiCall.getCurrent().startLargeReply(LINK_BYTES * linkCount, read);
+  }
+
+  private static LinkCounts countLinks(Inventory inventory) {
+    ImmutableMultiset.Builder<String> regions = ImmutableMultiset.builder();
+    for (int index = 0; index < inventory.getSwitchCount(); index++) {
+      regions.addCopies(
+          inventory.getSwitch(index).region(), inventory.getOutgoingLinks(index).length);
+    }
+    return new LinkCounts(inventory, regions.build());
+  }
+}
