@@ -136,7 +136,8 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     try {
       LOGGER.error("halting the process: {}", failure.getMessage(), failure);
     } finally {
-      Runtime.getRuntime().halt(HALT_STATUS);
+      // A shutdown hook writes the queued log messages, with a timeout.
+      System.exit(HALT_STATUS);
     }
   }
 }
