@@ -63,9 +63,10 @@ final class WatchLimiter<Q, R> implements ServerCallHandler<Q, R> {
     call.context.log().whenComplete().thenRun(releaseSlot);
     return handler.startCall(
         new SimpleForwardingServerCall<>(stream) {
-          /** A stalled watcher may never read the end of its stream. */
+
           @Override
           public void close(Status status, Metadata trailers) {
+            // A stalled watcher may never read the end of its stream.
             releaseSlot.run();
             super.close(status, trailers);
           }
