@@ -70,6 +70,7 @@ final class AttemptPlanner {
       // Every attempt checks, since the inventory may have changed after the previous one.
       if (request.endpoints() != null && record == null) {
         request.endpoints().checkEgressPort(state.getInventory());
+        request.endpoints().checkPortNumbers(state.getInventory(), planner.getSwitchStates());
       }
     } catch (NetquorumException invalidEndpoints) {
       if (state.wasApplied(write.historyKey)) {
@@ -148,6 +149,7 @@ final class AttemptPlanner {
       case PathResult.Found _ -> attempt.addAllCandidates(plan.candidates());
       case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(true));
       case PathResult.NoCapacity(int[] fullLinks) -> {
+        write.blockingSwitchId = plan.blockingSwitchId();
         if (isRefusalProved(write, plan, record, fullLinks)) {
           attempt.setRefusal(Refusal.getDefaultInstance());
         } else if (fullLinks.length <= PathPlanner.MAX_REFUSAL_LINKS) {

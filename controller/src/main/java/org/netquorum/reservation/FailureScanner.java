@@ -71,6 +71,7 @@ final class FailureScanner implements ReservationTable.Listener {
 
   private Share share = new Share(0, 1);
   private long polledFailureCount;
+  private long scannedChangeCount;
   private long nextRescanNanos;
 
   private int runningScanCount;
@@ -164,6 +165,7 @@ final class FailureScanner implements ReservationTable.Listener {
     }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
     needsScan |= hasNewFailure();
+    needsScan |= pathHealth.pollAvoidedSwitchChange();
     if (isRescanDue || needsScan) {
       Share previous = share;
       share = computeShare();
@@ -179,7 +181,13 @@ final class FailureScanner implements ReservationTable.Listener {
       needsScan |= foundAffected || hasFailedLink();
       foundAffected = false;
     }
-    if (needsScan || (isRescanDue && !downSlots.isEmpty())) {
+    // A link may have come up. Half of the burst is kept for scans after failures.
+    boolean mayRestoreDown =
+        isRescanDue
+            || (linkStates.getChangeCount() != scannedChangeCount
+                && scanBudget.getCreditNanos() > SCAN_BURST_NANOS / 2);
+    if (needsScan || (mayRestoreDown && !downSlots.isEmpty())) {
+      scannedChangeCount = linkStates.getChangeCount();
       checksLinks = needsScan;
       needsScan = false;
       startScan(share, sink::addAffected);

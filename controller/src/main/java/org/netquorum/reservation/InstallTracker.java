@@ -2,16 +2,15 @@ package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.LinkState;
-import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
@@ -40,13 +39,14 @@ final class InstallTracker implements ReservationTable.Listener {
 
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
-  private final LinkStateTable linkStates;
+  private final SwitchStateTable switchStates;
   private final Int2ObjectOpenHashMap<List<Waiter>> waitersBySlot = new Int2ObjectOpenHashMap<>();
 
-  InstallTracker(ReservationStateMachine state, Scheduler scheduler, LinkStateTable linkStates) {
+  InstallTracker(
+      ReservationStateMachine state, Scheduler scheduler, SwitchStateTable switchStates) {
     this.state = state;
     this.scheduler = scheduler;
-    this.linkStates = linkStates;
+    this.switchStates = switchStates;
     scheduler.repeat(50_000_000L, this::checkDeadlines);
   }
 
@@ -113,12 +113,10 @@ final class InstallTracker implements ReservationTable.Listener {
     }
   }
 
-  /** Returns whether the record is released and its ingress switch has failed or is unreachable. */
+  /** Returns whether the record is released and its ingress switch is unreachable. */
   private boolean isReleaseBlocked(ReservationRecord record) {
     return record.phase() == Phase.RELEASED
-        && Arrays.stream(state.getInventory().getAllOutgoingLinks(record.demand().source()))
-            .mapToObj(linkStates::getState)
-            .allMatch(link -> link == LinkState.DOWN || link == LinkState.UNREACHABLE);
+        && switchStates.getSwitchState(record.demand().source()) == SwitchState.UNREACHABLE;
   }
 
   private void removeWaiters(int slot, Predicate<Waiter> isComplete) {

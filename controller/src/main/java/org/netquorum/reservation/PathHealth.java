@@ -1,7 +1,9 @@
 package org.netquorum.reservation;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
@@ -9,15 +11,19 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.SwitchStateTable;
 
 /** Decides from the local view and the inventory whether a reservation needs a new path. */
 final class PathHealth {
   private final ReservationTable state;
   private final LinkStateTable linkStates;
+  private final AvoidedSwitches avoidedSwitches;
+  private BitSet polledSwitches = new BitSet();
 
-  PathHealth(ReservationTable state, LinkStateTable linkStates) {
+  PathHealth(ReservationTable state, LinkStateTable linkStates, SwitchStateTable switchStates) {
     this.state = state;
     this.linkStates = linkStates;
+    avoidedSwitches = new AvoidedSwitches(switchStates);
   }
 
   /** Returns whether the record's path cannot carry its traffic as promised. */
@@ -46,7 +52,7 @@ final class PathHealth {
 
   /**
    * Returns whether the record is down, broken, or cannot be installed since a switch is
-   * unreachable.
+   * unreachable or avoided.
    */
   boolean needsPath(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
@@ -54,15 +60,38 @@ final class PathHealth {
         || isBroken(record)
         || (path != null
             && path.revision() > record.retiredRevision()
-            && hasLinkInState(path, linkStates::getReportedState, LinkState.UNREACHABLE));
+            && (hasLinkInState(path, linkStates::getReportedState, LinkState.UNREACHABLE)
+                || crossesAvoidedSwitch(record, path)));
   }
 
   /** Returns whether a path that crosses {@code link} may need a replacement. */
   boolean isFailed(int link) {
     LinkState linkState = linkStates.getReportedState(link);
+    Inventory inventory = state.getInventory();
+    BitSet avoided = avoidedSwitches.getSwitches(inventory);
     return linkState == LinkState.DOWN
         || linkState == LinkState.UNREACHABLE
-        || state.getInventory().isLinkRemoved(link);
+        || inventory.isLinkRemoved(link)
+        || (!avoided.isEmpty()
+            && (avoided.get(inventory.getSource(link)) || avoided.get(inventory.getTarget(link))));
+  }
+
+  /** Returns whether the avoided switches have changed since the last call. */
+  boolean pollAvoidedSwitchChange() {
+    BitSet previous = polledSwitches;
+    polledSwitches = avoidedSwitches.getSwitches(state.getInventory());
+    return !polledSwitches.equals(previous);
+  }
+
+  private boolean crossesAvoidedSwitch(ReservationRecord record, PathVersion path) {
+    IntPredicate isAvoided =
+        avoidedSwitches.createLinkTest(state.getInventory(), record.demand().destination());
+    for (int link : path.links()) {
+      if (isAvoided.test(link)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasLinkInState(

@@ -7,12 +7,14 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
@@ -26,8 +28,13 @@ final class PathPlanner {
   /**
    * @param result the outcome of the search for the best path
    * @param candidates the best path and possibly an alternative; empty unless a path was found
+   * @param blockingSwitchId with {@code NoCapacity}, an avoided switch on a path that has capacity
    */
-  record Plan(long inventoryRevision, PathResult result, List<Route> candidates) {}
+  record Plan(
+      long inventoryRevision,
+      PathResult result,
+      List<Route> candidates,
+      @Nullable String blockingSwitchId) {}
 
   /**
    * {@code excludedUncertain} is that of the first search, or true if it failed in a view that was
@@ -40,10 +47,21 @@ final class PathPlanner {
 
   private final Function<Inventory, PathFinder> pathFinders;
   private final LinkStateTable linkStates;
+  private final SwitchStateTable switchStates;
+  private final AvoidedSwitches avoidedSwitches;
 
-  PathPlanner(Function<Inventory, PathFinder> pathFinders, LinkStateTable linkStates) {
+  PathPlanner(
+      Function<Inventory, PathFinder> pathFinders,
+      LinkStateTable linkStates,
+      SwitchStateTable switchStates) {
     this.pathFinders = pathFinders;
     this.linkStates = linkStates;
+    this.switchStates = switchStates;
+    avoidedSwitches = new AvoidedSwitches(switchStates);
+  }
+
+  SwitchStateTable getSwitchStates() {
+    return switchStates;
   }
 
   /**
@@ -70,7 +88,10 @@ final class PathPlanner {
                 link -> bandwidthMbps + contendedMbps.applyAsLong(link),
                 heldPaths,
                 linkStates::getState)
-            : List.of());
+            : List.of(),
+        result instanceof PathResult.NoCapacity
+            ? findBlockingSwitch(bookings, demand, bandwidthMbps, heldPaths)
+            : null);
   }
 
   /**
@@ -126,13 +147,38 @@ final class PathPlanner {
         result.excludedUncertain());
   }
 
+  /**
+   * Links into an avoided switch count as full. A {@code NoCapacity} result omits them, since the
+   * state machine can check bookings but not the view.
+   */
   PathResult findBestPath(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
-    return pathFinders
-        .apply(bookings.getInventory())
-        .findPath(
-            createQuery(demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths)),
-            linkStates);
+    IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
+    PathQuery query =
+        createQuery(demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths), isAvoided);
+    PathResult result = pathFinders.apply(bookings.getInventory()).findPath(query, linkStates);
+    return result instanceof PathResult.NoCapacity(int[] fullLinks)
+        ? new PathResult.NoCapacity(Arrays.stream(fullLinks).filter(isAvoided.negate()).toArray())
+        : result;
+  }
+
+  private @Nullable String findBlockingSwitch(
+      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+    Inventory inventory = bookings.getInventory();
+    if (avoidedSwitches.getSwitches(inventory).isEmpty()) {
+      return null;
+    }
+    PathQuery query =
+        createQuery(
+            demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths), _ -> false);
+    int[] links = pathFinders.apply(inventory).findLinks(query, linkStates::getState).links();
+    return links == null
+        ? null
+        : Arrays.stream(links)
+            .filter(createAvoidanceTest(bookings, demand))
+            .mapToObj(link -> inventory.getSwitch(inventory.getTarget(link)).id())
+            .findFirst()
+            .orElse(null);
   }
 
   private List<Route> addAlternative(
@@ -144,10 +190,12 @@ final class PathPlanner {
       IntFunction<LinkState> states) {
     IntPredicate isUncontended =
         link -> bookings.canAddPath(link, requiredMbps.applyAsLong(link), heldPaths);
+    // Contention does not justify a damped link.
+    IntPredicate isUndamped = link -> states.apply(link) != LinkState.DAMPED;
     int[] alternative =
         Arrays.stream(bestLinks).allMatch(isUncontended)
             ? null
-            : findLinks(bookings, demand, isUncontended, states).links();
+            : findLinks(bookings, demand, isUncontended.and(isUndamped), states).links();
     return alternative == null
         ? List.of(createRoute(bestLinks))
         : List.of(createRoute(bestLinks), createRoute(alternative));
@@ -160,12 +208,20 @@ final class PathPlanner {
       IntFunction<LinkState> states) {
     return pathFinders
         .apply(bookings.getInventory())
-        .findLinks(createQuery(demand, hasCapacity), states);
+        .findLinks(createQuery(demand, hasCapacity, createAvoidanceTest(bookings, demand)), states);
   }
 
-  private static PathQuery createQuery(Demand demand, IntPredicate hasCapacity) {
+  private IntPredicate createAvoidanceTest(LinkBookings bookings, Demand demand) {
+    return avoidedSwitches.createLinkTest(bookings.getInventory(), demand.destination());
+  }
+
+  private static PathQuery createQuery(
+      Demand demand, IntPredicate hasCapacity, IntPredicate isAvoided) {
     return new PathQuery(
-        demand.source(), demand.destination(), demand.maxDelayMicros(), hasCapacity);
+        demand.source(),
+        demand.destination(),
+        demand.maxDelayMicros(),
+        link -> hasCapacity.test(link) && !isAvoided.test(link));
   }
 
   static Refusal createRefusal(int[] fullLinks) {

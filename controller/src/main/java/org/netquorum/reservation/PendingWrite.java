@@ -24,6 +24,9 @@ final class PendingWrite {
   /** For a retry: an index that precedes all attempts of the request, on any controller. */
   long indexBeforeRequest;
 
+  /** See {@link PathPlanner.Plan}. */
+  @Nullable String blockingSwitchId;
+
   @Nullable Demand demand;
   int attempt;
 
@@ -129,7 +132,12 @@ final class PendingWrite {
               "bandwidth_mbps "
                   + request.bandwidthMbps()
                   + " fits on no path "
-                  + describeDemand(state.getInventory()));
+                  + describeDemand(state.getInventory())
+                  + (blockingSwitchId == null
+                      ? ""
+                      : ", except through switch \""
+                          + blockingSwitchId
+                          + "\", which cannot install rules; see \"netquorum status\""));
       case LABELS_EXHAUSTED ->
           new NetquorumException(
               Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);

@@ -12,6 +12,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.routing.PathFinder;
 
@@ -29,6 +30,7 @@ public final class ReservationManager {
   public record Routing(
       Function<Inventory, PathFinder> pathFinders,
       LinkStateTable linkStates,
+      SwitchStateTable switchStates,
       Executor searchPool) {}
 
   private static final int MAX_WRITES_IN_PROGRESS = 4096;
@@ -61,8 +63,9 @@ public final class ReservationManager {
         new AdmissionLimiter(scheduler, memberCount, log::isReady, "reads", MAX_READS_IN_PROGRESS);
     log.addLeaderListener(writeLimiter::onLeaderChanged);
     log.addLeaderListener(readLimiter::onLeaderChanged);
-    PathPlanner planner = new PathPlanner(routing.pathFinders(), routing.linkStates());
-    InstallTracker installs = new InstallTracker(state, scheduler, routing.linkStates());
+    PathPlanner planner =
+        new PathPlanner(routing.pathFinders(), routing.linkStates(), routing.switchStates());
+    InstallTracker installs = new InstallTracker(state, scheduler, routing.switchStates());
     writes =
         new WriteCoordinator(
             log, state, scheduler, routing.searchPool(), planner, installs, counters);
@@ -75,7 +78,7 @@ public final class ReservationManager {
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);
-    PathHealth pathHealth = new PathHealth(state, routing.linkStates());
+    PathHealth pathHealth = new PathHealth(state, routing.linkStates(), routing.switchStates());
     Restorer restorer =
         new Restorer(
             log,

@@ -6,6 +6,8 @@ import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.Request;
@@ -69,6 +71,34 @@ public record WriteRequest(
   /** A {@link Demand} whose switch ids are not resolved yet. */
   public record Endpoints(
       String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+    /** Open vSwitch refuses every rule that names a higher port. */
+    private static final int MAX_PORTABLE_PORT = 0xfeff;
+
+    /**
+     * Throws {@code INVALID_ARGUMENT} for a port that its switch lacks and is unlikely to support.
+     * A lower port that is absent is only a fault, since it may be added later.
+     */
+    void checkPortNumbers(Inventory inventory, SwitchStateTable switchStates) {
+      if (match != null) {
+        checkPortNumber("in_port", match.inPort(), source, inventory, switchStates);
+        checkPortNumber("egress_port", match.egressPort(), destination, inventory, switchStates);
+      }
+    }
+
+    private static void checkPortNumber(
+        String field,
+        int port,
+        String switchId,
+        Inventory inventory,
+        SwitchStateTable switchStates) {
+      if (Integer.compareUnsigned(port, MAX_PORTABLE_PORT) > 0
+          && switchStates.getPortState(inventory.findSwitch(switchId), port) == PortState.ABSENT) {
+        throw Arguments.createError(
+            "match.%s %s must be at most %d, or an existing port of switch \"%s\""
+                .formatted(field, Integer.toUnsignedString(port), MAX_PORTABLE_PORT, switchId));
+      }
+    }
+
     /**
      * Throws {@code INVALID_ARGUMENT} if the egress port belongs to a link. That link would carry
      * unbooked traffic, which an ingress rule of the next switch could select.

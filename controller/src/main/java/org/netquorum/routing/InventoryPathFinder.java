@@ -1,5 +1,8 @@
 package org.netquorum.routing;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -29,11 +32,9 @@ final class InventoryPathFinder implements PathFinder {
     BidirectionalSearch search = acquireSearch();
     boolean wasCurrent = linkStates.isCurrent();
     PathResult result;
-    search
-        .getFilter()
-        .reset(linkStates::getState, query.hasCapacity(), /* allowUncertain= */ false);
-    if (search.findPath(query)) {
-      result = new PathResult.Found(search.getLinks());
+    int[] links = findPreferredLinks(search, query, linkStates::getState);
+    if (links != null) {
+      result = new PathResult.Found(links);
     } else {
       PathResult refusal = wasCurrent ? classifyRefusal(search, query, linkStates) : STALE_VIEW;
       result = linkStates.isCurrent() ? refusal : STALE_VIEW;
@@ -45,11 +46,43 @@ final class InventoryPathFinder implements PathFinder {
   @Override
   public SearchResult findLinks(PathQuery query, IntFunction<LinkState> linkStates) {
     BidirectionalSearch search = acquireSearch();
-    search.getFilter().reset(linkStates, query.hasCapacity(), /* allowUncertain= */ false);
-    int[] links = search.findPath(query) ? search.getLinks() : null;
+    int[] links = findPreferredLinks(search, query, linkStates);
     SearchResult result = new SearchResult(links, search.getFilter().hasExcludedUncertain());
     idleSearches.offer(search);
     return result;
+  }
+
+  /**
+   * Returns a path that has no damped link that it could do without, or null. After a failure, the
+   * filter has the exclusions of a search that allowed all damped links.
+   */
+  private static int @Nullable [] findPreferredLinks(
+      BidirectionalSearch search, PathQuery query, IntFunction<LinkState> linkStates) {
+    LinkFilter filter = search.getFilter();
+    filter.reset(linkStates, query.hasCapacity(), /* allowUncertain= */ false);
+    filter.restrictDampedLinks(_ -> false);
+    if (search.findPath(query)) {
+      return search.getLinks();
+    }
+    if (!filter.hasExcludedDamped()) {
+      return null;
+    }
+    filter.restrictDampedLinks(_ -> true);
+    if (!search.findPath(query)) {
+      return null;
+    }
+    int[] links = search.getLinks();
+    int[] dampedLinks =
+        Arrays.stream(links).filter(link -> linkStates.apply(link) == LinkState.DAMPED).toArray();
+    IntSet allowedLinks = new IntOpenHashSet(dampedLinks);
+    for (int excludedLink : dampedLinks) {
+      filter.restrictDampedLinks(link -> link != excludedLink && allowedLinks.contains(link));
+      if (allowedLinks.size() > 1 && search.findPath(query)) {
+        allowedLinks.remove(excludedLink);
+        links = search.getLinks();
+      }
+    }
+    return links;
   }
 
   private BidirectionalSearch acquireSearch() {

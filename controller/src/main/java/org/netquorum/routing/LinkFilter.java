@@ -13,9 +13,11 @@ final class LinkFilter {
   private @Nullable IntFunction<LinkState> linkStates;
   private @Nullable IntPredicate hasCapacity;
   private boolean allowUncertain;
+  private IntPredicate allowsDamped = _ -> true;
   private boolean excludedUncertain;
+  private boolean excludedDamped;
 
-  /** Starts a search; a null {@code hasCapacity} ignores capacity. */
+  /** Starts a search that may use damped links; a null {@code hasCapacity} ignores capacity. */
   void reset(
       IntFunction<LinkState> linkStates,
       @Nullable IntPredicate hasCapacity,
@@ -23,14 +25,30 @@ final class LinkFilter {
     this.linkStates = linkStates;
     this.hasCapacity = hasCapacity;
     this.allowUncertain = allowUncertain;
+    restrictDampedLinks(_ -> true);
+  }
+
+  /** Starts a search that uses only the damped links that {@code allowsDamped} accepts. */
+  void restrictDampedLinks(IntPredicate allowsDamped) {
+    this.allowsDamped = allowsDamped;
+    clearExclusions();
+  }
+
+  private void clearExclusions() {
     excludedUncertain = false;
+    excludedDamped = false;
     fullLinks.clear();
   }
 
   boolean isUsable(int directedLink) {
     LinkState state = Objects.requireNonNull(linkStates).apply(directedLink);
     boolean stale = state.isUncertain();
-    if (state != LinkState.UP && !(allowUncertain && stale)) {
+    if (state == LinkState.DAMPED) {
+      if (!allowsDamped.test(directedLink)) {
+        excludedDamped = true;
+        return false;
+      }
+    } else if (state != LinkState.UP && !(allowUncertain && stale)) {
       excludedUncertain |= stale;
       return false;
     }
@@ -48,8 +66,7 @@ final class LinkFilter {
   boolean isAnyUsable(int[] links, int reversal) {
     for (int link : links) {
       if (isUsable(link ^ reversal)) {
-        excludedUncertain = false;
-        fullLinks.clear();
+        clearExclusions();
         return true;
       }
     }
@@ -58,6 +75,10 @@ final class LinkFilter {
 
   boolean hasExcludedUncertain() {
     return excludedUncertain;
+  }
+
+  boolean hasExcludedDamped() {
+    return excludedDamped;
   }
 
   int[] getFullLinks() {

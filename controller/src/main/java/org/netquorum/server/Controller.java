@@ -167,6 +167,7 @@ public final class Controller {
             new ReservationManager.Routing(
                 pathFinders,
                 view.getLinkStates(),
+                view.getSwitchStates(),
                 task -> searchPool.execute(() -> logThread.runGuarded(task))),
             backgroundPool,
             random.split());
@@ -253,13 +254,16 @@ public final class Controller {
   }
 
   private List<BindableService> createServices() {
+    ReservationEncoder encoder =
+        new ReservationEncoder(
+            reservationState::getBookings, view.getLinkStates(), view.getSwitchStates());
     ReservationFeed reservationFeed =
-        new ReservationFeed(
-            logThread, log, reservationState, ReservationEncoder::encodeReservation);
+        new ReservationFeed(logThread, log, reservationState, encoder::encodeReservation);
     Lifecycle lifecycle =
         new Lifecycle(logThread, log, log.getAdministration(), network.getHealth(), ownership);
     return List.of(
-        new ReservationGrpcService(logThread, reservations, reservationFeed, backgroundPool),
+        new ReservationGrpcService(
+            logThread, reservations, reservationFeed, encoder, backgroundPool),
         new InventoryGrpcService(logThread, reservations, backgroundPool),
         new OwnershipGrpcService(
             logThread,

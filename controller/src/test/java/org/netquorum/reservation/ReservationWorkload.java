@@ -77,7 +77,7 @@ final class ReservationWorkload implements Workload {
             state,
             thread,
             links,
-            new ReservationManager.Routing(PathFinders::createUnindexed, links, pool),
+            new ReservationManager.Routing(PathFinders::createUnindexed, links, links, pool),
             pool,
             new SplittableRandom(log.getIncarnation()));
     managersById.put(controller.getId(), manager);

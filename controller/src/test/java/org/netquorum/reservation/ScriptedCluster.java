@@ -97,7 +97,8 @@ final class ScriptedCluster {
               state,
               logThread,
               linkStates,
-              new ReservationManager.Routing(PathFinders::createUnindexed, linkStates, scheduler),
+              new ReservationManager.Routing(
+                  PathFinders::createUnindexed, linkStates, linkStates, scheduler),
               scheduler,
               new Random(id));
     }

@@ -7,11 +7,19 @@ import java.util.Set;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PeerHealth;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
 
-/** Link states that a test sets, and a failure detector that suspects the controllers it names. */
-final class ScriptedLinks implements LinkStateTable, PeerHealth {
+/**
+ * Link and switch states that a test sets, and a failure detector that suspects the controllers it
+ * names.
+ */
+final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealth {
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
+  private final Map<Integer, Map<SwitchCondition, String>> conditionsBySwitch = new HashMap<>();
   private long changeCount;
   private boolean late;
   boolean current = true;
@@ -63,5 +71,36 @@ final class ScriptedLinks implements LinkStateTable, PeerHealth {
   @Override
   public long getRoundTripNanos(int controllerId) {
     return 0;
+  }
+
+  /** A null {@code condition} clears the previous one. */
+  void setCondition(int switchIndex, SwitchCondition condition) {
+    conditionsBySwitch.put(switchIndex, condition == null ? Map.of() : Map.of(condition, ""));
+    changeCount++;
+  }
+
+  @Override
+  public SwitchState getSwitchState(int switchIndex) {
+    return SwitchState.REACHABLE;
+  }
+
+  @Override
+  public PortState getPortState(int switchIndex, int port) {
+    return PortState.UP;
+  }
+
+  @Override
+  public int getPortSpeedMbps(int switchIndex, int port) {
+    return 0;
+  }
+
+  @Override
+  public Map<SwitchCondition, String> getConditions(int switchIndex) {
+    return conditionsBySwitch.getOrDefault(switchIndex, Map.of());
+  }
+
+  @Override
+  public long getConditionChangeCount() {
+    return changeCount;
   }
 }

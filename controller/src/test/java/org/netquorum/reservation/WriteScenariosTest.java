@@ -342,7 +342,7 @@ class WriteScenariosTest {
         cluster.await(cluster.reserve(1, "r", "a", "b", 100)).orElseThrow().record();
     var bookings = cluster.getState().getBookings();
     ScriptedLinks links = new ScriptedLinks();
-    PathPlanner planner = new PathPlanner(PathFinders::createUnindexed, links);
+    PathPlanner planner = new PathPlanner(PathFinders::createUnindexed, links, links);
     links.setLinkState(0, LinkState.DOWN);
     links.setLinkState(1, LinkState.DOWN);
     links.current = false;

@@ -27,7 +27,9 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 
-/** Compares every finder with JGraphT on random multigraphs with full, down and stale links. */
+/**
+ * Compares every finder with JGraphT on random multigraphs with full, down, damped and stale links.
+ */
 class PathFinderPropertyTest {
   private static final int QUERIES_PER_NETWORK = 12;
 
@@ -141,7 +143,16 @@ class PathFinderPropertyTest {
   private static void verifyResult(
       Inventory inventory, PathQuery query, LinkStateTable states, PathResult result) {
     if (result instanceof PathResult.Found(int[] links)) {
-      IntPredicate usable = selectUp(states).and(query.hasCapacity());
+      IntPredicate isDamped = link -> states.getState(link) == LinkState.DAMPED;
+      IntSet dampedLinks = IntOpenHashSet.toSet(Arrays.stream(links).filter(isDamped));
+      IntPredicate usable =
+          selectUp(states)
+              .and(query.hasCapacity())
+              .and(isDamped.negate().or(dampedLinks::contains));
+      for (int dampedLink : dampedLinks) {
+        assertFalse(hasPath(inventory, query, usable.and(link -> link != dampedLink)));
+        assertFalse(hasPath(inventory, query, usable.and(isDamped.negate())));
+      }
       verifySimplePath(inventory, query, links, usable);
       assertEquals(
           (long) computeDelay(inventory, query, usable), inventory.getPathDelayMicros(links));
@@ -167,7 +178,8 @@ class PathFinderPropertyTest {
   }
 
   private static IntPredicate selectUp(LinkStateTable states) {
-    return link -> states.getState(link) == LinkState.UP;
+    return link ->
+        states.getState(link) == LinkState.UP || states.getState(link) == LinkState.DAMPED;
   }
 
   private static IntPredicate selectUpOrStale(LinkStateTable states) {

@@ -2,6 +2,7 @@ package org.netquorum.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.StringJoiner;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.ListReservationsResponse;
@@ -9,6 +10,7 @@ import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
@@ -101,8 +103,12 @@ final class ReservationCommands {
           ? 0
           : waitOption.reportUnconfirmed(
               command,
-              "the %s of \"%s\" took effect, but its state is %s, not INSTALLED"
-                  .formatted(command.name(), id, reservation.getState()));
+              "the %s of \"%s\" took effect, but its state is %s, not INSTALLED%s"
+                  .formatted(
+                      command.name(),
+                      id,
+                      reservation.getState(),
+                      reservation.getFaultsCount() == 0 ? "" : ": " + formatFaults(reservation)));
     }
   }
 
@@ -297,7 +303,8 @@ final class ReservationCommands {
         "DELAY_US",
         "MAX_DELAY_US",
         "BINDING_LABEL",
-        "REVISION");
+        "REVISION",
+        "FAULTS");
   }
 
   private static Table addReservation(Table table, Reservation reservation) {
@@ -310,7 +317,17 @@ final class ReservationCommands {
         reservation.getDelayUs(),
         reservation.getMaxDelayUs(),
         formatNumber(reservation.getBindingLabel()),
-        reservation.getRevision());
+        reservation.getRevision(),
+        formatFaults(reservation));
+  }
+
+  private static String formatFaults(Reservation reservation) {
+    StringJoiner text = new StringJoiner(", ");
+    for (ReservationFault fault : reservation.getFaultsList()) {
+      String port = fault.getPort() == 0 ? "" : " port " + formatNumber(fault.getPort());
+      text.add(fault.getReason() + " at " + fault.getSwitch() + port);
+    }
+    return text.toString();
   }
 
   /** Formats an unsigned number of which 0 means none. */

@@ -3,6 +3,7 @@ package org.netquorum.operations;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,10 +45,15 @@ final class WatchReplica implements AutoCloseable {
         () -> {
           watches.forEach(watch -> watch.getTermination().getNow(null));
           return List.of(
-              reservations.equals(TestCluster.listReservations(reader)),
+              clearFaults(reservations).equals(clearFaults(TestCluster.listReservations(reader))),
               owners.equals(TestCluster.listOwners(reader)));
         },
         List.of(true, true)::equals);
+  }
+
+  /** Faults come from the view, and a change of them alone causes no event. */
+  private static Map<String, Reservation> clearFaults(Map<String, Reservation> reservations) {
+    return Maps.transformValues(reservations, value -> value.toBuilder().clearFaults().build());
   }
 
   @Override

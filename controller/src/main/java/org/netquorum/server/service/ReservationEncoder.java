@@ -1,21 +1,34 @@
 package org.netquorum.server.service;
 
+import java.util.function.Supplier;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.state.LinkBookings;
 
-/** Converts a reservation to its API form. */
+/** Converts a reservation to its API form, with its current faults. Callable from any thread. */
 public final class ReservationEncoder {
-  private ReservationEncoder() {}
+  private final Supplier<LinkBookings> bookings;
+  private final LinkStateTable linkStates;
+  private final SwitchStateTable switchStates;
 
-  public static Reservation encodeReservation(ReservationView view) {
+  public ReservationEncoder(
+      Supplier<LinkBookings> bookings, LinkStateTable linkStates, SwitchStateTable switchStates) {
+    this.bookings = bookings;
+    this.linkStates = linkStates;
+    this.switchStates = switchStates;
+  }
+
+  public Reservation encodeReservation(ReservationView view) {
     ReservationRecord record = view.record();
     Inventory inventory = view.inventory();
     Demand demand = record.demand();
@@ -27,7 +40,9 @@ public final class ReservationEncoder {
             .setDestination(inventory.getSwitch(demand.destination()).id())
             .setBandwidthMbps(record.bandwidthMbps())
             .setMaxDelayUs(demand.maxDelayMicros())
-            .setRevision(record.revision());
+            .setRevision(record.revision())
+            .addAllFaults(
+                new FaultFinder(view, bookings.get(), linkStates, switchStates).findFaults());
     if (match == null) {
       reservation.setBindingLabel(record.bindingLabel());
     } else {
@@ -38,9 +53,7 @@ public final class ReservationEncoder {
               .setEgressPort(match.egressPort())
               .setIpv4Source(formatPrefix(match.sourceAddress(), match.sourcePrefixLength()))
               .setIpv4Destination(
-                  selectsAllTraffic(match)
-                      ? "0.0.0.0/0"
-                      : formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
+                  formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
     }
     PathVersion path = record.getCurrentPath();
     if (path == null) {
@@ -64,14 +77,6 @@ public final class ReservationEncoder {
         .setDelayUs(inventory.getPathDelayMicros(path.links()))
         .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
         .build();
-  }
-
-  /** Such a match is shown in its explicit form, which a reserve accepts. */
-  private static boolean selectsAllTraffic(TrafficMatch match) {
-    return match.inPort() == 0
-        && match.vlan() == 0
-        && match.sourcePrefixLength() == 0
-        && match.destinationPrefixLength() == 0;
   }
 
   private static String formatPrefix(int address, int length) {

@@ -37,16 +37,19 @@ public final class ReservationGrpcService
   private final Scheduler logThread;
   private final ReservationManager manager;
   private final ReservationFeed feed;
+  private final ReservationEncoder encoder;
   private final Executor backgroundPool;
 
   public ReservationGrpcService(
       Scheduler logThread,
       ReservationManager manager,
       ReservationFeed feed,
+      ReservationEncoder encoder,
       Executor backgroundPool) {
     this.logThread = logThread;
     this.manager = manager;
     this.feed = feed;
+    this.encoder = encoder;
     this.backgroundPool = backgroundPool;
   }
 
@@ -56,7 +59,7 @@ public final class ReservationGrpcService
         observer,
         () ->
             submitWrite(RequestParser.parseReserve(request))
-                .thenApply(view -> ReservationEncoder.encodeReservation(view.orElseThrow())));
+                .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
   }
 
   @Override
@@ -65,7 +68,7 @@ public final class ReservationGrpcService
         observer,
         () ->
             submitWrite(RequestParser.parseResize(request))
-                .thenApply(view -> ReservationEncoder.encodeReservation(view.orElseThrow())));
+                .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
   }
 
   @Override
@@ -88,7 +91,7 @@ public final class ReservationGrpcService
         () -> {
           CompletableFuture<ReservationView> reply = new CompletableFuture<>();
           manager.submitRead(Arguments.checkName("id", request.getId()), reply);
-          return reply.thenApply(ReservationEncoder::encodeReservation);
+          return reply.thenApply(encoder::encodeReservation);
         });
   }
 
@@ -108,7 +111,7 @@ public final class ReservationGrpcService
                               logThread,
                               reply ->
                                   manager.getReader().listReservations(firstSlot, pageSize, reply))
-                          .thenApplyAsync(ReservationGrpcService::encodePage, backgroundPool));
+                          .thenApplyAsync(this::encodePage, backgroundPool));
         });
   }
 
@@ -124,7 +127,7 @@ public final class ReservationGrpcService
     return reply;
   }
 
-  private static ListReservationsResponse encodePage(ReservationReader.Page page) {
+  private ListReservationsResponse encodePage(ReservationReader.Page page) {
     EncodedPage response = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
     int nextSlot = page.nextSlot();
     int pageBytes = 0;
@@ -133,7 +136,7 @@ public final class ReservationGrpcService
         nextSlot = view.record().slot();
         break;
       }
-      Reservation reservation = ReservationEncoder.encodeReservation(view);
+      Reservation reservation = encoder.encodeReservation(view);
       response.addElement(reservation);
       pageBytes += reservation.getSerializedSize();
     }

@@ -1,0 +1,123 @@
+package org.netquorum.server.service;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.netquorum.api.ReservationFault;
+import org.netquorum.api.ReservationFault.Reason;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.state.LinkBookings;
+
+/** Compares one reservation with the local view, in a few lock-free lookups per hop. */
+final class FaultFinder {
+  private final ReservationView view;
+  private final LinkBookings bookings;
+  private final LinkStateTable linkStates;
+  private final SwitchStateTable switchStates;
+  private final List<ReservationFault> faults = new ArrayList<>();
+
+  FaultFinder(
+      ReservationView view,
+      LinkBookings bookings,
+      LinkStateTable linkStates,
+      SwitchStateTable switchStates) {
+    this.view = view;
+    this.bookings = bookings;
+    this.linkStates = linkStates;
+    this.switchStates = switchStates;
+  }
+
+  /** Returns the faults in path order. A reservation that is down has only those of its ends. */
+  List<ReservationFault> findFaults() {
+    Demand demand = view.record().demand();
+    TrafficMatch match = demand.match();
+    PathVersion path = view.record().getCurrentPath();
+    if (match != null) {
+      checkAccessPort(demand.source(), match.inPort());
+    }
+    checkSwitch(demand.source());
+    if (path == null) {
+      checkSwitch(demand.destination());
+    } else {
+      if (view.inventory().getPathDelayMicros(path.links()) > demand.maxDelayMicros()) {
+        addFault(Reason.DELAY_EXCEEDED, demand.source(), 0);
+      }
+      for (int link : path.links()) {
+        checkLink(link);
+        checkSwitch(view.inventory().getTarget(link));
+      }
+    }
+    if (match != null) {
+      checkAccessPort(demand.destination(), match.egressPort());
+    }
+    return faults;
+  }
+
+  private void checkAccessPort(int switchIndex, int port) {
+    if (port == 0) {
+      return;
+    }
+    PortState state = switchStates.getPortState(switchIndex, port);
+    if (state == PortState.DOWN || state == PortState.ABSENT) {
+      addFault(Reason.ACCESS_PORT_DOWN, switchIndex, port);
+    } else {
+      checkPortSpeed(switchIndex, port, view.record().bandwidthMbps());
+    }
+  }
+
+  private void checkLink(int link) {
+    Inventory inventory = view.inventory();
+    if (inventory.isLinkRemoved(link) || linkStates.getReportedState(link) == LinkState.DOWN) {
+      addFault(Reason.LINK_DOWN, inventory.getSource(link), inventory.getSourcePort(link));
+    } else {
+      long reservedMbps = Math.max(view.record().bandwidthMbps(), bookings.getReservedMbps(link));
+      checkPortSpeed(inventory.getSource(link), inventory.getSourcePort(link), reservedMbps);
+      checkPortSpeed(inventory.getTarget(link), inventory.getTargetPort(link), reservedMbps);
+    }
+  }
+
+  private void checkPortSpeed(int switchIndex, int port, long reservedMbps) {
+    int speedMbps = switchStates.getPortSpeedMbps(switchIndex, port);
+    if (speedMbps > 0 && speedMbps < reservedMbps) {
+      addFault(Reason.PORT_TOO_SLOW, switchIndex, port);
+    }
+  }
+
+  private void checkSwitch(int switchIndex) {
+    Map<SwitchCondition, String> conditions = switchStates.getConditions(switchIndex);
+    if (switchStates.getSwitchState(switchIndex) == SwitchState.UNREACHABLE
+        || conditions.containsKey(SwitchCondition.UNANSWERED_BARRIER)) {
+      addFault(Reason.SWITCH_UNREACHABLE, switchIndex, 0);
+    }
+    if (conditions.containsKey(SwitchCondition.REFUSED_RULE)
+        || (conditions.containsKey(SwitchCondition.REFUSED_METER)
+            && switchIndex == view.record().demand().source())) {
+      addFault(Reason.RULES_REFUSED, switchIndex, 0);
+    }
+    if (conditions.containsKey(SwitchCondition.DUPLICATE_DPID)) {
+      addFault(Reason.DUPLICATE_DPID, switchIndex, 0);
+    }
+    if (conditions.containsKey(SwitchCondition.FOREIGN_RULE)) {
+      addFault(Reason.FOREIGN_RULE, switchIndex, 0);
+    }
+  }
+
+  private void addFault(Reason reason, int switchIndex, int port) {
+    faults.add(
+        ReservationFault.newBuilder()
+            .setReason(reason)
+            .setSwitch(view.inventory().getSwitch(switchIndex).id())
+            .setPort(port)
+            .build());
+  }
+}
