@@ -27,10 +27,10 @@ public record Backup(
     long index, long maxEpoch, int firstMeterId, StateMachine.Snapshot reservations) {
   private static final int MAGIC = 0x4e514231;
 
-  /** Implies the first meter id 1. Written whenever possible, since release 0.1.0 reads it. */
-  private static final int BASE_VERSION = 1;
+  /** Is only read, and implies the first meter id 1. */
+  private static final int VERSION_WITHOUT_METER_ID = 1;
 
-  private static final int METER_ID_VERSION = 2;
+  private static final int VERSION = 2;
 
   public Backup {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
@@ -40,13 +40,10 @@ public record Backup(
   public void writeTo(OutputStream output) throws IOException {
     try (DataOutputStream data = new DataOutputStream(new FastGzipStream(output))) {
       data.writeInt(MAGIC);
-      int version = firstMeterId == MeterIds.MIN_FIRST_ID ? BASE_VERSION : METER_ID_VERSION;
-      data.writeInt(version);
+      data.writeInt(VERSION);
       data.writeLong(index);
       data.writeLong(maxEpoch);
-      if (version == METER_ID_VERSION) {
-        data.writeInt(firstMeterId);
-      }
+      data.writeInt(firstMeterId);
       reservations.writeTo(data);
     }
   }
@@ -56,13 +53,13 @@ public record Backup(
     try (InputStream input = Files.newInputStream(file)) {
       try (DataInputStream data = new DataInputStream(new GZIPInputStream(input, 1 << 16))) {
         int version = data.readInt() == MAGIC ? data.readInt() : 0;
-        if (version != BASE_VERSION && version != METER_ID_VERSION) {
+        if (version != VERSION_WITHOUT_METER_ID && version != VERSION) {
           throw new IOException(
-              "it does not have format version " + BASE_VERSION + " or " + METER_ID_VERSION);
+              "it does not have format version " + VERSION_WITHOUT_METER_ID + " or " + VERSION);
         }
         long index = data.readLong();
         long maxEpoch = data.readLong();
-        int firstMeterId = version == METER_ID_VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
+        int firstMeterId = version == VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
         return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
       } catch (IOException | IllegalArgumentException e) {
         String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();

@@ -5,7 +5,7 @@ package org.netquorum.model;
  * belong to other writers (journal/meter-ids.md).
  */
 public final class MeterIds {
-  /** Also the value of a snapshot or backup that has none, such as those of release 0.1.0. */
+  /** Also the value of a backup in format 1, which has none. */
   public static final int MIN_FIRST_ID = 1;
 
   public static final int DEFAULT_FIRST_ID = 101;

@@ -113,7 +113,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     return () -> {
       Owner[] previous = copyOwners(loaded.length);
       epochFloor = snapshot.getEpochFloor();
-      firstMeterId = Math.max(MeterIds.MIN_FIRST_ID, snapshot.getFirstMeterId());
+      firstMeterId = snapshot.getFirstMeterId();
       owners = new AtomicReferenceArray<>(loaded);
       notifyListeners(
           IntStream.range(0, previous.length)

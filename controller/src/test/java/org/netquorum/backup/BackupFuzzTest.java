@@ -7,12 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,16 +44,11 @@ class BackupFuzzTest {
   }
 
   @Test
-  void firstMeterIdIsKeptAndOnlyAnIdAboveOneNeedsFormatVersionTwo() throws IOException {
+  void firstMeterIdIsKept() throws IOException {
     for (int firstMeterId : new int[] {1, 101}) {
       byte[] encoded = encodeBackup(new Backup(7, 3, firstMeterId, BACKUP.reservations()));
       Path file = Files.write(directory.resolve("backup"), encoded);
       assertEquals(firstMeterId, Backup.read(file).firstMeterId());
-      try (GZIPInputStream input = new GZIPInputStream(Files.newInputStream(file))) {
-        ByteBuffer content = ByteBuffer.wrap(input.readAllBytes());
-        assertEquals(firstMeterId == 1 ? 1 : 2, content.getInt(4));
-        assertEquals((firstMeterId == 1 ? 24 : 28) + CONTENT.length, content.limit());
-      }
     }
   }
 

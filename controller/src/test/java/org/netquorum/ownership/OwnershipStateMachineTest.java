@@ -63,12 +63,12 @@ class OwnershipStateMachineTest {
   }
 
   @Test
-  void firstMeterIdIsKeptInLaterSnapshotsAndIsOneIfAbsent() throws IOException {
+  void firstMeterIdIsKeptInLaterSnapshots() throws IOException {
     assertEquals(1, state.getFirstMeterId());
     loadSnapshot(OwnershipStateMachine.createEmptySnapshot(0, 101));
     assignSwitches(2, 1, 1, 0);
     StateMachine.Snapshot later = state.captureSnapshot();
-    loadSnapshot(_ -> {});
+    loadSnapshot(OwnershipStateMachine.createEmptySnapshot(0, 1));
     assertEquals(1, state.getFirstMeterId());
     loadSnapshot(later);
     assertEquals(101, state.getFirstMeterId());

@@ -1,157 +1,308 @@
 package org.netquorum.operations;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
-import com.google.protobuf.TextFormat;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.api.ClusterStatus;
-import org.netquorum.api.ListReservationsResponse;
-import org.netquorum.api.OwnerEvents;
-import org.netquorum.api.Quorum;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
-import org.netquorum.api.SwitchOwner;
-import org.netquorum.api.Topology;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.backup.Backup;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.JsonFiles;
-import org.netquorum.init.ClusterDescription;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.emulator.ClusterFile.EmulatorEntry;
+import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
-/**
- * Opens the files that each released version wrote. Never change a fixture; {@link FixtureWriter}
- * writes one for a new version.
- */
+/** Opens the files that release 0.1.0 wrote, which {@code fixtures/README.md} describes. */
 @Tag("cluster")
-@Timeout(300)
+@Timeout(600)
 class CompatibilityTest {
-  @TempDir Path directory;
-  private Process controller;
-  private NetquorumClient client;
+  private static final List<String> MEMBER_IDS = List.of("c1", "c2", "c4");
 
-  @AfterEach
-  void stopController() {
-    if (controller != null) {
-      controller.destroyForcibly().onExit().join();
-      client.close();
-    }
-  }
+  @TempDir Path fixtureDirectory;
+  @TempDir Path clusterDirectory;
+  private SecuredCluster cluster;
+  private String token;
 
-  @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void dataDirectoryIsOpened(String version) throws Exception {
-    unpackFixture(version);
-    CommandResult.runCommand("verify", directory.resolve("data")).assertSuccess();
-    ControllerConfig config = ConfigFile.read(directory.resolve("config.json"));
-    Member member =
-        JsonFiles.read(TestCluster.writeDescription(directory), ClusterDescription.class)
-            .appendMembers(List.of())
-            .getFirst();
-    Path configFile = directory.resolve("free-ports.json");
-    ConfigFile.write(
-        new ControllerConfig(
-            config.clusterId(),
-            config.id(),
-            config.dataDirectory(),
-            List.of(member),
-            config.bindAddress(),
-            null,
-            null,
-            ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS),
-        configFile);
-    startController(configFile);
-
-    assertStateIsExpected();
-    Quorum pinned =
-        client.getQuorums().getQuorumsList().stream()
-            .filter(quorum -> !quorum.getAdaptive())
-            .findFirst()
-            .orElseThrow();
-    assertEquals("ownership", pinned.getClass_());
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void backupIsRestored(String version) throws Exception {
-    unpackFixture(version);
-    assertEquals(1, Backup.read(directory.resolve("backup")).firstMeterId());
-    Path restored = directory.resolve("restored");
-    CommandResult.runCommand(
-            "init",
-            TestCluster.writeDescription(directory),
-            "--insecure",
-            "--restore",
-            directory.resolve("backup"),
-            "--directory",
-            restored)
-        .assertSuccess();
-    startController(restored.resolve("c1/config.json"));
-    assertStateIsExpected();
-  }
-
-  private void assertStateIsExpected() throws Exception {
-    List<Reservation> expected =
-        TextFormat.parse(
-                Files.readString(directory.resolve("reservations.txtpb")),
-                ListReservationsResponse.class)
-            .getReservationsList();
-    assertEquals(expected, List.copyOf(TestCluster.listReservations(client).values()));
-    assertEquals(
-        TextFormat.parse(Files.readString(directory.resolve("inventory.txtpb")), Topology.class),
-        client.getInventory());
-    for (SwitchOwner earlier :
-        TextFormat.parse(Files.readString(directory.resolve("owners.txtpb")), OwnerEvents.class)
-            .getChangedList()) {
-      SwitchOwner next =
-          waitUntil(
-              () -> TestCluster.listOwners(client).get(earlier.getSwitch()),
-              owner -> owner.getEpoch() > 0 && !owner.equals(earlier));
-      assertTrue(next.getEpoch() > earlier.getEpoch(), next + " follows " + earlier);
-    }
-    client.release(
-        ReleaseRequest.newBuilder()
-            .setId(expected.getFirst().getId())
-            .setWaitFor(ReservationState.COMMITTED)
-            .build());
-    assertEquals(expected.size() - 1, TestCluster.listReservations(client).size());
-  }
-
-  private void startController(Path configFile) throws Exception {
-    ControllerConfig config = ConfigFile.read(configFile);
-    client =
-        NetquorumClient.newBuilder(List.of(URI.create(config.getApiUrl(config.getLocalMember()))))
-            .build();
-    controller =
-        TestCluster.startProcess(
-            directory.resolve("controller.log"), List.of(), "controller", "--config", configFile);
-    waitUntil(client::getStatus, ClusterStatus::getReady);
-  }
-
-  private void unpackFixture(String version) throws IOException {
+  @BeforeEach
+  void unpackFixture() throws IOException {
     try (ZipInputStream input =
-        new ZipInputStream(getClass().getResourceAsStream("/fixtures/" + version + ".zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream("/fixtures/0.1.0.zip"))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-        Path file = directory.resolve(entry.getName());
+        Path file = fixtureDirectory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
         Files.copy(input, file);
       }
     }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void killedClusterIsOpenedWholeAndKeepsOperating() throws Exception {
+    for (String id : MEMBER_IDS) {
+      CommandResult.runCommand("verify", fixtureDirectory.resolve(id + "/data")).assertSuccess();
+    }
+    installControllers();
+    // The second start reads what this version has appended to the files of the release.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      if (startCount > 0) {
+        cluster.killProcesses(MEMBER_IDS);
+      }
+      cluster.startControllers(MEMBER_IDS);
+      cluster.waitUntilReady(MEMBER_IDS, token);
+      for (String id : MEMBER_IDS) {
+        assertContentsMatch(id);
+        assertOwnersMatch(id);
+        assertConfigurationMatches(id);
+        assertTokensMatch(id);
+      }
+    }
+    assertRetriesHaveNoEffect();
+    assertOperationsSucceed(MEMBER_IDS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"format-1.backup, 1", "format-2.backup, 101"})
+  void backupIsRestoredWholeAndKeepsOperating(String fileName, int firstMeterId) throws Exception {
+    cluster =
+        new SecuredCluster(
+            clusterDirectory,
+            TestMembers.createMembers(1, "east"),
+            "--restore",
+            fixtureDirectory.resolve(fileName));
+    token = cluster.operatorToken;
+    cluster.startControllers(List.of("c1"));
+    cluster.waitUntilReady(List.of("c1"), token);
+    assertContentsMatch("c1");
+    assertRetriesHaveNoEffect();
+    Path newBackupFile = clusterDirectory.resolve("new.backup");
+    cluster.runCommand("c1", token, "backup", newBackupFile).assertSuccess();
+    assertEquals(firstMeterId, Backup.read(newBackupFile).firstMeterId());
+    assertOperationsSucceed(List.of("c1"));
+    assertThrows(AssertionError.class, () -> assertContentsMatch("c1"));
+  }
+
+  /**
+   * Gives the recorded directories new certificates, and a random loopback address on which their
+   * fixed ports are free.
+   */
+  private void installControllers() throws Exception {
+    String address = "127.%d.%d.%d".formatted(new Random().ints(3, 1, 255).boxed().toArray());
+    List<Member> members =
+        ConfigFile.read(fixtureDirectory.resolve("c4/config.json")).members().stream()
+            .map(member ->
+                new Member(
+                    member.id(),
+                    member.region(),
+                    address,
+                    member.peerPort(),
+                    member.apiPort(),
+                    member.openflowPort()))
+            .toList();
+    cluster = new SecuredCluster(clusterDirectory, members);
+    token = readFixture("secrets.json").get("operator").asText();
+    for (String id : MEMBER_IDS) {
+      Path directory = clusterDirectory.resolve(id);
+      Path initDirectory = Files.move(directory, clusterDirectory.resolve("unused-" + id));
+      Files.move(fixtureDirectory.resolve(id), directory);
+      for (String name : initDirectory.toFile().list((_, fileName) -> fileName.endsWith(".pem"))) {
+        Files.move(initDirectory.resolve(name), directory.resolve(name));
+      }
+      JsonFiles.write(
+          JsonFiles.read(cluster.getConfigFile(id), ObjectNode.class).put("bind_address", address),
+          cluster.getConfigFile(id));
+    }
+  }
+
+  private void assertContentsMatch(String id) throws Exception {
+    for (Map.Entry<String, JsonNode> reply : readFixture("contents.json").properties()) {
+      assertFieldsMatch(id + " " + reply.getKey(), reply.getValue(), getReply(id, reply.getKey()));
+    }
+  }
+
+  /** A restart ends each ownership, so a switch may already have a later epoch. */
+  private void assertOwnersMatch(String id) throws Exception {
+    for (Map.Entry<String, JsonNode> recorded : readFixture("owners.json").properties()) {
+      JsonNode owner = getReply(id, recorded.getKey());
+      if (owner.get("epoch").asLong() <= recorded.getValue().get("epoch").asLong()) {
+        assertFieldsMatch(id + " " + recorded.getKey(), recorded.getValue(), owner);
+      }
+    }
+  }
+
+  /** Ignores the fields that later versions have added to {@code actual}. */
+  private static void assertFieldsMatch(String path, JsonNode expected, JsonNode actual) {
+    if (expected.isObject()) {
+      assertEquals(expected.has("match"), actual.has("match"), path + ".match");
+      expected.forEachEntry(
+          (name, value) -> assertFieldsMatch(path + "." + name, value, actual.path(name)));
+    } else if (expected.isArray()) {
+      assertEquals(expected.size(), actual.size(), "size of " + path);
+      for (int index = 0; index < expected.size(); index++) {
+        assertFieldsMatch(path + "[" + index + "]", expected.get(index), actual.get(index));
+      }
+    } else {
+      assertEquals(expected, actual, path);
+    }
+  }
+
+  private void assertConfigurationMatches(String id) throws Exception {
+    assertEquals(
+        readFixture("status.json").findValues("api_url"),
+        getReply(id, "status").findValues("api_url"));
+    waitUntil(
+        () -> listPins(getReply(id, "quorums")), listPins(readFixture("quorums.json"))::equals);
+  }
+
+  private static List<List<JsonNode>> listPins(JsonNode reply) {
+    return reply
+        .get("quorums")
+        .valueStream()
+        .filter(quorum -> !quorum.get("adaptive").asBoolean())
+        .map(pin -> List.of(pin.get("class"), pin.get("write_quorum"), pin.get("read_quorum")))
+        .toList();
+  }
+
+  private void assertTokensMatch(String id) throws Exception {
+    Map<String, String> expectedReasons =
+        Map.of(
+            "application", "NOT_FOUND",
+            "billing", "NOT_FOUND",
+            "same-name", "PERMISSION_DENIED",
+            "unnamed", "PERMISSION_DENIED",
+            "reader", "UNAUTHENTICATED");
+    for (Map.Entry<String, String> expected : expectedReasons.entrySet()) {
+      String secret = readFixture("secrets.json").get(expected.getKey()).asText();
+      JsonNode reply = sendRequest(id, secret, "DELETE", "reservations/absent", "");
+      assertEquals(expected.getValue(), reply.path("reason").asText(), id + " " + expected);
+    }
+  }
+
+  private void assertRetriesHaveNoEffect() throws Exception {
+    for (JsonNode retry : readFixture("retries.json")) {
+      sendRequest(
+          "c1",
+          token,
+          retry.get("method").asText(),
+          retry.get("path").asText(),
+          retry.withObject("body").put("wait_for", "COMMITTED").toString());
+    }
+    assertContentsMatch("c1");
+  }
+
+  /** Connects empty switches, and then changes every reservation. */
+  private void assertOperationsSucceed(List<String> ids) throws Exception {
+    NetquorumClient client = cluster.connect("c1", token);
+    // The only link to its destination was removed.
+    client.release(
+        ReleaseRequest.newBuilder()
+            .setId("log-down")
+            .setWaitFor(ReservationState.COMMITTED)
+            .build());
+    startEmulator(ids);
+    waitUntilInstalled(client);
+    for (Map.Entry<String, JsonNode> owner : readFixture("owners.json").properties()) {
+      waitUntil(
+          () -> getReply("c1", owner.getKey()).get("epoch").asLong(),
+          epoch -> epoch > owner.getValue().get("epoch").asLong());
+    }
+    long recordedIndex = readFixture("status.json").get("applied_index").asLong();
+    assertTrue(
+        client.reserve(TestCluster.createRequest("new").build()).getRevision() > recordedIndex);
+    for (String id : TestCluster.listReservations(client).keySet()) {
+      ResizeRequest request = ResizeRequest.newBuilder().setId(id).setBandwidthMbps(20).build();
+      assertEquals(20, client.resize(request).getBandwidthMbps());
+    }
+    Collection<Reservation> reservations = waitUntilInstalled(client);
+    TestCluster.waitUntilDelivered(clusterDirectory, reservations);
+    for (Reservation reservation : reservations) {
+      client.release(ReleaseRequest.newBuilder().setId(reservation.getId()).build());
+    }
+    for (String field : List.of("reserved_mbps", "retiring_mbps")) {
+      waitUntil(
+          () -> getReply("c1", "links").findValuesAsText(field).stream().distinct().toList(),
+          List.of("0")::equals);
+    }
+  }
+
+  private static Collection<Reservation> waitUntilInstalled(NetquorumClient client)
+      throws Exception {
+    return waitUntil(
+        () -> TestCluster.listReservations(client).values(),
+        reservations ->
+            reservations.stream()
+                .allMatch(reservation -> reservation.getState() == ReservationState.INSTALLED));
+  }
+
+  private void startEmulator(List<String> ids) throws IOException {
+    JsonFiles.write(
+        readFixture("contents.json").get("inventory"), clusterDirectory.resolve("topology.json"));
+    List<ControllerEntry> controllers = new ArrayList<>();
+    for (String id : ids) {
+      ControllerConfig config = ConfigFile.read(cluster.getConfigFile(id));
+      String openflowAddress = config.bindAddress() + ":" + config.getLocalMember().openflowPort();
+      controllers.add(
+          new ControllerEntry(id, "east", cluster.getUrl(id).toString(), openflowAddress, 0, null));
+    }
+    int controlPort = TestMembers.createMembers(1, "east").getFirst().apiPort();
+    new ClusterFile(
+            controllers,
+            List.of(new EmulatorEntry("e1", "127.0.0.1:" + controlPort, null, 0)),
+            "topology.json",
+            null,
+            null,
+            null,
+            "switch")
+        .write(clusterDirectory);
+    cluster.startProcess("e1", List.of(), "emulator", "--directory", clusterDirectory, "--id=e1");
+  }
+
+  private JsonNode getReply(String id, String path) throws Exception {
+    return sendRequest(id, token, "GET", path, "");
+  }
+
+  /** Repeats the request after a transient error. */
+  private JsonNode sendRequest(String id, String secret, String method, String path, String body)
+      throws Exception {
+    return waitUntil(
+        () -> cluster.sendRequest(id, secret, method, path, body),
+        reply -> !reply.path("reason").asText().matches("NO_QUORUM|OVERLOADED|OUTCOME_UNKNOWN"));
+  }
+
+  private JsonNode readFixture(String fileName) throws IOException {
+    return JsonFiles.read(fixtureDirectory.resolve(fileName), JsonNode.class);
   }
 }

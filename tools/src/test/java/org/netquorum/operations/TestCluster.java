@@ -99,7 +99,7 @@ final class TestCluster implements AutoCloseable {
     return writeDescription(directory, TestMembers.createMembers(1, "east"));
   }
 
-  private static Path writeDescription(Path directory, List<Member> members) throws IOException {
+  static Path writeDescription(Path directory, List<Member> members) throws IOException {
     Path file = directory.resolve("controllers.json");
     JsonFiles.write(
         new ClusterDescription(
