@@ -26,6 +26,14 @@ final class CommandWriter {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * How long an unused rule or meter stays. Open vSwitch applies cached actions for up to 270 ms
+   * after a barrier reply, and those packets still have to cross the old path.
+   */
+  private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Deferral(TableEntry entry, long dueNanos) {}
+
   private static final class SentCommand {
     final int xid;
     final TableEntry entry;
@@ -50,7 +58,13 @@ final class CommandWriter {
   private final Runnable rereadTables;
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<TableEntry> queued = new ArrayDeque<>();
-  private final ArrayDeque<TableEntry> deferred = new ArrayDeque<>();
+  private final ArrayDeque<Deferral> deferred = new ArrayDeque<>();
+
+  /**
+   * The deferrals whose grace period has ended. They join the next batch or probe, saving a write.
+   */
+  private final ArrayDeque<Deferral> expired = new ArrayDeque<>();
+
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final List<TableEntry> refused = new ArrayList<>();
   private int window = INITIAL_WINDOW;
@@ -77,20 +91,20 @@ final class CommandWriter {
     this.rereadTables = rereadTables;
   }
 
-  /** Evaluates {@code entry} in the next flush, or after its outstanding command. */
+  /**
+   * Evaluates {@code entry} in the next flush, or after its outstanding command or grace period.
+   */
   void enqueue(TableEntry entry) {
-    if (entry.stage == Stage.IDLE || entry.stage == Stage.DEFERRED) {
+    if (entry.needsGracePeriod()) {
+      if (entry.stage == Stage.IDLE || entry.stage == Stage.QUEUED) {
+        entry.stage = Stage.DEFERRED;
+        entry.dueNanos = scheduler.getNanos() + GRACE_PERIOD_NANOS;
+        deferred.add(new Deferral(entry, entry.dueNanos));
+      }
+    } else if (entry.stage == Stage.IDLE || entry.stage == Stage.DEFERRED) {
       entry.stage = Stage.QUEUED;
       queued.add(entry);
       scheduleFlush();
-    }
-  }
-
-  /** Evaluates a deletion that nothing waits for with the next batch or probe, saving a write. */
-  void defer(TableEntry entry) {
-    if (entry.stage == Stage.IDLE) {
-      entry.stage = Stage.DEFERRED;
-      deferred.add(entry);
     }
   }
 
@@ -136,7 +150,10 @@ final class CommandWriter {
       }
       refused.clear();
     }
-    if (!deferred.isEmpty() && monitor.isProbeDue(nowNanos)) {
+    while (!deferred.isEmpty() && nowNanos - deferred.element().dueNanos() >= 0) {
+      expired.add(deferred.remove());
+    }
+    if (!expired.isEmpty() && monitor.isProbeDue(nowNanos)) {
       send(true);
     }
   }
@@ -148,15 +165,15 @@ final class CommandWriter {
     }
   }
 
-  private void send(boolean includeDeferred) {
+  private void send(boolean includeExpired) {
     int limit = window - inFlightCount;
     List<SentCommand> commands = new ArrayList<>();
     // Deletions get a quarter of a contended window, so their backlog stays bounded.
-    takeCommands(queued, Stage.QUEUED, limit - Math.min(deferred.size(), limit / 4), commands);
-    if (includeDeferred || !commands.isEmpty() || deferred.size() >= window) {
-      takeCommands(deferred, Stage.DEFERRED, limit, commands);
+    takeQueuedCommands(limit - Math.min(expired.size(), limit / 4), commands);
+    if (includeExpired || !commands.isEmpty() || expired.size() >= window) {
+      takeExpiredCommands(limit, commands);
     }
-    takeCommands(queued, Stage.QUEUED, limit, commands);
+    takeQueuedCommands(limit, commands);
     if (!commands.isEmpty()) {
       long nowNanos = scheduler.getNanos();
       int barrierXid = session.sendNow(ControllerMessage.Request.BARRIER);
@@ -183,19 +200,32 @@ final class CommandWriter {
     }
   }
 
-  private void takeCommands(
-      ArrayDeque<TableEntry> queue, Stage expectedStage, int limit, List<SentCommand> commands) {
-    while (commands.size() < limit && !queue.isEmpty()) {
-      TableEntry entry = queue.remove();
-      if (entry.stage == expectedStage) {
-        Command command = entry.getNextCommand();
-        entry.stage = Stage.IDLE;
-        if (command != null) {
-          entry.stage =
-              command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
-          commands.add(new SentCommand(session.send(command), entry, command));
-        }
+  private void takeQueuedCommands(int limit, List<SentCommand> commands) {
+    while (commands.size() < limit && !queued.isEmpty()) {
+      TableEntry entry = queued.remove();
+      if (entry.stage == Stage.QUEUED) {
+        sendNextCommand(entry, commands);
       }
+    }
+  }
+
+  private void takeExpiredCommands(int limit, List<SentCommand> commands) {
+    while (commands.size() < limit && !expired.isEmpty()) {
+      Deferral deferral = expired.remove();
+      TableEntry entry = deferral.entry();
+      if (entry.stage == Stage.DEFERRED && entry.dueNanos == deferral.dueNanos()) {
+        sendNextCommand(entry, commands);
+      }
+    }
+  }
+
+  private void sendNextCommand(TableEntry entry, List<SentCommand> commands) {
+    Command command = entry.getNextCommand();
+    entry.stage = Stage.IDLE;
+    if (command != null) {
+      entry.stage =
+          command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
+      commands.add(new SentCommand(session.send(command), entry, command));
     }
   }
 
@@ -227,15 +257,15 @@ final class CommandWriter {
     inFlightCount -= batch.commands().size();
     long nowNanos = scheduler.getNanos();
     for (SentCommand sent : batch.commands()) {
-      if (sent.refused) {
+      sent.entry.stage = Stage.IDLE;
+      if (!sent.refused) {
+        sent.entry.onSucceeded(sent.command);
+      } else if (!sent.entry.onRefused()) {
         retryNanos = refused.isEmpty() ? nowNanos + retryDelayNanos : retryNanos;
         sent.entry.stage = Stage.REFUSED;
         refused.add(sent.entry);
-      } else {
-        sent.entry.stage = Stage.IDLE;
-        sent.entry.onSucceeded(sent.command);
-        enqueue(sent.entry);
       }
+      enqueue(sent.entry);
     }
     if (!batch.backlog()) {
       markDifferenceWritten();

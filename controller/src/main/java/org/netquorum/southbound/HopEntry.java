@@ -70,6 +70,11 @@ final class HopEntry extends TableEntry {
     return target != null && content == Content.TARGET_RULE ? target.toFlowRule() : null;
   }
 
+  @Override
+  boolean needsGracePeriod() {
+    return getTarget() == null && hasInstalledRule();
+  }
+
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;

@@ -44,7 +44,8 @@ record HopRule(
 
   /** Returns whether {@code rule}, which has the same match, equals this one on the switch. */
   boolean hasActionsOf(FlowRule rule) {
-    return rule.meterId() == 0
+    return rule.format() == FlowRule.Format.CURRENT
+        && rule.meterId() == 0
         && rule.createdIndex() == createdIndex
         && rule.outLabel() == outLabel
         && rule.outPort() == outPort;

@@ -115,6 +115,14 @@ final class IngressGate implements HopExchange.Listener {
     return isConfirmed(record.slot(), path);
   }
 
+  /**
+   * Returns whether the hops that {@code slot} awaits had to be queried. Its entry is woken then.
+   */
+  boolean isOverdue(int slot) {
+    HopWait wait = hopWaits.get(slot);
+    return wait != null && wait.queryPeriodNanos > FIRST_QUERY_NANOS;
+  }
+
   /** {@code entry} needs no confirmations for the path that it last awaited in {@code slot}. */
   void cancel(int slot, IngressEntry entry) {
     HopWait wait = hopWaits.get(slot);
@@ -196,6 +204,9 @@ final class IngressGate implements HopExchange.Listener {
       HopWait wait = slotWait.getValue();
       if (nowNanos - wait.nextQueryNanos < 0) {
         continue;
+      }
+      if (wait.queryPeriodNanos == FIRST_QUERY_NANOS) {
+        wait.entry.wake();
       }
       wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
       wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;

@@ -35,14 +35,16 @@ final class MeterAudit {
     }
   }
 
-  /** Returns whether the reply is complete and lacks a known meter or has another rate for it. */
+  /**
+   * Returns whether the reply is complete and lacks a known meter or lists it with other settings.
+   */
   boolean findDifference(int xid, SwitchMessage.Meters part) {
     // A listing that overlaps our own commands proves nothing.
     if (xid != requestXid || writer.getBatchCount() != batchCountAtRequest) {
       return false;
     }
     for (SwitchMessage.Meter meter : part.meters()) {
-      matchingCount += known.getRate(meter.meterId()) == meter.rateKbps() ? 1 : 0;
+      matchingCount += known.containsMeter(meter) ? 1 : 0;
     }
     return part.last() && matchingCount != known.getMeterCount();
   }

@@ -28,12 +28,13 @@ final class RuleTable {
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private final IntSet accessPorts = new IntOpenHashSet(0);
+  private IngressOrder ingressOrder = new IngressOrder();
   private MeterTable meters;
   private @Nullable CommandWriter writer;
 
   RuleTable(SwitchContext context) {
     this.context = context;
-    meters = new MeterTable(context.firstMeterId().getAsInt());
+    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
   }
 
   /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
@@ -132,18 +133,18 @@ final class RuleTable {
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   void attach(CommandWriter newWriter, TableContents actual) {
     writer = newWriter;
-    meters = new MeterTable(context.firstMeterId().getAsInt());
-    actual.meters.forEach(meter -> meters.setRate(meter.meterId(), meter.rateKbps()));
+    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
+    actual.meters.forEach(meters::addListedMeter);
     IntSet usedMeterIds = new IntOpenHashSet(actual.foreignMeterIds);
     for (FlowRule rule : actual.rules) {
       FlowMatch match = rule.match();
       if (isHopMatch(match)) {
         getHopEntry(HopRule.createKey(match)).setInstalled(rule);
       } else {
-        getIngressEntry(match).setInstalled(rule);
-        usedMeterIds.add(rule.meterId());
+        getIngressEntry(match).addListedRule(rule);
       }
     }
+    ingresses.values().forEach(entry -> usedMeterIds.add(entry.getMeterId()));
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
@@ -157,6 +158,7 @@ final class RuleTable {
   /** Forgets the state of the switch. */
   void detach() {
     writer = null;
+    ingressOrder = new IngressOrder();
     hops.values().forEach(HopEntry::reset);
     hops.values().removeIf(entry -> entry.getTarget() == null);
     ingresses.values().forEach(IngressEntry::reset);
@@ -183,6 +185,10 @@ final class RuleTable {
     return context;
   }
 
+  IngressOrder getIngressOrder() {
+    return ingressOrder;
+  }
+
   MeterTable getMeters() {
     return meters;
   }
@@ -192,8 +198,7 @@ final class RuleTable {
     if (meters.getRate(meterId) == MeterTable.ABSENT) {
       meters.free(meterId);
     } else {
-      Objects.requireNonNull(writer)
-          .defer(new Deletion(new ControllerMessage.DeleteMeter(meterId)));
+      enqueue(new Deletion(new ControllerMessage.DeleteMeter(meterId)));
     }
   }
 
@@ -212,13 +217,10 @@ final class RuleTable {
   }
 
   private void updateHop(long key, HopEntry entry) {
-    if (entry.getTarget() != null) {
-      enqueue(entry);
-    } else if (writer == null) {
+    if (writer == null && entry.getTarget() == null) {
       hops.remove(key);
-    } else {
-      writer.defer(entry);
     }
+    enqueue(entry);
   }
 
   private HopEntry getHopEntry(long key) {
@@ -235,6 +237,11 @@ final class RuleTable {
 
     Deletion(Command command) {
       this.command = command;
+    }
+
+    @Override
+    boolean needsGracePeriod() {
+      return command instanceof ControllerMessage.DeleteMeter;
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathForecast;
 import org.netquorum.model.PeerChannel;
@@ -54,6 +55,7 @@ public final class Southbound {
             switchScheduler,
             reservations::getInventory,
             owners::getFirstMeterId,
+            MeterBurst.DEFAULT,
             new FencingReads(log, owners, logScheduler, toLogThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,

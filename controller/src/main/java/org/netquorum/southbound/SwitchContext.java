@@ -4,6 +4,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchObserver;
 
@@ -12,6 +13,7 @@ record SwitchContext(
     Scheduler scheduler,
     Supplier<Inventory> inventory,
     IntSupplier firstMeterId,
+    MeterBurst meterBurst,
     FencingReads fencingReads,
     IngressGate ingressGate,
     HopExchange hopExchange,

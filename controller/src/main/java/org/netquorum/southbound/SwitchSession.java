@@ -24,6 +24,8 @@ final class SwitchSession implements SwitchConnection.Handler {
 
   private enum State {
     AWAITING_HELLO,
+    /** The description selects the dialect of all rules on this connection. */
+    AWAITING_DESCRIPTION,
     AWAITING_FEATURES,
     IDENTIFIED,
     CLOSED
@@ -108,7 +110,7 @@ final class SwitchSession implements SwitchConnection.Handler {
     }
   }
 
-  /** Closes without a log line, since the switch dials again every second. */
+  /** Closes without a log line, since the switch reconnects repeatedly. */
   void closeUnlessFenced() {
     if (state != State.CLOSED && (master == null || !master.wasFenced())) {
       state = State.CLOSED;
@@ -146,12 +148,18 @@ final class SwitchSession implements SwitchConnection.Handler {
   private void continueHandshake(SwitchMessage message) {
     if (state == State.AWAITING_HELLO && message instanceof SwitchMessage.Hello hello) {
       if (hello.compatible()) {
-        state = State.AWAITING_FEATURES;
-        sendNow(Request.FEATURES);
+        state = State.AWAITING_DESCRIPTION;
+        sendNow(Request.DESCRIPTION);
       } else {
         sendNow(Request.HELLO_FAILED);
         close("the switch does not support OpenFlow 1.3");
       }
+    } else if (state == State.AWAITING_DESCRIPTION
+        && (message instanceof SwitchMessage.Description
+            || (message instanceof SwitchMessage.ErrorReply error
+                && error.isUnsupportedRequest()))) {
+      state = State.AWAITING_FEATURES;
+      sendNow(Request.FEATURES);
     } else if (state == State.AWAITING_FEATURES
         && message instanceof SwitchMessage.Features features) {
       if (features.auxiliaryId() != 0) {

@@ -23,6 +23,14 @@ abstract class TableEntry {
 
   Stage stage = Stage.IDLE;
 
+  /** The end of the grace period, while the stage is {@code DEFERRED}. */
+  long dueNanos;
+
+  /** Returns whether the next command deletes something that packets in flight may still use. */
+  boolean needsGracePeriod() {
+    return false;
+  }
+
   /** Returns whether the switch is known to hold a rule of this entry. */
   boolean hasInstalledRule() {
     return false;
@@ -41,4 +49,9 @@ abstract class TableEntry {
 
   /** The switch has executed {@code command}. */
   abstract void onSucceeded(Command command);
+
+  /** The switch has refused the command. Returns whether another command must follow at once. */
+  boolean onRefused() {
+    return false;
+  }
 }

@@ -43,6 +43,9 @@ final class DataPlaneInvariants {
 
   void checkCommand(FakeSwitch fake, Role role, Command command) {
     require(role == Role.MASTER, "OnlyMasterWrites", command);
+    if (command instanceof AddRule(FlowRule rule) && !rule.match().isMpls() && !rule.isDropRule()) {
+      checkNarrowerMatches(fake, rule);
+    }
     switch (command) {
       case AddRule(FlowRule rule) when rule.meterId() != 0 -> checkIngress(fake, rule);
       case ModifyMeter modify ->
@@ -76,6 +79,26 @@ final class DataPlaneInvariants {
                 command);
           }
         }
+      }
+    }
+  }
+
+  /**
+   * No rule may forward the packets of a narrower match whose reservation is older. A newer one may
+   * be unknown to the writer.
+   */
+  private void checkNarrowerMatches(FakeSwitch fake, FlowRule rule) {
+    for (ReservationRecord record : fixture.records.values()) {
+      TrafficMatch match = record.demand().match();
+      if (match != null
+          && match.vlan() != 0
+          && record.demand().source() == fake.index
+          && record.phase() != ReservationRecord.Phase.RELEASED
+          && record.createdIndex() < rule.createdIndex()) {
+        require(
+            !rule.equals(fake.findRule(match.inPort(), match.vlan(), match.destinationAddress())),
+            "NarrowBeforeWide",
+            rule);
       }
     }
   }
@@ -173,10 +196,18 @@ final class DataPlaneInvariants {
         require(rateKbps == record.bandwidthMbps() * 1000, "Convergence", record);
         ruleCount += path.links().length + 1;
         meterCount++;
+      } else {
+        require(
+            fixture.getSwitch(record.demand().source()).rules.values().stream()
+                .anyMatch(
+                    rule -> rule.isDropRule() && rule.createdIndex() == record.createdIndex()),
+            "DownDrops",
+            record);
+        ruleCount++;
       }
     }
     for (FakeSwitch fake : fixture.switches) {
-      ruleCount -= fake.rules.size();
+      ruleCount -= fake.listRules().size();
       meterCount -= fake.meterRates.size() - fake.foreignMeterIds.size();
     }
     require(ruleCount == 0, "NoOrphans", -ruleCount + " rules");

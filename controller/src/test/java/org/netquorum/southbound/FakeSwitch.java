@@ -4,21 +4,25 @@ import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
@@ -37,7 +41,12 @@ final class FakeSwitch {
 
   final int index;
   final Map<FlowMatch, FlowRule> rules = new LinkedHashMap<>();
+
+  /** The IPv4 rules at the priorities of release 0.1.0. */
+  final Map<FlowMatch, FlowRule> legacyRules = new LinkedHashMap<>();
+
   final Map<Integer, Long> meterRates = new TreeMap<>();
+  final Map<Integer, Long> meterBursts = new TreeMap<>();
   final List<Integer> foreignMeterIds = new ArrayList<>();
   final Map<Integer, Boolean> upByPort = new TreeMap<>();
   final List<Command> executed = new ArrayList<>();
@@ -51,6 +60,7 @@ final class FakeSwitch {
   long statisticsDelayNanos;
   long nanosPerCommand;
   Predicate<Command> refusal = _ -> false;
+  Runnable commandListener = () -> {};
   private final DataPlaneFixture fixture;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   private boolean busy;
@@ -75,9 +85,47 @@ final class FakeSwitch {
   void restart() {
     List.copyOf(connections).forEach(Connection::close);
     rules.clear();
+    legacyRules.clear();
     meterRates.clear();
+    meterBursts.clear();
     generation = -1;
     restartCount++;
+  }
+
+  /** Rewrites the tables as release 0.1.0 would have left them, and closes all connections. */
+  void revertToLegacyFormat() {
+    List.copyOf(connections).forEach(Connection::close);
+    meterBursts.clear();
+    rules.values().removeIf(FlowRule::isDropRule);
+    rules.replaceAll((_, rule) -> rule.withFormat(FlowRule.Format.LEGACY_ACTIONS));
+    for (FlowMatch match : List.copyOf(rules.keySet())) {
+      if (!match.isMpls()) {
+        legacyRules.put(match, rules.remove(match).withFormat(FlowRule.Format.LEGACY_PRIORITY));
+      }
+    }
+  }
+
+  /** Returns the rule that takes an IPv4 packet, or null. */
+  FlowRule findRule(int inPort, int vlan, int destinationAddress) {
+    return listRules().stream()
+        .filter(rule -> {
+          FlowMatch match = rule.match();
+          return !match.isMpls()
+              && (match.inPort() == 0 || match.inPort() == inPort)
+              && (match.vlan() == 0 || match.vlan() == vlan)
+              && Integer.numberOfLeadingZeros(match.destinationAddress() ^ destinationAddress)
+                  >= match.destinationPrefixLength();
+        })
+        .max(
+            Comparator.comparingInt(rule ->
+                rule.format() == FlowRule.Format.LEGACY_PRIORITY
+                    ? rule.match().getLegacyPriority()
+                    : rule.match().getPriority()))
+        .orElse(null);
+  }
+
+  List<FlowRule> listRules() {
+    return Stream.concat(rules.values().stream(), legacyRules.values().stream()).toList();
   }
 
   void removeRule(FlowMatch match) {
@@ -122,23 +170,29 @@ final class FakeSwitch {
         rules.put(rule.match(), rule);
       }
       case DeleteRule(FlowMatch match) -> removeRule(match);
-      case AddMeter(int meterId, long rateKbps) -> {
+      case DeleteLegacyRule(FlowMatch match) -> legacyRules.remove(match);
+      case AddMeter(int meterId, long rateKbps, long burstKilobits) -> {
         if (meterRates.putIfAbsent(meterId, rateKbps) != null) {
           return new ErrorReply(12, 1);
         }
+        meterBursts.put(meterId, burstKilobits);
       }
-      case ModifyMeter(int meterId, long rateKbps) -> {
+      case ModifyMeter(int meterId, long rateKbps, long burstKilobits) -> {
         if (meterRates.replace(meterId, rateKbps) == null) {
           return new ErrorReply(12, 3);
         }
+        meterBursts.put(meterId, burstKilobits);
       }
       case DeleteMeter(int meterId) -> {
         meterRates.remove(meterId);
+        meterBursts.remove(meterId);
+        legacyRules.values().removeIf(rule -> rule.meterId() == meterId);
         rules.values().removeIf(rule -> rule.meterId() == meterId);
       }
       case DeleteUnrecognizedRule _ -> {}
     }
     executed.add(command);
+    commandListener.run();
     return null;
   }
 
@@ -254,6 +308,7 @@ final class FakeSwitch {
         case HELLO_FAILED -> close();
         case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
             mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
+        case DESCRIPTION -> reply(xid, new SwitchMessage.Description(Dialect.STANDARD));
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {
@@ -286,7 +341,7 @@ final class FakeSwitch {
         }
         case RULES -> {
           listingCount++;
-          for (FlowRule rule : rules.values()) {
+          for (FlowRule rule : listRules()) {
             reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), new int[0], false));
           }
           int[] meterIds = foreignMeterIds.stream().mapToInt(Integer::intValue).toArray();
@@ -294,7 +349,9 @@ final class FakeSwitch {
         }
         case METERS -> {
           List<SwitchMessage.Meter> meters = new ArrayList<>();
-          meterRates.forEach((meterId, rate) -> meters.add(new SwitchMessage.Meter(meterId, rate)));
+          meterRates.forEach((meterId, rate) ->
+              meters.add(
+                  new SwitchMessage.Meter(meterId, rate, meterBursts.getOrDefault(meterId, 0L))));
           reply(xid, new SwitchMessage.Meters(meters, true));
         }
       }

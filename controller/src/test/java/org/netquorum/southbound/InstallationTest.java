@@ -52,7 +52,7 @@ class InstallationTest {
     awaitConvergence();
     assertEquals(commandCount + 1, fixture.countExecutedCommands());
     assertEquals(
-        new ControllerMessage.ModifyMeter(fixture.firstMeterId, 250_000),
+        new ControllerMessage.ModifyMeter(fixture.firstMeterId, 250_000, 1250),
         source.executed.getLast());
   }
 
@@ -124,7 +124,7 @@ class InstallationTest {
     int created = fixture.reserve(MATCH, 50, 0, 3);
     fixture.events.runFor(500);
     assertEquals(Set.of(created), fixture.records.keySet());
-    assertEquals(0, source.rules.size());
+    assertEquals(List.of(true), source.listRules().stream().map(FlowRule::isDropRule).toList());
     fixture.getSwitch(3).setSilent(false);
     awaitConvergence();
   }
@@ -232,7 +232,7 @@ class InstallationTest {
     ingress.meterRates.putAll(Map.of(1, 7000L, 2, 1500L, 3, 7000L, 100, 7000L, 101, 7000L));
     ingress.foreignMeterIds.add(3);
     upgraded.assignOwner(0, 2);
-    upgraded.events.runFor(1000);
+    upgraded.events.runFor(2000);
     assertEquals(Map.of(2, 1500L, 3, 7000L), ingress.meterRates);
     upgraded.reserve(MATCH, 100, 0, 1);
     upgraded.events.runFor(100);
@@ -308,5 +308,21 @@ class InstallationTest {
     fixture.reserve(MATCH, 100, 0, 1);
     fixture.events.runFor(100);
     assertEquals(100_000L, source.meterRates.get(103));
+  }
+
+  @Test
+  void oldPathAndMeterOutliveTheIngressChangeAlsoUnderANewOwner() {
+    int slot = fixture.reserve(MATCH, 100, 0, 1, 2);
+    awaitConvergence();
+    fixture.reroute(slot, 200, 0, 3, 2);
+    fixture.events.runFor(50);
+    assertTrue(isSettled(slot), "the grace period must not delay the retirement");
+    fixture.assignOwner(1, 3);
+    fixture.events.runFor(900);
+    assertEquals(1, fixture.getSwitch(1).rules.size());
+    assertEquals(2, fixture.getSwitch(2).rules.size());
+    assertEquals(2, source.meterRates.size());
+    fixture.events.runFor(500);
+    fixture.invariants.checkConverged();
   }
 }

@@ -129,7 +129,7 @@ class PredictionTest {
     fixture.appendReservation(ROUTE);
     fixture.events.runFor(50);
     fixture.startTerm();
-    fixture.events.runFor(400);
+    fixture.events.runFor(1400);
     assertEquals(Map.of(), transit.rules);
     assertIngressWaitsForTransitSwitch(() -> fixture.reserve(null, 100, ROUTE));
   }
@@ -141,7 +141,7 @@ class PredictionTest {
     fixture.events.runFor(50);
     assertEquals(1, transit.rules.size());
     fixture.commitAppended(1);
-    fixture.events.runFor(100);
+    fixture.events.runFor(1200);
     assertEquals(Map.of(), transit.rules);
     assertIngressWaitsForTransitSwitch(fixture::commitAppended);
   }

@@ -154,11 +154,11 @@ class RandomFaultSimulationTest {
     if (unreleased.size() <= random.nextInt(12)) {
       int source = random.nextInt(SWITCH_COUNT);
       int destination = (source + 1 + random.nextInt(SWITCH_COUNT - 1)) % SWITCH_COUNT;
-      // One match per switch, so that new and released records often share it.
-      TrafficMatch match = new TrafficMatch(9, 0, 0, 0, 0, 0, 10);
+      // Two overlapping matches per switch, so that new and released records often share one.
+      TrafficMatch match = new TrafficMatch(9, random.nextInt(2), 0, 0, 0, 0, 10);
       boolean taken =
           unreleased.stream()
-              .anyMatch(r -> r.demand().source() == source && r.demand().match() != null);
+              .anyMatch(r -> r.demand().source() == source && match.equals(r.demand().match()));
       fixture.reserve(
           taken ? null : match, bandwidthMbps, createRoute(source, destination, random));
       return;

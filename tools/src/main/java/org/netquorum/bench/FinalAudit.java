@@ -34,8 +34,11 @@ final class FinalAudit {
   /** How long the number of pending reservations must be constant if it does not reach 0. */
   private static final long STABLE_MICROS = 10_000_000;
 
-  /** How long the cluster must be idle, so that it has noticed the last failure or repair. */
-  private static final long IDLE_MICROS = 1_500_000;
+  /**
+   * How long the cluster must be idle, so that it has noticed the last failure or repair, and has
+   * deleted the rules of retired paths after their grace period of 1 s.
+   */
+  private static final long IDLE_MICROS = 2_500_000;
 
   private static final int TRACE_BATCH_SIZE = 10_000;
 

@@ -135,8 +135,8 @@ final class FinalStateCheck {
     int[] ruleCounts = new int[network.getSwitchCount()];
     int[] meterCounts = new int[network.getSwitchCount()];
     for (ReservationValue value : reservations.values()) {
+      ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
       if (value.getHopsCount() > 0) {
-        ruleCounts[value.getSource()]++;
         meterCounts[value.getSource()]++;
         Arrays.stream(network.getDirections(value))
             .forEach(direction -> ruleCounts[network.getTarget(direction)]++);

@@ -7,6 +7,7 @@ public sealed interface ControllerMessage {
     HELLO,
     HELLO_FAILED,
     FEATURES,
+    DESCRIPTION,
     ECHO,
     BARRIER,
     PORTS,
@@ -34,15 +35,18 @@ public sealed interface ControllerMessage {
   /** Deletes exactly the rule with this match. */
   record DeleteRule(FlowMatch match) implements Command {}
 
+  /** Deletes the rule with this match at the priority of release 0.1.0. */
+  record DeleteLegacyRule(FlowMatch match) implements Command {}
+
   /** Deletes a rule with our cookie and a table, priority or match outside our rule layout. */
   record DeleteUnrecognizedRule(int tableId, int priority, byte[] encodedMatch)
       implements Command {}
 
   /** Adds a meter with one drop band. */
-  record AddMeter(int meterId, long rateKbps) implements Command {}
+  record AddMeter(int meterId, long rateKbps, long burstKilobits) implements Command {}
 
-  /** Changes the rate of an existing meter. */
-  record ModifyMeter(int meterId, long rateKbps) implements Command {}
+  /** Changes an existing meter. Open vSwitch also refills its bucket. */
+  record ModifyMeter(int meterId, long rateKbps, long burstKilobits) implements Command {}
 
   /** Deletes the meter; the switch also deletes every rule that uses it. */
   record DeleteMeter(int meterId) implements Command {}

@@ -13,7 +13,11 @@ public record FlowMatch(
     int destinationAddress,
     int destinationPrefixLength) {
   private static final int MPLS_PRIORITY = 40_000;
-  private static final int IPV4_BASE_PRIORITY = 30_000;
+
+  /** Above 32768, the priority of a rule whose writer states none. */
+  static final int IPV4_BASE_PRIORITY = 35_000;
+
+  private static final int LEGACY_IPV4_BASE_PRIORITY = 30_000;
 
   public static FlowMatch ofLabel(int inPort, int label) {
     return new FlowMatch(inPort, label, 0, 0, 0, 0, 0);
@@ -33,5 +37,29 @@ public record FlowMatch(
     }
     int prefixRank = destinationPrefixLength * 33 + sourcePrefixLength;
     return IPV4_BASE_PRIORITY + (prefixRank * 2 + (vlan != 0 ? 1 : 0)) * 2 + (inPort != 0 ? 1 : 0);
+  }
+
+  /** Returns the priority that release 0.1.0 gave to this match. */
+  public int getLegacyPriority() {
+    return isMpls()
+        ? MPLS_PRIORITY
+        : getPriority() - IPV4_BASE_PRIORITY + LEGACY_IPV4_BASE_PRIORITY;
+  }
+
+  /** Returns whether some packet satisfies both matches. */
+  public boolean overlaps(FlowMatch other) {
+    return label == other.label
+        && (inPort == 0 || other.inPort == 0 || inPort == other.inPort)
+        && (vlan == 0 || other.vlan == 0 || vlan == other.vlan)
+        && ((sourceAddress ^ other.sourceAddress)
+                & getPrefixMask(Math.min(sourcePrefixLength, other.sourcePrefixLength)))
+            == 0
+        && ((destinationAddress ^ other.destinationAddress)
+                & getPrefixMask(Math.min(destinationPrefixLength, other.destinationPrefixLength)))
+            == 0;
+  }
+
+  static int getPrefixMask(int prefixLength) {
+    return (int) (-1L << (32 - prefixLength));
   }
 }

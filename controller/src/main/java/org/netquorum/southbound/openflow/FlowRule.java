@@ -9,6 +9,39 @@ package org.netquorum.southbound.openflow;
  * @param outPort a port number, also if it equals the match's port; 0 in a rule read from a switch
  *     whose instructions this controller would not write
  */
-public record FlowRule(FlowMatch match, long createdIndex, int meterId, int outLabel, int outPort) {
+public record FlowRule(
+    FlowMatch match, long createdIndex, int meterId, int outLabel, int outPort, Format format) {
   public static final int LOCAL_PORT = 0xfffffffe;
+
+  /** The {@code outPort} of a drop rule. */
+  private static final int NO_PORT = WireFormat.ANY;
+
+  /** How a switch stores the rule. Rules are written only as {@code CURRENT}. */
+  public enum Format {
+    CURRENT,
+    /** The actions are those of release 0.1.0 or of another dialect. An addition overwrites it. */
+    LEGACY_ACTIONS,
+    /**
+     * The priority is that of release 0.1.0. An addition shadows it, and leaves it in the table.
+     */
+    LEGACY_PRIORITY
+  }
+
+  public FlowRule(FlowMatch match, long createdIndex, int meterId, int outLabel, int outPort) {
+    this(match, createdIndex, meterId, outLabel, outPort, Format.CURRENT);
+  }
+
+  public static FlowRule createDropRule(FlowMatch match, long createdIndex) {
+    return new FlowRule(match, createdIndex, 0, 0, NO_PORT);
+  }
+
+  public boolean isDropRule() {
+    return outPort == NO_PORT;
+  }
+
+  public FlowRule withFormat(Format newFormat) {
+    return newFormat == format
+        ? this
+        : new FlowRule(match, createdIndex, meterId, outLabel, outPort, newFormat);
+  }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.openflow;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.netquorum.southbound.openflow.RuleCodec.readElement;
 import static org.netquorum.southbound.openflow.WireFormat.BARRIER_REPLY;
 import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
@@ -14,7 +15,9 @@ import static org.netquorum.southbound.openflow.WireFormat.HEADER_BYTES;
 import static org.netquorum.southbound.openflow.WireFormat.HELLO;
 import static org.netquorum.southbound.openflow.WireFormat.HELLO_VERSION_BITMAP;
 import static org.netquorum.southbound.openflow.WireFormat.METER_BAND_DROP;
+import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_BURST;
 import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_KBPS;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
@@ -54,6 +57,7 @@ final class MessageDecoder {
   private static final int PORT_BYTES = 64;
   private static final int PORT_STATISTICS_BYTES = 112;
   private static final int FLOW_STATISTICS_BYTES = 48;
+  private static final int DESCRIPTION_TEXT_BYTES = 256;
 
   private MessageDecoder() {}
 
@@ -62,7 +66,7 @@ final class MessageDecoder {
    *
    * @throws CorruptedFrameException if the message is malformed
    */
-  static SwitchMessage decode(ByteBuf frame) {
+  static SwitchMessage decode(ByteBuf frame, Dialect dialect) {
     int version = frame.getUnsignedByte(0);
     int type = frame.getUnsignedByte(1);
     if (version != VERSION && type != HELLO) {
@@ -92,7 +96,7 @@ final class MessageDecoder {
                 ? new SwitchMessage.RoleStatus(readRole(body))
                 : Signal.OTHER;
         case FLOW_REMOVED -> readRemovedRule(body);
-        case MULTIPART_REPLY -> readMultipart(body);
+        case MULTIPART_REPLY -> readMultipart(body, dialect);
         default -> Signal.OTHER;
       };
     } catch (IndexOutOfBoundsException exception) {
@@ -132,16 +136,24 @@ final class MessageDecoder {
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {
     boolean ours = (body.readLong() & COOKIE_MARKER_MASK) == COOKIE_MARKER;
+    int priority = body.getUnsignedShort(body.readerIndex());
     FlowMatch match = ours ? RuleCodec.readMatch(readElement(body.skipBytes(32), 2, 4)) : null;
-    return match == null ? Signal.OTHER : new SwitchMessage.RuleRemoved(match);
+    return match == null || priority != match.getPriority()
+        ? Signal.OTHER
+        : new SwitchMessage.RuleRemoved(match);
   }
 
-  private static SwitchMessage readMultipart(ByteBuf body) {
+  private static SwitchMessage readMultipart(ByteBuf body, Dialect dialect) {
     int multipartType = body.readUnsignedShort();
     boolean last = (body.readUnsignedShort() & 1) == 0;
     body.skipBytes(4);
     return switch (multipartType) {
-      case MULTIPART_FLOW -> readRules(body, last);
+      case MULTIPART_DESC -> {
+        String manufacturer = body.readSlice(DESCRIPTION_TEXT_BYTES).toString(US_ASCII);
+        String hardware = body.readSlice(DESCRIPTION_TEXT_BYTES).toString(US_ASCII);
+        yield new SwitchMessage.Description(Dialect.fromDescription(manufacturer, hardware));
+      }
+      case MULTIPART_FLOW -> readRules(body, dialect, last);
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
       case MULTIPART_PORT_STATS -> readPortStatistics(body, last);
       case MULTIPART_PORT_DESC -> {
@@ -173,16 +185,20 @@ final class MessageDecoder {
     List<Meter> meters = new ArrayList<>();
     while (body.isReadable()) {
       ByteBuf meter = readElement(body, 0, 8);
+      int flags = meter.getUnsignedShort(2);
       boolean recognized =
           meter.capacity() == 24
-              && meter.getUnsignedShort(2) == METER_FLAG_KBPS
+              && (flags & ~METER_FLAG_BURST) == METER_FLAG_KBPS
               && meter.getUnsignedShort(8) == METER_BAND_DROP;
-      meters.add(new Meter(meter.getInt(4), recognized ? meter.getUnsignedInt(12) : 0));
+      long burstKilobits =
+          recognized && (flags & METER_FLAG_BURST) != 0 ? meter.getUnsignedInt(16) : 0;
+      meters.add(
+          new Meter(meter.getInt(4), recognized ? meter.getUnsignedInt(12) : 0, burstKilobits));
     }
     return new SwitchMessage.Meters(meters, last);
   }
 
-  private static SwitchMessage readRules(ByteBuf body, boolean last) {
+  private static SwitchMessage readRules(ByteBuf body, Dialect dialect, boolean last) {
     List<FlowRule> rules = new ArrayList<>();
     List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
     IntArrayList foreignMeterIds = new IntArrayList();
@@ -201,8 +217,15 @@ final class MessageDecoder {
         continue;
       }
       FlowMatch match = RuleCodec.readMatch(encodedMatch);
-      if (match != null && tableId == 0 && priority == match.getPriority()) {
-        rules.add(RuleCodec.readRule(match, cookie & ~COOKIE_MARKER_MASK, instructions));
+      if (match != null
+          && tableId == 0
+          && (priority == match.getPriority() || priority == match.getLegacyPriority())) {
+        FlowRule rule =
+            RuleCodec.readRule(match, cookie & ~COOKIE_MARKER_MASK, dialect, instructions);
+        rules.add(
+            priority == match.getPriority()
+                ? rule
+                : rule.withFormat(FlowRule.Format.LEGACY_PRIORITY));
       } else {
         int paddedLength = flow.readerIndex() - FLOW_STATISTICS_BYTES;
         unrecognizedRules.add(

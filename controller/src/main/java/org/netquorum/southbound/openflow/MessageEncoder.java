@@ -13,8 +13,10 @@ import static org.netquorum.southbound.openflow.WireFormat.HELLO;
 import static org.netquorum.southbound.openflow.WireFormat.HELLO_VERSION_BITMAP;
 import static org.netquorum.southbound.openflow.WireFormat.MATCH_TYPE_OXM;
 import static org.netquorum.southbound.openflow.WireFormat.METER_BAND_DROP;
+import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_BURST;
 import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_KBPS;
 import static org.netquorum.southbound.openflow.WireFormat.METER_MOD;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
@@ -27,6 +29,7 @@ import static org.netquorum.southbound.openflow.WireFormat.VERSION;
 import io.netty.buffer.ByteBuf;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
@@ -49,15 +52,20 @@ final class MessageEncoder {
 
   private MessageEncoder() {}
 
-  static void encode(int xid, ControllerMessage message, ByteBuf output) {
+  static void encode(int xid, ControllerMessage message, Dialect dialect, ByteBuf output) {
     int start = output.writerIndex();
     output.writeInt(0).writeInt(xid);
     int type =
         switch (message) {
           case Request request -> writeRequest(request, output);
-          case AddRule add -> writeAddRule(add.rule(), output);
+          case AddRule add -> writeAddRule(add.rule(), dialect, output);
           case DeleteRule delete -> {
             writeDeleteHeader(0, delete.match().getPriority(), output);
+            RuleCodec.writeMatch(delete.match(), output);
+            yield FLOW_MOD;
+          }
+          case DeleteLegacyRule delete -> {
+            writeDeleteHeader(0, delete.match().getLegacyPriority(), output);
             RuleCodec.writeMatch(delete.match(), output);
             yield FLOW_MOD;
           }
@@ -66,9 +74,15 @@ final class MessageEncoder {
             output.writeBytes(delete.encodedMatch());
             yield FLOW_MOD;
           }
-          case AddMeter add -> writeMeter(METER_ADD, add.meterId(), add.rateKbps(), output);
+          case AddMeter add ->
+              writeMeter(METER_ADD, add.meterId(), add.rateKbps(), add.burstKilobits(), output);
           case ModifyMeter modify ->
-              writeMeter(METER_MODIFY, modify.meterId(), modify.rateKbps(), output);
+              writeMeter(
+                  METER_MODIFY,
+                  modify.meterId(),
+                  modify.rateKbps(),
+                  modify.burstKilobits(),
+                  output);
           case DeleteMeter delete -> {
             output.writeShort(METER_DELETE).writeShort(0).writeInt(delete.meterId());
             yield METER_MOD;
@@ -107,6 +121,10 @@ final class MessageEncoder {
         output.writeInt(ALL_REMOVAL_REASONS).writeInt(0);
         yield SET_ASYNC;
       }
+      case DESCRIPTION -> {
+        writeMultipartHeader(MULTIPART_DESC, output);
+        yield MULTIPART_REQUEST;
+      }
       case PORTS -> {
         writeMultipartHeader(MULTIPART_PORT_DESC, output);
         yield MULTIPART_REQUEST;
@@ -132,11 +150,11 @@ final class MessageEncoder {
     return output.writeShort(multipartType).writeZero(6);
   }
 
-  private static int writeAddRule(FlowRule rule, ByteBuf output) {
+  private static int writeAddRule(FlowRule rule, Dialect dialect, ByteBuf output) {
     output.writeLong(COOKIE_MARKER | rule.createdIndex()).writeLong(0);
     writeFlowModFields(0, FLOW_ADD, rule.match().getPriority(), output);
     RuleCodec.writeMatch(rule.match(), output);
-    RuleCodec.writeInstructions(rule, output);
+    RuleCodec.writeInstructions(rule, dialect, output);
     return FLOW_MOD;
   }
 
@@ -151,9 +169,11 @@ final class MessageEncoder {
     output.writeShort(command == FLOW_ADD ? FLAG_SEND_FLOW_REMOVED : 0).writeShort(0);
   }
 
-  private static int writeMeter(int command, int meterId, long rateKbps, ByteBuf output) {
-    output.writeShort(command).writeShort(METER_FLAG_KBPS).writeInt(meterId);
-    output.writeShort(METER_BAND_DROP).writeShort(16).writeInt((int) rateKbps).writeLong(0);
+  private static int writeMeter(
+      int command, int meterId, long rateKbps, long burstKilobits, ByteBuf output) {
+    output.writeShort(command).writeShort(METER_FLAG_KBPS | METER_FLAG_BURST).writeInt(meterId);
+    output.writeShort(METER_BAND_DROP).writeShort(16).writeInt((int) rateKbps);
+    output.writeInt((int) burstKilobits).writeInt(0);
     return METER_MOD;
   }
 }

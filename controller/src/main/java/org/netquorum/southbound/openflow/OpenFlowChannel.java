@@ -21,6 +21,7 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
   private final Function<SwitchConnection, Handler> acceptor;
   private @Nullable Handler handler;
   private @Nullable ByteBuf pendingOutput;
+  private Dialect dialect = Dialect.STANDARD;
   private boolean closed;
 
   OpenFlowChannel(Channel channel, Function<SwitchConnection, Handler> acceptor) {
@@ -41,7 +42,11 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
       }
       try {
         ByteBuf frame = RuleCodec.readElement(input, 2, WireFormat.HEADER_BYTES);
-        handler.onMessage(frame.getInt(4), MessageDecoder.decode(frame));
+        SwitchMessage message = MessageDecoder.decode(frame, dialect);
+        if (message instanceof SwitchMessage.Description description) {
+          dialect = description.dialect();
+        }
+        handler.onMessage(frame.getInt(4), message);
       } catch (RuntimeException exception) {
         exceptionCaught(context, exception);
       }
@@ -84,7 +89,7 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
     if (pendingOutput == null) {
       pendingOutput = channel.alloc().ioBuffer();
     }
-    MessageEncoder.encode(xid, message, pendingOutput);
+    MessageEncoder.encode(xid, message, dialect, pendingOutput);
   }
 
   @Override

@@ -22,11 +22,38 @@ import static org.netquorum.southbound.openflow.WireFormat.VLAN_PRESENT;
 import static org.netquorum.southbound.openflow.WireFormat.getPadding;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the match and the instructions of a rule. */
 final class RuleCodec {
+  /** {@code push:vlan_tci,set_field:0->vlan_tci}: saves the outer tag, and removes all tags. */
+  private static final String REMOVE_TAGS =
+      "ffff001800002320001b0000000008020010000000000000" + "00190010000008020000000000000000";
+
+  /** {@code pop:vlan_tci}. */
+  private static final String RESTORE_TAGS = "ffff001800002320001c0000000008020010000000000000";
+
+  /**
+   * {@code clone(decap())}. Open vSwitch merges header changes until an action needs the packet, so
+   * a removal and a restoration would cancel out. This action needs the packet and has no effect.
+   */
+  private static final String FLUSH_CHANGES =
+      "ffff002000002320002a000000000000" + "ffff001000002320002f00000000fffe";
+
+  /** {@code push_mpls:0x8847} on the packet without its tags. The first push flushes by itself. */
+  private static final byte[] PUSH_UNTAGGED =
+      HexFormat.of().parseHex(REMOVE_TAGS + "0013000888470000" + RESTORE_TAGS);
+
+  /** Makes the datapath restore the tags only after the {@code pop_mpls} that follows. */
+  private static final byte[] DETACH_TAGS =
+      HexFormat.of().parseHex(REMOVE_TAGS + FLUSH_CHANGES + RESTORE_TAGS);
+
+  /** {@code set_queue:1}, the queue of reserved traffic on a link. */
+  private static final byte[] SET_RESERVED_QUEUE = HexFormat.of().parseHex("0015000800000001");
+
   private RuleCodec() {}
 
   static void writeMatch(FlowMatch match, ByteBuf output) {
@@ -63,24 +90,36 @@ final class RuleCodec {
     if (prefixLength == 32) {
       output.writeInt(exactHeader).writeInt(address);
     } else if (prefixLength > 0) {
-      output.writeInt(maskedHeader).writeInt(address).writeInt(-1 << (32 - prefixLength));
+      output
+          .writeInt(maskedHeader)
+          .writeInt(address)
+          .writeInt(FlowMatch.getPrefixMask(prefixLength));
     }
   }
 
-  static void writeInstructions(FlowRule rule, ByteBuf output) {
+  static void writeInstructions(FlowRule rule, Dialect dialect, ByteBuf output) {
+    if (rule.isDropRule()) {
+      return;
+    }
     if (rule.meterId() != 0) {
       output.writeShort(INSTRUCTION_METER).writeShort(8).writeInt(rule.meterId());
     }
     int start = output.writerIndex();
     output.writeShort(INSTRUCTION_APPLY_ACTIONS).writeShort(0).writeInt(0);
     if (rule.outLabel() == 0) {
+      if (dialect == Dialect.OPEN_VSWITCH) {
+        output.writeBytes(DETACH_TAGS);
+      }
       output.writeShort(ACTION_POP_MPLS).writeShort(8).writeShort(ETH_TYPE_IPV4).writeShort(0);
     } else {
-      if (!rule.match().isMpls()) {
+      if (!rule.match().isMpls() && dialect == Dialect.OPEN_VSWITCH) {
+        output.writeBytes(PUSH_UNTAGGED);
+      } else if (!rule.match().isMpls()) {
         output.writeShort(ACTION_PUSH_MPLS).writeShort(8).writeShort(ETH_TYPE_MPLS).writeShort(0);
       }
       output.writeShort(ACTION_SET_FIELD).writeShort(16);
       output.writeInt(OXM_MPLS_LABEL).writeInt(rule.outLabel()).writeInt(0);
+      output.writeBytes(SET_RESERVED_QUEUE);
     }
     // A switch drops a packet that is sent to its ingress port by number.
     int port = rule.outPort() == rule.match().inPort() ? PORT_IN_PORT : rule.outPort();
@@ -150,7 +189,11 @@ final class RuleCodec {
   }
 
   /** Parses a rule; its output port is 0 unless its actions are those of the rule layout. */
-  static FlowRule readRule(FlowMatch match, long createdIndex, ByteBuf instructions) {
+  static FlowRule readRule(
+      FlowMatch match, long createdIndex, Dialect dialect, ByteBuf instructions) {
+    if (!instructions.isReadable()) {
+      return FlowRule.createDropRule(match, createdIndex);
+    }
     int meterId = findMeterId(instructions);
     FlowRule unrecognized = new FlowRule(match, createdIndex, meterId, 0, 0);
     ByteBuf actions = findInstruction(instructions, INSTRUCTION_APPLY_ACTIONS);
@@ -159,7 +202,10 @@ final class RuleCodec {
       return unrecognized;
     }
     actions.skipBytes(8);
-    if (!match.isMpls() && readAction(actions, ACTION_PUSH_MPLS) >>> 16 != ETH_TYPE_MPLS) {
+    boolean removesTags = skipActions(actions, match.isMpls() ? DETACH_TAGS : PUSH_UNTAGGED);
+    if (!match.isMpls()
+        && !removesTags
+        && readAction(actions, ACTION_PUSH_MPLS) >>> 16 != ETH_TYPE_MPLS) {
       return unrecognized;
     }
     int outLabel = 0;
@@ -171,12 +217,29 @@ final class RuleCodec {
     } else if (readAction(actions, ACTION_POP_MPLS) >>> 16 != ETH_TYPE_IPV4) {
       return unrecognized;
     }
+    boolean setsQueue = skipActions(actions, SET_RESERVED_QUEUE);
     int port = readAction(actions, ACTION_OUTPUT);
     if (port == match.inPort() || actions.isReadable()) {
       return unrecognized;
     }
     int outPort = port == PORT_IN_PORT ? match.inPort() : port;
-    return new FlowRule(match, createdIndex, meterId, outLabel, outPort);
+    boolean mustRemoveTags = dialect == Dialect.OPEN_VSWITCH && (!match.isMpls() || outLabel == 0);
+    FlowRule.Format format =
+        removesTags == mustRemoveTags && setsQueue == (outLabel != 0)
+            ? FlowRule.Format.CURRENT
+            : FlowRule.Format.LEGACY_ACTIONS;
+    return new FlowRule(match, createdIndex, meterId, outLabel, outPort, format);
+  }
+
+  /** Consumes {@code sequence} if {@code actions} starts with it, and returns whether it did. */
+  private static boolean skipActions(ByteBuf actions, byte[] sequence) {
+    boolean present =
+        actions.isReadable(sequence.length)
+            && actions
+                .slice(actions.readerIndex(), sequence.length)
+                .equals(Unpooled.wrappedBuffer(sequence));
+    actions.skipBytes(present ? sequence.length : 0);
+    return present;
   }
 
   /** Consumes one action, and returns its first 32 argument bits, or 0 for another type. */

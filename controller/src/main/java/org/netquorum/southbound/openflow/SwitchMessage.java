@@ -21,6 +21,9 @@ public sealed interface SwitchMessage {
   /** The identity of the switch; {@code auxiliaryId} is 0 on a main connection. */
   record Features(long dpid, int auxiliaryId) implements SwitchMessage {}
 
+  /** What the controller derives from the switch's description. */
+  record Description(Dialect dialect) implements SwitchMessage {}
+
   /** The answer to a role request. */
   record RoleReply(Role role, long generation) implements SwitchMessage {}
 
@@ -104,8 +107,13 @@ public sealed interface SwitchMessage {
   /** A rule with our cookie and a match of our layout was deleted, by any connection. */
   record RuleRemoved(FlowMatch match) implements SwitchMessage {}
 
-  /** A meter; {@code rateKbps} is 0 unless it has one drop band and only the kbit/s flag. */
-  record Meter(int meterId, long rateKbps) {}
+  /**
+   * A meter.
+   *
+   * @param rateKbps 0 unless it has one drop band, the kbit/s flag, and at most the burst flag
+   * @param burstKilobits 0 if the switch chooses the burst
+   */
+  record Meter(int meterId, long rateKbps, long burstKilobits) {}
 
   /** A part of the meter table. */
   record Meters(List<Meter> meters, boolean last) implements SwitchMessage {}

@@ -26,6 +26,7 @@ final class WireFormat {
 
   static final int HELLO_VERSION_BITMAP = 1;
 
+  static final int MULTIPART_DESC = 0;
   static final int MULTIPART_FLOW = 1;
   static final int MULTIPART_PORT_STATS = 4;
   static final int MULTIPART_METER_CONFIG = 10;
@@ -61,6 +62,7 @@ final class WireFormat {
   static final int ANY = 0xffffffff;
 
   static final int METER_FLAG_KBPS = 1;
+  static final int METER_FLAG_BURST = 4;
   static final int METER_BAND_DROP = 1;
 
   /** The upper 16 cookie bits of our rules: "NQ" in ASCII. */

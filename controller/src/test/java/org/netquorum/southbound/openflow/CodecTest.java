@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,7 +78,7 @@ class CodecTest {
 
   private static OFMessage encode(ControllerMessage message) throws Exception {
     ByteBuf buffer = Unpooled.buffer();
-    MessageEncoder.encode(5, message, buffer);
+    MessageEncoder.encode(5, message, Dialect.STANDARD, buffer);
     OFMessage parsed = OFFactories.getGenericReader().readFrom(buffer);
     assertFalse(buffer.isReadable());
     assertEquals(5, parsed.getXid());
@@ -87,11 +88,12 @@ class CodecTest {
   private static SwitchMessage decode(OFMessage message) {
     ByteBuf buffer = Unpooled.buffer();
     message.writeTo(buffer);
-    return MessageDecoder.decode(buffer.slice());
+    return MessageDecoder.decode(buffer.slice(), Dialect.STANDARD);
   }
 
   private static SwitchMessage decodeHex(String hex) {
-    return MessageDecoder.decode(Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)));
+    return MessageDecoder.decode(
+        Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)), Dialect.STANDARD);
   }
 
   private static OFFlowStatsEntry.Builder listRule(FlowRule rule) throws Exception {
@@ -137,6 +139,7 @@ class CodecTest {
         applyActions(
             FACTORY.actions().pushMpls(EthType.MPLS_UNICAST),
             FACTORY.actions().setField(FACTORY.oxms().mplsLabel(U32.of(16))),
+            FACTORY.actions().setQueue(1),
             FACTORY.actions().output(OFPort.of(2), 0));
     assertEquals(
         FACTORY
@@ -145,7 +148,7 @@ class CodecTest {
             .setCookie(COOKIE)
             .setFlags(Set.of(OFFlowModFlags.SEND_FLOW_REM))
             .setTableId(TableId.ZERO)
-            .setPriority(30_000 + (16 * 33 + 32) * 4 + 3)
+            .setPriority(35_000 + (16 * 33 + 32) * 4 + 3)
             .setMatch(match)
             .setInstructions(List.of(FACTORY.instructions().meter(7), actions))
             .build(),
@@ -178,34 +181,33 @@ class CodecTest {
 
   @Test
   void meterRatesAreUnsignedKilobits() throws Exception {
-    List<OFMeterBand> bands = List.of(FACTORY.meterBands().drop(4_000_000_000L, 0));
-    OFMeterMod add = (OFMeterMod) encode(new ControllerMessage.AddMeter(9, 4_000_000_000L));
+    List<OFMeterBand> bands = List.of(FACTORY.meterBands().drop(4_000_000_000L, 600));
+    OFMeterMod add = (OFMeterMod) encode(new ControllerMessage.AddMeter(9, 4_000_000_000L, 600));
     assertEquals(OFMeterModCommand.ADD, add.getCommand());
-    assertEquals(Set.of(OFMeterFlags.KBPS), add.getFlags());
+    assertEquals(Set.of(OFMeterFlags.KBPS, OFMeterFlags.BURST), add.getFlags());
     assertEquals(9, add.getMeterId());
     assertEquals(bands, add.getMeters());
     assertEquals(
         OFMeterModCommand.MODIFY,
-        ((OFMeterMod) encode(new ControllerMessage.ModifyMeter(9, 1))).getCommand());
+        ((OFMeterMod) encode(new ControllerMessage.ModifyMeter(9, 1, 600))).getCommand());
     assertEquals(
         OFMeterModCommand.DELETE,
         ((OFMeterMod) encode(new ControllerMessage.DeleteMeter(9))).getCommand());
     OFMeterConfig meter =
         FACTORY.buildMeterConfig().setMeterId(9).setEntries(bands).setFlags(add.getFlags()).build();
-    OFMeterConfig withBurst =
-        meter.createBuilder().setFlags(Set.of(OFMeterFlags.KBPS, OFMeterFlags.BURST)).build();
+    OFMeterConfig withoutBurst = meter.createBuilder().setFlags(Set.of(OFMeterFlags.KBPS)).build();
     OFMeterConfig inPackets = meter.createBuilder().setFlags(Set.of(OFMeterFlags.PKTPS)).build();
     assertEquals(
         new SwitchMessage.Meters(
             List.of(
-                new SwitchMessage.Meter(9, 4_000_000_000L),
-                new SwitchMessage.Meter(9, 0),
-                new SwitchMessage.Meter(9, 0)),
+                new SwitchMessage.Meter(9, 4_000_000_000L, 600),
+                new SwitchMessage.Meter(9, 0, 0),
+                new SwitchMessage.Meter(9, 4_000_000_000L, 0)),
             true),
         decode(
             FACTORY
                 .buildMeterConfigStatsReply()
-                .setEntries(List.of(meter, inPackets, withBurst))
+                .setEntries(List.of(meter, inPackets, withoutBurst))
                 .build()));
   }
 
@@ -238,6 +240,7 @@ class CodecTest {
   @Test
   void everyRuleOfTheLayoutIsReadBackUnchanged() throws Exception {
     List<FlowRule> rules = new ArrayList<>(List.of(IPV4_INGRESS, EGRESS));
+    rules.add(FlowRule.createDropRule(IPV4_INGRESS.match(), 42));
     rules.add(new FlowRule(FlowMatch.ofLabel(0, 1 << 19), 42, 1, 99, 4));
     rules.add(new FlowRule(FlowMatch.ofLabel(2, 16), 42, 0, 0, FlowRule.LOCAL_PORT));
     for (int length = 0; length <= 32; length++) {
@@ -256,7 +259,8 @@ class CodecTest {
     SwitchMessage.Rules rules =
         decodeRules(
             listRule(IPV4_INGRESS).setCookie(U64.of(1)),
-            listRule(EGRESS).setInstructions(List.of()),
+            listRule(EGRESS)
+                .setInstructions(List.of(applyActions(FACTORY.actions().output(OFPort.of(2), 0)))),
             listRule(EGRESS).setMatch(arp).setPriority(3).setTableId(TableId.of(2)));
     assertArrayEquals(new int[] {7}, rules.foreignMeterIds());
     assertEquals(List.of(new FlowRule(EGRESS.match(), 42, 0, 0, 0)), rules.rules());
@@ -272,6 +276,7 @@ class CodecTest {
         FACTORY
             .buildFlowRemoved()
             .setReason(OFFlowRemovedReason.DELETE)
+            .setPriority(40_000)
             .setMatch(listRule(EGRESS).getMatch());
     assertEquals(SwitchMessage.Signal.OTHER, decode(removed.build()));
     assertEquals(
@@ -377,5 +382,67 @@ class CodecTest {
       FlowMatch match = new FlowMatch(mask % 2, 0, mask / 2 % 2, 0, mask / 4 % 33, 0, mask / 132);
       assertTrue(priorities.add(match.getPriority()) && match.getPriority() <= 0xffff);
     }
+  }
+
+  @Test
+  void descriptionSelectsTheDialect() {
+    assertEquals(
+        new SwitchMessage.Description(Dialect.OPEN_VSWITCH),
+        decode(FACTORY.buildDescStatsReply().setHwDesc("Open vSwitch").build()));
+    assertEquals(
+        new SwitchMessage.Description(Dialect.STANDARD),
+        decode(FACTORY.buildDescStatsReply().setMfrDesc("Example").setHwDesc("X1").build()));
+  }
+
+  @Test
+  void openVSwitchEgressEqualsTheEncodingOfOvsOfctl() {
+    ByteBuf instructions = Unpooled.buffer();
+    RuleCodec.writeInstructions(
+        new FlowRule(EGRESS.match(), 42, 0, 0, 2), Dialect.OPEN_VSWITCH, instructions);
+    // push:vlan_tci,set_field:0->vlan_tci,clone(decap()),pop:vlan_tci,pop_mpls:0x0800,output:2
+    assertEquals(
+        "0004008000000000ffff001800002320001b0000000008020010000000000000"
+            + "00190010000008020000000000000000ffff002000002320002a000000000000"
+            + "ffff001000002320002f00000000fffeffff001800002320001c000000000802"
+            + "0010000000000000001400080800000000000010000000020000000000000000",
+        ByteBufUtil.hexDump(instructions));
+  }
+
+  @Test
+  void pushAndPopOfAnotherDialectAreReadAsLegacyActions() {
+    for (FlowRule rule : List.of(IPV4_INGRESS, EGRESS)) {
+      for (Dialect written : Dialect.values()) {
+        for (Dialect expected : Dialect.values()) {
+          ByteBuf instructions = Unpooled.buffer();
+          RuleCodec.writeInstructions(rule, written, instructions);
+          assertEquals(
+              written == expected ? rule : rule.withFormat(FlowRule.Format.LEGACY_ACTIONS),
+              RuleCodec.readRule(rule.match(), 42, expected, instructions));
+        }
+      }
+    }
+  }
+
+  @Test
+  void ruleAtTheLegacyPriorityIsRecognizedAndDeletedThere() throws Exception {
+    int priority = 30_000 + (16 * 33 + 32) * 4 + 3;
+    assertEquals(
+        List.of(IPV4_INGRESS.withFormat(FlowRule.Format.LEGACY_PRIORITY)),
+        decodeRules(listRule(IPV4_INGRESS).setPriority(priority)).rules());
+    var delete =
+        (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteLegacyRule(IPV4_INGRESS.match()));
+    assertEquals(priority, delete.getPriority());
+  }
+
+  @Test
+  void matchesOverlapUnlessAFieldOfBothDiffers() {
+    FlowMatch match = IPV4_INGRESS.match();
+    assertTrue(match.overlaps(new FlowMatch(0, 0, 0, 0, 0, 0, 0)));
+    assertTrue(match.overlaps(new FlowMatch(3, 0, 100, 0x0a000000, 8, 0xc0a80100, 24)));
+    assertFalse(match.overlaps(new FlowMatch(4, 0, 0, 0, 0, 0, 0)));
+    assertFalse(match.overlaps(new FlowMatch(0, 0, 101, 0, 0, 0, 0)));
+    assertFalse(match.overlaps(new FlowMatch(0, 0, 0, 0x0a000000, 32, 0, 0)));
+    assertFalse(match.overlaps(new FlowMatch(0, 0, 0, 0, 0, 0xc0a90000, 16)));
+    assertFalse(match.overlaps(FlowMatch.ofLabel(3, 16)));
   }
 }

@@ -47,7 +47,7 @@ class FramingTest implements SwitchConnection.Handler {
     FlowRule rule =
         new FlowRule(new FlowMatch(3, 0, 9, 0x0a000001, 32, 0x0b000000, 8), 4, 7, 16, 2);
     RuleCodec.writeMatch(rule.match(), flow);
-    RuleCodec.writeInstructions(rule, flow);
+    RuleCodec.writeInstructions(rule, Dialect.OPEN_VSWITCH, flow);
     flow.setShort(0, flow.writerIndex()).setShort(12, rule.match().getPriority());
     flow.setLong(24, WireFormat.COOKIE_MARKER);
     return List.of(
@@ -114,7 +114,7 @@ class FramingTest implements SwitchConnection.Handler {
         mutated[random.nextInt(length)] = (byte) random.nextInt(random.nextBoolean() ? 32 : 256);
       }
       try {
-        MessageDecoder.decode(Unpooled.wrappedBuffer(mutated));
+        MessageDecoder.decode(Unpooled.wrappedBuffer(mutated), Dialect.OPEN_VSWITCH);
       } catch (CorruptedFrameException expected) {
         rejectedCount++;
       }
