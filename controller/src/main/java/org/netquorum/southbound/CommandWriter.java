@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Scheduler;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.TableEntry.Stage;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
@@ -16,6 +18,10 @@ import org.netquorum.southbound.openflow.SwitchMessage;
  * <p>A barrier reply means processed, not succeeded: a command has succeeded if no error with its
  * xid came before the reply. The number of unanswered commands adapts so that the switch answers
  * well within the age bound of the view, also if it changes rules slowly.
+ *
+ * <p>The first timeout of a barrier sends another one. A reply that overtakes an earlier barrier
+ * shows that the switch lost messages, so its tables are read again. The second timeout reports the
+ * switch, which makes paths avoid it, and the third closes the connection.
  */
 final class CommandWriter {
   private static final int MIN_WINDOW = 16;
@@ -23,8 +29,9 @@ final class CommandWriter {
   private static final int MAX_WINDOW = 8192;
   private static final long GROW_BELOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The time for a barrier reply, before the extension for the commands of its batch. */
+  private static final int BARRIER_TIMEOUT_TICKS = 100;
 
   /**
    * How long an unused rule or meter stays. Open vSwitch applies cached actions for up to 270 ms
@@ -38,7 +45,7 @@ final class CommandWriter {
     final int xid;
     final TableEntry entry;
     final Command command;
-    boolean refused;
+    SwitchMessage.@Nullable ErrorReply error;
 
     SentCommand(int xid, TableEntry entry, Command command) {
       this.xid = xid;
@@ -66,14 +73,15 @@ final class CommandWriter {
   private final ArrayDeque<Deferral> expired = new ArrayDeque<>();
 
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-  private final List<TableEntry> refused = new ArrayList<>();
+  private final RefusalTracker refusals;
   private int window = INITIAL_WINDOW;
   private int inFlightCount;
   private long batchCount;
-  private long retryDelayNanos = MIN_RETRY_NANOS;
-  private long retryNanos;
-  private boolean metersDiffer;
-  private boolean mayHaveProblem = true;
+
+  /** Since the last barrier reply or timeout. Ticks leave out the pauses of this process. */
+  private int unansweredTicks;
+
+  private int timeoutCount;
   private boolean flushScheduled;
   private boolean differenceWritten;
   private boolean closed;
@@ -89,6 +97,15 @@ final class CommandWriter {
     this.session = session;
     this.monitor = monitor;
     this.rereadTables = rereadTables;
+    refusals =
+        new RefusalTracker(
+            owned,
+            () ->
+                scheduler.execute(() -> {
+                  if (!closed) {
+                    rereadTables.run();
+                  }
+                }));
   }
 
   /**
@@ -134,28 +151,47 @@ final class CommandWriter {
     return differenceWritten;
   }
 
-  void tick(long nowNanos) {
-    if (!refused.isEmpty() && nowNanos - retryNanos >= 0) {
-      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
-      if (metersDiffer && retryDelayNanos >= MAX_RETRY_NANOS / 2) {
-        scheduler.execute(() -> {
-          if (!closed) {
-            rereadTables.run();
-          }
-        });
-      }
-      for (TableEntry entry : refused) {
-        entry.stage = Stage.IDLE;
-        enqueue(entry);
-      }
-      refused.clear();
-    }
+  void tick(long nowNanos, int elapsedTicks) {
+    refusals.tick(nowNanos);
+    checkBarrierTimeout(elapsedTicks);
     while (!deferred.isEmpty() && nowNanos - deferred.element().dueNanos() >= 0) {
       expired.add(deferred.remove());
     }
     if (!expired.isEmpty() && monitor.isProbeDue(nowNanos)) {
       send(true);
     }
+  }
+
+  private void checkBarrierTimeout(int elapsedTicks) {
+    if (batches.isEmpty()) {
+      if (owned.hasCondition(SwitchCondition.UNANSWERED_BARRIER)) {
+        sendBarrier(List.of(), false); // The condition is that of an earlier connection.
+      }
+      return;
+    }
+    unansweredTicks += elapsedTicks;
+    if (unansweredTicks
+        < BARRIER_TIMEOUT_TICKS
+            + SwitchMonitor.getExtensionTicks(batches.element().commands().size())) {
+      return;
+    }
+    unansweredTicks = 0;
+    switch (++timeoutCount) {
+      case 1 -> sendBarrier(List.of(), false);
+      case 2 ->
+          owned.raiseCondition(
+              SwitchCondition.UNANSWERED_BARRIER, "does not answer barrier requests");
+      default -> session.close("the switch does not answer barrier requests");
+    }
+  }
+
+  private void sendBarrier(List<SentCommand> commands, boolean backlog) {
+    long nowNanos = scheduler.getNanos();
+    batches.add(
+        new Batch(session.sendNow(ControllerMessage.Request.BARRIER), nowNanos, commands, backlog));
+    inFlightCount += commands.size();
+    batchCount++;
+    monitor.onProbeSent(nowNanos);
   }
 
   private void flush() {
@@ -175,21 +211,9 @@ final class CommandWriter {
     }
     takeQueuedCommands(limit, commands);
     if (!commands.isEmpty()) {
-      long nowNanos = scheduler.getNanos();
-      int barrierXid = session.sendNow(ControllerMessage.Request.BARRIER);
-      boolean backlog = commands.size() == limit;
-      batches.add(new Batch(barrierXid, nowNanos, commands, backlog));
-      inFlightCount += commands.size();
-      batchCount++;
-      monitor.onProbeSent(nowNanos);
+      sendBarrier(commands, commands.size() == limit);
     } else if (batches.isEmpty()) {
       markDifferenceWritten();
-      if (refused.isEmpty() && mayHaveProblem) {
-        mayHaveProblem = false;
-        retryDelayNanos = MIN_RETRY_NANOS;
-        metersDiffer = false;
-        owned.clearProblem(Problems.Kind.REFUSED_COMMAND);
-      }
     }
   }
 
@@ -237,11 +261,7 @@ final class CommandWriter {
       }
       for (SentCommand sent : batch.commands()) {
         if (sent.xid == xid) {
-          sent.refused = true;
-          mayHaveProblem = true;
-          metersDiffer |= error.isMeterMismatch();
-          owned.reportProblem(
-              Problems.Kind.REFUSED_COMMAND, "refused " + sent.command + " with " + error);
+          sent.error = error;
           return;
         }
       }
@@ -251,19 +271,26 @@ final class CommandWriter {
   void onBarrierReply(int xid) {
     Batch batch = batches.peek();
     if (batch == null || batch.barrierXid() != xid) {
+      if (batches.stream().anyMatch(later -> later.barrierXid() == xid)) {
+        rereadTables.run();
+      }
       return;
     }
+    unansweredTicks = 0;
+    timeoutCount = 0;
+    owned.clearCondition(SwitchCondition.UNANSWERED_BARRIER);
     batches.remove();
     inFlightCount -= batch.commands().size();
     long nowNanos = scheduler.getNanos();
     for (SentCommand sent : batch.commands()) {
       sent.entry.stage = Stage.IDLE;
-      if (!sent.refused) {
+      if (sent.error == null) {
         sent.entry.onSucceeded(sent.command);
-      } else if (!sent.entry.onRefused()) {
-        retryNanos = refused.isEmpty() ? nowNanos + retryDelayNanos : retryNanos;
-        sent.entry.stage = Stage.REFUSED;
-        refused.add(sent.entry);
+      } else {
+        refusals.addRefusal(sent.entry, sent.command, sent.error, nowNanos);
+        if (!sent.entry.onRefused()) {
+          sent.entry.stage = Stage.REFUSED;
+        }
       }
       enqueue(sent.entry);
     }

@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
@@ -14,8 +15,9 @@ import org.netquorum.southbound.wire.EarlyConfirmation;
 import org.netquorum.southbound.wire.HopBatch;
 import org.netquorum.southbound.wire.HopId;
 import org.netquorum.southbound.wire.HopQuery;
+import org.netquorum.southbound.wire.IdentityCheck;
 
-/** Carries hop confirmations and queries between owners, in one message per peer and flush. */
+/** Carries hop confirmations, queries and identity checks, in one message per peer and flush. */
 final class HopExchange {
   private static final int MAX_BATCH_ITEM_COUNT = 8192;
   private static final int MAX_HOP_INDEX = 1 << 20;
@@ -28,6 +30,7 @@ final class HopExchange {
   private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
   private Predicate<HopQuery> installedTest = _ -> false;
   private Listener listener = new Listener() {};
+  private ObjIntConsumer<IdentityCheck> identityReceiver = (_, _) -> {};
 
   /** Receives the confirmations for the local ingress switches. */
   interface Listener {
@@ -46,9 +49,13 @@ final class HopExchange {
   }
 
   /** {@code installedTest} tells whether a local switch holds the rule that a query names. */
-  void start(Predicate<HopQuery> installedTest, Listener listener) {
+  void start(
+      Predicate<HopQuery> installedTest,
+      Listener listener,
+      ObjIntConsumer<IdentityCheck> identityReceiver) {
     this.installedTest = installedTest;
     this.listener = listener;
+    this.identityReceiver = identityReceiver;
     channel.setReceiver(this::receive);
   }
 
@@ -85,6 +92,10 @@ final class HopExchange {
                 .setLabel(path.labels()[hop]));
   }
 
+  void sendIdentityCheck(int controllerId, IdentityCheck.Builder check) {
+    getBatch(controllerId).addIdentityChecks(check);
+  }
+
   private static HopId createId(int slot, long pathRevision, int hop) {
     return HopId.newBuilder().setSlot(slot).setPathRevision(pathRevision).setIndex(hop).build();
   }
@@ -95,6 +106,7 @@ final class HopExchange {
         || batch.getConfirmationsCount()
                 + batch.getEarlyConfirmationsCount()
                 + batch.getQueriesCount()
+                + batch.getIdentityChecksCount()
             == MAX_BATCH_ITEM_COUNT) {
       if (outgoing.isEmpty()) {
         scheduler.execute(this::flush);
@@ -142,6 +154,7 @@ final class HopExchange {
   private void handleBatch(int senderId, HopBatch batch) {
     batch.getConfirmationsList().forEach(listener::onConfirmed);
     batch.getEarlyConfirmationsList().forEach(listener::onConfirmedEarly);
+    batch.getIdentityChecksList().forEach(check -> identityReceiver.accept(check, senderId));
     for (HopQuery query : batch.getQueriesList()) {
       if (installedTest.test(query)) {
         getBatch(senderId).addConfirmations(query.getHop());

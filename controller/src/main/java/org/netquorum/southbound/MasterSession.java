@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog.ReadCallback;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -15,14 +16,16 @@ import org.netquorum.southbound.openflow.SwitchMessage.Signal;
 /**
  * Fences one (connection, epoch), and then lets a {@link CommandWriter} program the switch.
  *
- * <p>The states follow in the order of {@link State}. A failed read, a refused request and a
- * demotion restart from {@code CONFIRMING_OWNERSHIP} after a delay. Commands are sent in {@code
- * WRITING} only.
+ * <p>The states follow in the order of {@link State}. A failed read, a refused request, a duplicate
+ * dpid and a demotion restart from {@code CONFIRMING_OWNERSHIP} after a delay. Commands are sent in
+ * {@code WRITING} only.
  */
 final class MasterSession {
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long REFUSAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_TABLE_ENTRY_COUNT = 4_000_000;
+
+  /** A further connection with the same dpid that is silent for this long is taken as half-open. */
+  private static final long COMPARISON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The time for which a switch may be silent while it lists its tables, in commands' worth. */
   private static final int TABLE_READ_COMMAND_COUNT = 400;
@@ -32,6 +35,8 @@ final class MasterSession {
     CONFIRMING_OWNERSHIP,
     /** A refused request leaves write access, so nothing is pipelined behind it. */
     REQUESTING_ROLE,
+    /** Other connections with the same dpid must lead to the same switch. */
+    COMPARING_CONNECTIONS,
     READING_TABLES,
     WRITING,
     STOPPED
@@ -41,6 +46,7 @@ final class MasterSession {
   private final OwnedSwitch owned;
   private final SwitchSession session;
   private final SwitchMonitor monitor;
+  private final ForeignRuleAudit foreignAudit;
   private State state = State.STOPPED;
 
   /** Increases with each state change, which invalidates earlier callbacks and timers. */
@@ -65,18 +71,32 @@ final class MasterSession {
     this.owned = owned;
     this.session = session;
     monitor = new SwitchMonitor(context, owned, session);
+    foreignAudit = new ForeignRuleAudit(owned, session);
   }
 
   void start() {
     session.setMaster(this);
-    confirmOwnership();
+    restart();
+  }
+
+  /** Fences the switch from the first step, unless another switch has the same dpid. */
+  void restart() {
+    String duplicate = context.duplicates().findDuplicate(owned.getIndex());
+    if (duplicate == null) {
+      owned.clearCondition(SwitchCondition.DUPLICATE_DPID);
+      confirmOwnership();
+    } else {
+      suspendSession(SwitchCondition.DUPLICATE_DPID, duplicate);
+    }
   }
 
   void close() {
     enterState(State.STOPPED);
     monitor.stopReporting();
-    owned.clearProblem(Problems.Kind.REFUSED_REQUEST);
-    owned.clearProblem(Problems.Kind.REFUSED_COMMAND);
+    // The other conditions stay until a later connection disproves them.
+    owned.clearCondition(SwitchCondition.DUPLICATE_DPID);
+    owned.clearCondition(SwitchCondition.REFUSED_MASTER);
+    owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
     session.setMaster(null);
   }
 
@@ -108,12 +128,13 @@ final class MasterSession {
   long tick(long nowNanos, int elapsedTicks) {
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
     if (writer != null) {
-      writer.tick(nowNanos);
+      writer.tick(nowNanos, elapsedTicks);
       commandCount = writer.getInFlightCount();
     }
     if (audit != null && ruleAudit != null) {
       audit.tick(elapsedTicks);
       ruleAudit.tick(elapsedTicks);
+      foreignAudit.tick(elapsedTicks);
       commandCount += ruleAudit.isListing() ? TABLE_READ_COMMAND_COUNT : 0;
     }
     long nextProbeNanos =
@@ -155,6 +176,11 @@ final class MasterSession {
           readTables();
         }
       }
+      case SwitchMessage.RuleCount reply -> {
+        if (ruleAudit != null && foreignAudit.findDifference(xid, reply.count())) {
+          ruleAudit.startListing();
+        }
+      }
       case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed.match());
       case ErrorReply error -> onError(xid, error);
       default -> {}
@@ -173,16 +199,28 @@ final class MasterSession {
 
   private void requestRole() {
     enterState(State.REQUESTING_ROLE);
-    roleXid = session.sendNow(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
+    roleXid = session.sendRequest(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
   }
 
   private void onRoleReply(SwitchMessage.RoleReply reply) {
     if (reply.role() != Role.MASTER) {
-      onRefused("answered the MASTER request with role " + reply.role());
+      suspendSession(
+          SwitchCondition.REFUSED_MASTER, "answered the MASTER request with role " + reply.role());
       return;
     }
     wasFenced = true;
     owned.recordStep(Takeover.Step.FENCED);
+    owned.clearCondition(SwitchCondition.REFUSED_MASTER);
+    enterState(State.COMPARING_CONNECTIONS);
+    context
+        .duplicates()
+        .compareLocalConnections(owned.getIndex(), bindToState(this::onIdentityVerified));
+    if (state == State.COMPARING_CONNECTIONS) {
+      scheduleInState(COMPARISON_TIMEOUT_NANOS, this::onIdentityVerified);
+    }
+  }
+
+  private void onIdentityVerified() {
     monitor.stopReporting();
     monitor.startReporting();
     barrierPassed = false;
@@ -204,8 +242,8 @@ final class MasterSession {
 
   private void readTables() {
     enterState(State.READING_TABLES);
-    rulesXid = session.send(Request.RULES);
-    metersXid = session.sendNow(Request.METERS);
+    rulesXid = session.bufferRequest(Request.RULES, null);
+    metersXid = session.sendRequest(Request.METERS);
     if (!barrierPassed) {
       passBarrier();
     }
@@ -213,8 +251,9 @@ final class MasterSession {
 
   /** Starts writing the difference once both the switch's tables and the records are complete. */
   void reconcileIfReady() {
-    if (contents.getEntryCount() > MAX_TABLE_ENTRY_COUNT) {
-      session.close("the switch lists more than " + MAX_TABLE_ENTRY_COUNT + " rules and meters");
+    if (contents.getEntryCount() > TableContents.MAX_ENTRY_COUNT) {
+      session.close(
+          "the switch lists more than " + TableContents.MAX_ENTRY_COUNT + " rules and meters");
     } else if (state == State.READING_TABLES
         && rulesXid == SwitchSession.NO_XID
         && metersXid == SwitchSession.NO_XID
@@ -226,12 +265,13 @@ final class MasterSession {
       }
       TableContents actual = contents;
       enterState(State.WRITING);
-      owned.clearProblem(Problems.Kind.REFUSED_REQUEST);
+      owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
       owned.getRules().attach(writer, actual);
       writer.scheduleFlush();
       audit = new MeterAudit(session, writer, owned.getRules().getMeters(), owned.getIndex());
-      ruleAudit = new RuleAudit(session, owned.getRules(), owned.getIndex());
+      ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
+      foreignAudit.setListedRules(actual.foreignRules);
     }
   }
 
@@ -252,7 +292,8 @@ final class MasterSession {
 
   private void onError(int xid, ErrorReply error) {
     if (state == State.REQUESTING_ROLE && xid == roleXid) {
-      onRefused(
+      suspendSession(
+          SwitchCondition.REFUSED_MASTER,
           "refused the MASTER request of epoch "
               + owned.getEpoch()
               + (error.isStaleGeneration() ? ": it holds a higher generation" : " with " + error));
@@ -262,14 +303,14 @@ final class MasterSession {
       metersXid = SwitchSession.NO_XID; // A switch without meters can still be a transit switch.
       reconcileIfReady();
     } else if (isTableReply(xid, rulesXid) || isTableReply(xid, metersXid)) {
-      onRefused("refused to list its tables with " + error);
+      suspendSession(SwitchCondition.REFUSED_REQUEST, "refused to list its tables with " + error);
     } else if (writer != null) {
       writer.onError(xid, error);
     }
   }
 
-  private void onRefused(String predicate) {
-    owned.reportProblem(Problems.Kind.REFUSED_REQUEST, predicate);
+  private void suspendSession(SwitchCondition condition, String detail) {
+    owned.raiseCondition(condition, detail);
     restartAfterDelay();
     monitor.stopReporting();
     context.observer().onUnreachable(owned.getIndex(), owned.getEpoch());
@@ -282,11 +323,13 @@ final class MasterSession {
 
   private void restartAfterDelay() {
     enterState(State.STOPPED);
-    scheduleInState(REFUSAL_RETRY_NANOS, this::confirmOwnership);
+    scheduleInState(REFUSAL_RETRY_NANOS, this::restart);
   }
 
   private boolean isMaster() {
-    return state == State.READING_TABLES || state == State.WRITING;
+    return state == State.COMPARING_CONNECTIONS
+        || state == State.READING_TABLES
+        || state == State.WRITING;
   }
 
   private boolean isTableReply(int xid, int requestXid) {
@@ -323,15 +366,16 @@ final class MasterSession {
 
   /** Runs {@code task} after {@code delayNanos}, unless the state changes first. */
   private void scheduleInState(long delayNanos, Runnable task) {
+    context.scheduler().schedule(delayNanos, bindToState(task));
+  }
+
+  /** Returns a task that runs {@code task} only if the state has not changed since this call. */
+  private Runnable bindToState(Runnable task) {
     int expectedCount = transitionCount;
-    context
-        .scheduler()
-        .schedule(
-            delayNanos,
-            () -> {
-              if (transitionCount == expectedCount) {
-                task.run();
-              }
-            });
+    return () -> {
+      if (transitionCount == expectedCount) {
+        task.run();
+      }
+    };
   }
 }

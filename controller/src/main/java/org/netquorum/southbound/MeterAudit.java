@@ -31,7 +31,7 @@ final class MeterAudit {
       remainingTicks = PERIOD_TICKS;
       matchingCount = 0;
       batchCountAtRequest = writer.getBatchCount();
-      requestXid = session.sendNow(ControllerMessage.Request.METERS);
+      requestXid = session.sendRequest(ControllerMessage.Request.METERS);
     }
   }
 

@@ -1,14 +1,15 @@
 package org.netquorum.southbound;
 
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.Inventory;
+import org.netquorum.model.SwitchCondition;
 
 /** One switch in one epoch: its expected rules, which outlast connections, and its fencing. */
 final class OwnedSwitch {
   private final SwitchContext context;
   private final int switchIndex;
   private final long epoch;
-  private final Inventory.Switch identity;
+  private final EnumSet<SwitchCondition> conditions = EnumSet.noneOf(SwitchCondition.class);
   private final RuleTable rules;
   private @Nullable MasterSession master;
   private @Nullable Takeover takeover;
@@ -22,7 +23,6 @@ final class OwnedSwitch {
     this.context = context;
     this.switchIndex = switchIndex;
     this.epoch = epoch;
-    identity = context.inventory().get().getSwitch(switchIndex);
     rules = new RuleTable(context);
   }
 
@@ -136,13 +136,34 @@ final class OwnedSwitch {
     }
   }
 
-  void reportProblem(Problems.Kind kind, String predicate) {
-    context
-        .problems()
-        .report(identity.dpid(), kind, "switch \"" + identity.id() + "\" " + predicate);
+  void onDuplicateFound() {
+    if (master != null && !handingOver && !hasCondition(SwitchCondition.DUPLICATE_DPID)) {
+      master.restart();
+    }
   }
 
-  void clearProblem(Problems.Kind kind) {
-    context.problems().clear(identity.dpid(), kind);
+  /** {@code detail} is a predicate whose subject is the switch. */
+  void raiseCondition(SwitchCondition condition, String detail) {
+    conditions.add(condition);
+    context.observer().onConditionRaised(switchIndex, condition, detail);
+  }
+
+  void clearCondition(SwitchCondition condition) {
+    if (conditions.remove(condition)) {
+      context.observer().onConditionCleared(switchIndex, condition);
+    }
+  }
+
+  boolean hasCondition(SwitchCondition condition) {
+    return conditions.contains(condition);
+  }
+
+  void clearConditions() {
+    conditions.clone().forEach(this::clearCondition);
+  }
+
+  /** Takes over the conditions that this controller has raised for the same switch. */
+  void copyConditions(OwnedSwitch previous) {
+    conditions.addAll(previous.conditions);
   }
 }

@@ -26,7 +26,9 @@ final class OwnedSwitches {
 
   void start() {
     context.ingressGate().start();
-    context.hopExchange().start(this::isInstalled, context.ingressGate());
+    context
+        .hopExchange()
+        .start(this::isInstalled, context.ingressGate(), context.duplicates()::onMessage);
     context.scheduler().repeat(TICK_NANOS, this::tick);
   }
 
@@ -36,6 +38,7 @@ final class OwnedSwitches {
     OwnedSwitch previous = switches.put(switchIndex, owned);
     if (previous != null) {
       previous.close();
+      owned.copyConditions(previous);
       if (previous.getEpoch() == epoch) {
         owned.getRules().copyPredictions(previous.getRules());
       }
@@ -64,7 +67,9 @@ final class OwnedSwitches {
   }
 
   private void finishRelease(int switchIndex) {
-    Objects.requireNonNull(switches.remove(switchIndex)).close();
+    OwnedSwitch owned = Objects.requireNonNull(switches.remove(switchIndex));
+    owned.close();
+    owned.clearConditions();
     context.observer().onReleased(switchIndex);
     SwitchSession session = sessions.get(switchIndex);
     if (session != null) {
@@ -85,6 +90,13 @@ final class OwnedSwitches {
       finishRelease(switchIndex);
     } else if (owned != null) {
       owned.setSession(session);
+    }
+  }
+
+  void onDuplicateFound(int switchIndex) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null) {
+      owned.onDuplicateFound();
     }
   }
 

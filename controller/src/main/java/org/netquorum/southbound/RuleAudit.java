@@ -1,8 +1,11 @@
 package org.netquorum.southbound;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.SwitchMessage;
 
 /**
@@ -14,15 +17,19 @@ final class RuleAudit {
 
   private final SwitchSession session;
   private final RuleTable rules;
+  private final ForeignRuleAudit foreignAudit;
+  private List<ForeignRule> foreignRules = new ArrayList<>();
   private int remainingTicks;
   private int requestXid = SwitchSession.NO_XID;
 
   /** The rules that were installed at the request, and that its reply has not listed yet. */
   private Set<FlowRule> unlistedRules = Set.of();
 
-  RuleAudit(SwitchSession session, RuleTable rules, int switchIndex) {
+  RuleAudit(
+      SwitchSession session, RuleTable rules, ForeignRuleAudit foreignAudit, int switchIndex) {
     this.session = session;
     this.rules = rules;
+    this.foreignAudit = foreignAudit;
     remainingTicks = PERIOD_TICKS / 2 + 7 * switchIndex % (PERIOD_TICKS / 2);
   }
 
@@ -34,11 +41,15 @@ final class RuleAudit {
     remainingTicks -= elapsedTicks;
     if (remainingTicks <= 0) {
       remainingTicks = PERIOD_TICKS;
+      startListing();
+    }
+  }
+
+  /** Does nothing while a listing is in progress, or the switch has none of our rules. */
+  void startListing() {
+    if (!isListing() && !rules.isEmpty()) {
       unlistedRules = rules.collectInstalledRules();
-      requestXid =
-          unlistedRules.isEmpty()
-              ? SwitchSession.NO_XID
-              : session.sendNow(ControllerMessage.Request.RULES);
+      requestXid = session.sendRequest(ControllerMessage.Request.RULES);
     }
   }
 
@@ -51,9 +62,15 @@ final class RuleAudit {
       return false;
     }
     part.rules().forEach(unlistedRules::remove);
+    foreignRules.addAll(part.foreignRules());
+    if (foreignRules.size() > TableContents.MAX_ENTRY_COUNT) {
+      return true;
+    }
     if (!part.last()) {
       return false;
     }
+    foreignAudit.setListedRules(foreignRules);
+    foreignRules = new ArrayList<>();
     boolean differs = !unlistedRules.isEmpty();
     requestXid = SwitchSession.NO_XID;
     unlistedRules = Set.of();

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +28,6 @@ final class RuleTable {
   private final SwitchContext context;
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
-  private final IntSet accessPorts = new IntOpenHashSet(0);
   private IngressOrder ingressOrder = new IngressOrder();
   private MeterTable meters;
   private @Nullable CommandWriter writer;
@@ -41,9 +41,6 @@ final class RuleTable {
   void putHop(HopRule rule, boolean awaited) {
     HopEntry entry = getHopEntry(rule.getKey());
     entry.setCommitted(rule, awaited);
-    if (rule.outLabel() == 0) {
-      accessPorts.add(rule.outPort());
-    }
     enqueue(entry);
   }
 
@@ -89,7 +86,6 @@ final class RuleTable {
     FlowMatch match = RuleLayout.getIngressMatch(record);
     IngressEntry entry = getIngressEntry(match);
     entry.putRecord(record);
-    accessPorts.add(match.inPort());
     enqueue(entry);
   }
 
@@ -104,11 +100,6 @@ final class RuleTable {
       ingresses.remove(match);
     }
     enqueue(entry);
-  }
-
-  /** Returns whether a reservation has entered or left the network on {@code port}. */
-  boolean isAccessPort(int port) {
-    return accessPorts.contains(port);
   }
 
   /** Returns whether the switch is fenced and reconciled, and holds the rule of {@code hop}. */
@@ -135,7 +126,8 @@ final class RuleTable {
     writer = newWriter;
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
     actual.meters.forEach(meters::addListedMeter);
-    IntSet usedMeterIds = new IntOpenHashSet(actual.foreignMeterIds);
+    IntSet usedMeterIds = new IntOpenHashSet();
+    actual.foreignRules.forEach(rule -> usedMeterIds.add(rule.meterId()));
     for (FlowRule rule : actual.rules) {
       FlowMatch match = rule.match();
       if (isHopMatch(match)) {
@@ -179,6 +171,17 @@ final class RuleTable {
         .map(TableEntry::getInstalledRule)
         .filter(Objects::nonNull)
         .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Returns the matches of the expected rules, and of those that await their deletion. */
+  List<FlowMatch> listMatches() {
+    return Stream.concat(
+            ingresses.keySet().stream(), hops.keySet().longStream().mapToObj(HopRule::createMatch))
+        .toList();
+  }
+
+  boolean isEmpty() {
+    return hops.isEmpty() && ingresses.isEmpty();
   }
 
   SwitchContext getContext() {

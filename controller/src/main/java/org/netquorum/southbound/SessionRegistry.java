@@ -10,14 +10,20 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.Inventory;
 import org.netquorum.southbound.openflow.SwitchConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All OpenFlow sessions, and their association with inventory switches. A switch may have several
- * sessions, as when it also reaches this controller through a shared address; the oldest is used.
+ * sessions, as when it also reaches this controller through a shared address; the oldest is used,
+ * and {@link DuplicateDetector} checks that they lead to the same switch.
  */
 final class SessionRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionRegistry.class);
   private static final int MAX_SESSIONS_PER_SWITCH = 4;
+  private static final int MAX_LISTED_UNKNOWN_COUNT = 10;
 
   private final SwitchContext context;
   private final OwnedSwitches ownedSwitches;
@@ -27,6 +33,8 @@ final class SessionRegistry {
   private final Long2ObjectOpenHashMap<List<SwitchSession>> sessionsByDpid =
       new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet unknownDpids = new LongOpenHashSet();
+  private volatile List<String> unknownDescriptions = List.of();
+  private boolean unknownSwitchesLogged;
   private boolean isolated;
   private boolean caughtUp;
 
@@ -42,10 +50,34 @@ final class SessionRegistry {
   }
 
   void start() {
-    context
-        .scheduler()
-        .repeat(
-            TimeUnit.SECONDS.toNanos(1), () -> sessions.forEach(SwitchSession::onSecondElapsed));
+    context.duplicates().start(this::getSessions, ownedSwitches::onDuplicateFound);
+    context.scheduler().repeat(TimeUnit.SECONDS.toNanos(1), this::onSecondElapsed);
+  }
+
+  /** Callable from any thread. */
+  List<String> describeUnknownSwitches() {
+    return unknownDescriptions;
+  }
+
+  private List<SwitchSession> getSessions(int switchIndex) {
+    Inventory inventory = context.inventory().get();
+    return switchIndex < 0 || switchIndex >= inventory.getSwitchCount()
+        ? List.of()
+        : sessionsByDpid.getOrDefault(inventory.getSwitch(switchIndex).dpid(), List.of());
+  }
+
+  private void onSecondElapsed() {
+    sessions.forEach(SwitchSession::onSecondElapsed);
+    Inventory inventory = context.inventory().get();
+    sessionsByDpid
+        .long2ObjectEntrySet()
+        .fastForEach(entry -> {
+          int switchIndex = inventory.findSwitchByDpid(entry.getLongKey());
+          if (switchIndex >= 0) {
+            context.duplicates().checkConnections(switchIndex, entry.getValue());
+          }
+        });
+    reportUnknownSwitches();
   }
 
   SwitchSession accept(SwitchConnection connection) {
@@ -75,9 +107,10 @@ final class SessionRegistry {
       session.close("dpid " + Long.toUnsignedString(dpid) + " has too many connections");
     } else if (siblings.size() == 1 && !adopt(dpid)) {
       unknownDpids.add(dpid);
-      if (caughtUp) {
-        reportUnknown(dpid);
-      }
+    } else if (siblings.getFirst().wasFenced()) {
+      context
+          .duplicates()
+          .compareLocalConnections(context.inventory().get().findSwitchByDpid(dpid), () -> {});
     }
   }
 
@@ -86,26 +119,43 @@ final class SessionRegistry {
     if (!caughtUp) {
       caughtUp = true;
       onInventoryChanged();
-      unknownDpids.forEach(this::reportUnknown);
     }
   }
 
-  private void reportUnknown(long dpid) {
-    context
-        .problems()
-        .report(
-            dpid,
-            Problems.Kind.UNKNOWN_SWITCH,
-            "the switch with dpid %s (0x%016x) is connected but is not in the inventory"
-                .formatted(Long.toUnsignedString(dpid), dpid));
+  /** Logs one line for all unknown switches, and none before an inventory is loaded. */
+  private void reportUnknownSwitches() {
+    if (!caughtUp) {
+      return;
+    }
+    List<String> descriptions = new ArrayList<>();
+    unknownDpids
+        .longStream()
+        .limit(MAX_LISTED_UNKNOWN_COUNT)
+        .sorted()
+        .forEach(dpid ->
+            descriptions.add(
+                "the switch with dpid %s (0x%016x) is connected but is not in the inventory"
+                    .formatted(Long.toUnsignedString(dpid), dpid)));
+    if (unknownDpids.size() > MAX_LISTED_UNKNOWN_COUNT) {
+      descriptions.add(
+          (unknownDpids.size() - MAX_LISTED_UNKNOWN_COUNT)
+              + " more switches are connected but are not in the inventory");
+    }
+    unknownDescriptions = descriptions;
+    boolean unexpected = !descriptions.isEmpty() && context.inventory().get().getSwitchCount() > 0;
+    if (unexpected && !unknownSwitchesLogged) {
+      LOG.warn("Unknown switches: {}; {}", unknownDpids.size(), descriptions.getFirst());
+    }
+    unknownSwitchesLogged = unexpected;
   }
 
   void onInventoryChanged() {
     for (long dpid : unknownDpids.toLongArray()) {
       if (adopt(dpid)) {
-        removeUnknown(dpid);
+        unknownDpids.remove(dpid);
       }
     }
+    reportUnknownSwitches();
   }
 
   void onClosed(SwitchSession session, long dpid) {
@@ -121,7 +171,7 @@ final class SessionRegistry {
     }
     if (unknownDpids.contains(dpid)) {
       if (siblings.isEmpty()) {
-        removeUnknown(dpid);
+        unknownDpids.remove(dpid);
       }
     } else if (position == 0) {
       int switchIndex = context.inventory().get().findSwitchByDpid(dpid);
@@ -142,10 +192,5 @@ final class SessionRegistry {
         switchIndex, Objects.requireNonNull(sessionsByDpid.get(dpid)).getFirst());
     toLogThread.execute(() -> listener.onSwitchConnected(switchIndex));
     return true;
-  }
-
-  private void removeUnknown(long dpid) {
-    unknownDpids.remove(dpid);
-    context.problems().clear(dpid, Problems.Kind.UNKNOWN_SWITCH);
   }
 }

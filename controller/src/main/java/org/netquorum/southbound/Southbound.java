@@ -25,7 +25,6 @@ import org.netquorum.southbound.openflow.SwitchConnection;
 public final class Southbound {
   private final Scheduler logScheduler;
   private final Scheduler switchScheduler;
-  private final Problems problems = new Problems();
   private final OwnedSwitches ownedSwitches;
   private final SessionRegistry sessions;
   private final RuleFeed feed;
@@ -62,7 +61,7 @@ public final class Southbound {
             (slot, revision) ->
                 toLogThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
             observer,
-            problems);
+            new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()));
     ownedSwitches = new OwnedSwitches(context);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toLogThread);
     SwitchSelection owned = new SwitchSelection();
@@ -143,8 +142,8 @@ public final class Southbound {
     return ownedSwitches.getReconciledCount();
   }
 
-  /** Describes unknown switches and ports, and refused commands. Callable from any thread. */
+  /** Describes the connected switches that the inventory lacks. Callable from any thread. */
   public List<String> getProblems() {
-    return problems.getDescriptions();
+    return sessions.describeUnknownSwitches();
   }
 }

@@ -19,4 +19,4 @@ record SwitchContext(
     HopExchange hopExchange,
     InstallListener installListener,
     SwitchObserver observer,
-    Problems problems) {}
+    DuplicateDetector duplicates) {}

@@ -2,8 +2,6 @@ package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
@@ -40,6 +39,10 @@ final class SwitchMonitor {
   private static final int MAX_EXTENSION_TICKS = 250;
   private static final int PORT_CHECK_PERIOD_TICKS = 50;
   private static final int MAX_PORT_COUNT = 65_536;
+
+  /** Counters are optional, so an unanswered request is repeated and the connection stays open. */
+  private static final long STATISTICS_TIMEOUT_NANOS =
+      SwitchSession.REQUEST_TIMEOUT_SECONDS * 1_000_000_000L;
 
   private final SwitchContext context;
   private final SwitchObserver observer;
@@ -88,13 +91,18 @@ final class SwitchMonitor {
     statisticsNanos = nextProbeNanos - DISCONNECT_TICKS * OwnedSwitches.TICK_NANOS;
   }
 
+  /** Returns the time by which {@code commandCount} unanswered commands extend a timeout. */
+  static int getExtensionTicks(int commandCount) {
+    return Math.min(commandCount / COMMANDS_PER_TICK, MAX_EXTENSION_TICKS);
+  }
+
   void startReporting() {
     fenced = true;
     portsByNumber.clear();
     portsNanos = context.scheduler().getNanos();
     // An owner keeps reporting after a demotion, which makes it a slave.
     session.send(Request.ENABLE_SLAVE_PORT_STATUS);
-    portsXid = session.sendNow(Request.PORTS);
+    portsXid = session.sendRequest(Request.PORTS);
   }
 
   void stopReporting() {
@@ -102,7 +110,7 @@ final class SwitchMonitor {
     reporting = false;
     portsXid = SwitchSession.NO_XID;
     checkedInventory = null;
-    owned.clearProblem(Problems.Kind.MISSING_PORTS);
+    owned.clearCondition(SwitchCondition.MISSING_PORTS);
   }
 
   boolean isReporting() {
@@ -126,7 +134,9 @@ final class SwitchMonitor {
   }
 
   void requestPortStatistics() {
-    if (reporting && statisticsXid == SwitchSession.NO_XID) {
+    if (reporting
+        && (statisticsXid == SwitchSession.NO_XID
+            || context.scheduler().getNanos() - statisticsNanos > STATISTICS_TIMEOUT_NANOS)) {
       polledPorts.clear();
       polledBytes.clear();
       statisticsNanos = context.scheduler().getNanos();
@@ -141,8 +151,7 @@ final class SwitchMonitor {
     }
 
     silentTicks += elapsedTicks;
-    int overdueTicks =
-        silentTicks - Math.min(unansweredCommandCount / COMMANDS_PER_TICK, MAX_EXTENSION_TICKS);
+    int overdueTicks = silentTicks - getExtensionTicks(unansweredCommandCount);
     if (overdueTicks >= DISCONNECT_TICKS) {
       session.close("an owned switch does not answer");
     } else if (overdueTicks >= UNREACHABLE_TICKS && !unreachable) {
@@ -292,22 +301,23 @@ final class SwitchMonitor {
     if (inventory == checkedInventory) {
       return;
     }
-    IntSet linkPorts = new IntOpenHashSet();
-    for (int link : inventory.getOutgoingLinks(switchIndex)) {
-      linkPorts.add(inventory.getSourcePort(link));
-    }
-    IntStream missingPorts = linkPorts.intStream().filter(port -> !portsByNumber.containsKey(port));
-    reportPorts(Problems.Kind.MISSING_PORTS, "lacks ports that the inventory lists", missingPorts);
     checkedInventory = inventory;
-  }
-
-  private void reportPorts(Problems.Kind kind, String predicate, IntStream ports) {
-    List<String> numbers = ports.sorted().mapToObj(Integer::toUnsignedString).toList();
-    if (numbers.isEmpty()) {
-      owned.clearProblem(kind);
+    List<String> missingPorts =
+        IntStream.of(inventory.getOutgoingLinks(switchIndex))
+            .map(inventory::getSourcePort)
+            .filter(port -> !portsByNumber.containsKey(port))
+            .sorted()
+            .mapToObj(Integer::toUnsignedString)
+            .toList();
+    if (missingPorts.isEmpty()) {
+      owned.clearCondition(SwitchCondition.MISSING_PORTS);
       return;
     }
-    String listed = String.join(", ", numbers.subList(0, Math.min(numbers.size(), 16)));
-    owned.reportProblem(kind, predicate + ": " + listed + (numbers.size() > 16 ? ", ..." : ""));
+    String listed = String.join(", ", missingPorts.subList(0, Math.min(missingPorts.size(), 16)));
+    owned.raiseCondition(
+        SwitchCondition.MISSING_PORTS,
+        "lacks ports that the inventory lists: "
+            + listed
+            + (missingPorts.size() > 16 ? ", ..." : ""));
   }
 }

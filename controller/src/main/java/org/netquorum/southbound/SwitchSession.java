@@ -1,5 +1,8 @@
 package org.netquorum.southbound;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
@@ -10,11 +13,12 @@ import org.netquorum.southbound.openflow.SwitchMessage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One connection: the handshake, the standby role and the idle timeout. */
+/** One connection: the handshake, the standby role, and the idle and request timeouts. */
 final class SwitchSession implements SwitchConnection.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchSession.class);
   private static final int PROBE_AFTER_SECONDS = 10;
   private static final int TIMEOUT_SECONDS = 20;
+  static final int REQUEST_TIMEOUT_SECONDS = 10;
 
   /** What Open vSwitch reports before it has received a generation. */
   private static final long UNDEFINED_GENERATION = -1;
@@ -31,11 +35,27 @@ final class SwitchSession implements SwitchConnection.Handler {
     CLOSED
   }
 
+  private static final class PendingRequest {
+    final int xid;
+    final ControllerMessage request;
+    final @Nullable Consumer<SwitchMessage> replyHandler;
+    int elapsedSeconds;
+
+    PendingRequest(
+        int xid, ControllerMessage request, @Nullable Consumer<SwitchMessage> replyHandler) {
+      this.xid = xid;
+      this.request = request;
+      this.replyHandler = replyHandler;
+    }
+  }
+
+  private final List<PendingRequest> pendingRequests = new ArrayList<>(0);
   private final SwitchConnection connection;
   private final SessionRegistry registry;
   private State state = State.AWAITING_HELLO;
   private @Nullable MasterSession master;
   private long dpid;
+  private long lastReadGeneration = UNDEFINED_GENERATION;
   private int lastXid;
   private int generationQueryXid;
   private int slaveRequestXid;
@@ -63,6 +83,51 @@ final class SwitchSession implements SwitchConnection.Handler {
     return xid;
   }
 
+  /** Sends {@code request}, and closes the connection if its reply stays incomplete. */
+  int sendRequest(ControllerMessage request) {
+    return sendRequest(request, null);
+  }
+
+  /**
+   * {@code replyHandler} receives each part of the reply; null leaves them to the master session.
+   */
+  int sendRequest(ControllerMessage request, @Nullable Consumer<SwitchMessage> replyHandler) {
+    int xid = bufferRequest(request, replyHandler);
+    connection.flush();
+    return xid;
+  }
+
+  int bufferRequest(ControllerMessage request, @Nullable Consumer<SwitchMessage> replyHandler) {
+    int xid = send(request);
+    pendingRequests.add(new PendingRequest(xid, request, replyHandler));
+    return xid;
+  }
+
+  String getRemoteAddress() {
+    return connection.getRemoteAddress();
+  }
+
+  /** Returns whether the switch has accepted this session as its master, even if demoted since. */
+  boolean wasFenced() {
+    return master != null && master.wasFenced();
+  }
+
+  /** Runs {@code action} if this is a standby, and its switch's generation is not {@code epoch}. */
+  void runIfGenerationDiffers(long epoch, Runnable action) {
+    if (master == null && lastReadGeneration != epoch && pendingRequests.isEmpty()) {
+      sendRequest(
+          new RoleRequest(Role.NO_CHANGE, 0),
+          message -> {
+            // A switch that refuses the query is asked once per epoch.
+            lastReadGeneration =
+                message instanceof SwitchMessage.RoleReply reply ? reply.generation() : epoch;
+            if (lastReadGeneration != epoch) {
+              action.run();
+            }
+          });
+    }
+  }
+
   /** Routes messages to {@code master}; a SLAVE request must not follow its MASTER request. */
   void setMaster(@Nullable MasterSession master) {
     this.master = master;
@@ -79,7 +144,7 @@ final class SwitchSession implements SwitchConnection.Handler {
   void becomeStandby() {
     // In a storm, port status for standbys would triple the messages.
     send(Request.DISABLE_SLAVE_PORT_STATUS);
-    generationQueryXid = sendNow(new RoleRequest(Role.NO_CHANGE, 0));
+    generationQueryXid = sendRequest(new RoleRequest(Role.NO_CHANGE, 0));
   }
 
   /** Sends an echo request, unless the master session does so already. */
@@ -94,6 +159,16 @@ final class SwitchSession implements SwitchConnection.Handler {
   }
 
   void onSecondElapsed() {
+    for (PendingRequest pending : pendingRequests) {
+      if (++pending.elapsedSeconds > REQUEST_TIMEOUT_SECONDS) {
+        close(
+            "no answer to the request "
+                + pending.request
+                + " for "
+                + REQUEST_TIMEOUT_SECONDS
+                + " s");
+      }
+    }
     idleSeconds++;
     if (idleSeconds == TIMEOUT_SECONDS) {
       close("no answer for " + TIMEOUT_SECONDS + " s");
@@ -112,7 +187,7 @@ final class SwitchSession implements SwitchConnection.Handler {
 
   /** Closes without a log line, since the switch reconnects repeatedly. */
   void closeUnlessFenced() {
-    if (state != State.CLOSED && (master == null || !master.wasFenced())) {
+    if (state != State.CLOSED && !wasFenced()) {
       state = State.CLOSED;
       connection.close();
     }
@@ -138,11 +213,31 @@ final class SwitchSession implements SwitchConnection.Handler {
       return;
     }
     idleSeconds = 0;
-    if (master != null) {
+    // The switch chooses the xid of an echo request.
+    PendingRequest answered =
+        message instanceof SwitchMessage.EchoRequest ? null : recordReply(xid, message);
+    if (answered != null && answered.replyHandler != null) {
+      answered.replyHandler.accept(message);
+    } else if (master != null) {
       master.onMessage(xid, message);
     } else if (xid != NO_XID) {
       continueStandbyRequest(xid, message);
     }
+  }
+
+  /** Returns the request that {@code message} answers, or null. */
+  private @Nullable PendingRequest recordReply(int xid, SwitchMessage message) {
+    for (int index = 0; index < pendingRequests.size(); index++) {
+      PendingRequest pending = pendingRequests.get(index);
+      if (pending.xid == xid) {
+        // Later requests may be queued behind this reply.
+        pendingRequests
+            .subList(index, pendingRequests.size())
+            .forEach(later -> later.elapsedSeconds = 0);
+        return message.last() ? pendingRequests.remove(index) : pending;
+      }
+    }
+    return null;
   }
 
   private void continueHandshake(SwitchMessage message) {
@@ -182,7 +277,7 @@ final class SwitchSession implements SwitchConnection.Handler {
       generationQueryXid = NO_XID;
       if (reply.role() != Role.SLAVE) {
         long generation = reply.generation() == UNDEFINED_GENERATION ? 0 : reply.generation();
-        slaveRequestXid = sendNow(new RoleRequest(Role.SLAVE, generation));
+        slaveRequestXid = sendRequest(new RoleRequest(Role.SLAVE, generation));
       }
     } else if (xid == slaveRequestXid
         && message instanceof SwitchMessage.ErrorReply error

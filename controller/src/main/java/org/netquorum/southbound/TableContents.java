@@ -1,17 +1,19 @@
 package org.netquorum.southbound;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.SwitchMessage;
 
 /** The rules and meters that a switch listed, collected from the parts of its replies. */
 final class TableContents {
+  static final int MAX_ENTRY_COUNT = 4_000_000;
+
   final List<FlowRule> rules = new ArrayList<>();
   final List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
-  final IntArrayList foreignMeterIds = new IntArrayList();
+  final List<ForeignRule> foreignRules = new ArrayList<>();
   final List<SwitchMessage.Meter> meters = new ArrayList<>();
 
   /** Whether a rule was removed during the listing. */
@@ -20,7 +22,7 @@ final class TableContents {
   void add(SwitchMessage.Rules part) {
     rules.addAll(part.rules());
     unrecognizedRules.addAll(part.unrecognizedRules());
-    foreignMeterIds.addAll(IntArrayList.wrap(part.foreignMeterIds()));
+    foreignRules.addAll(part.foreignRules());
   }
 
   void add(SwitchMessage.Meters part) {
@@ -28,6 +30,6 @@ final class TableContents {
   }
 
   int getEntryCount() {
-    return rules.size() + unrecognizedRules.size() + foreignMeterIds.size() + meters.size();
+    return rules.size() + unrecognizedRules.size() + foreignRules.size() + meters.size();
   }
 }

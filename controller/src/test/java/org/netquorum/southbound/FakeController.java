@@ -53,6 +53,9 @@ final class FakeController
   /** The observer calls other than {@link #onVouched}, as text. */
   final List<String> observations = new ArrayList<>();
 
+  /** The details of the raised conditions, by keys such as "s1 REFUSED_RULE". */
+  final Map<String, String> conditions = new TreeMap<>();
+
   final Map<Integer, Long> vouchedNanos = new HashMap<>();
 
   /** While true, the replica applies nothing and its reads fail. */
@@ -354,10 +357,14 @@ final class FakeController
   }
 
   @Override
-  public void onConditionRaised(int switchIndex, SwitchCondition condition, String detail) {}
+  public void onConditionRaised(int switchIndex, SwitchCondition condition, String detail) {
+    conditions.put("s" + switchIndex + " " + condition, detail);
+  }
 
   @Override
-  public void onConditionCleared(int switchIndex, SwitchCondition condition) {}
+  public void onConditionCleared(int switchIndex, SwitchCondition condition) {
+    conditions.remove("s" + switchIndex + " " + condition);
+  }
 
   @Override
   public void onVouched(int switchIndex, long requestNanos) {

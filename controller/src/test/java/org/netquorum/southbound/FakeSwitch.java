@@ -25,6 +25,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -48,10 +49,15 @@ final class FakeSwitch {
   final Map<Integer, Long> meterRates = new TreeMap<>();
   final Map<Integer, Long> meterBursts = new TreeMap<>();
   final List<Integer> foreignMeterIds = new ArrayList<>();
+  final List<ForeignRule> foreignRules = new ArrayList<>();
   final Map<Integer, Boolean> upByPort = new TreeMap<>();
   final List<Command> executed = new ArrayList<>();
   final List<Connection> connections = new ArrayList<>();
+  String host = "192.0.2.1";
+  long hardwareAddress;
   long generation = -1;
+  ErrorReply refusalError = new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
+  Predicate<ControllerMessage> messageLoss = _ -> false;
   int restartCount;
   int listingCount;
   boolean silent;
@@ -64,6 +70,7 @@ final class FakeSwitch {
   private final DataPlaneFixture fixture;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   private boolean busy;
+  private int connectionCount;
 
   FakeSwitch(DataPlaneFixture fixture, int index) {
     this.fixture = fixture;
@@ -160,7 +167,7 @@ final class FakeSwitch {
 
   private ErrorReply execute(Command command) {
     if (refusal.test(command)) {
-      return new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
+      return refusalError;
     }
     switch (command) {
       case AddRule(FlowRule rule) -> {
@@ -202,6 +209,7 @@ final class FakeSwitch {
     boolean mutedAsSlave;
     int echoCount;
     private final long epochAtConnect = fixture.getVisibleEpoch(index);
+    private final int sourcePort = ++connectionCount;
     private List<Sent> buffered = new ArrayList<>();
     private Handler handler;
     private boolean closed;
@@ -247,6 +255,11 @@ final class FakeSwitch {
       }
     }
 
+    @Override
+    public String getRemoteAddress() {
+      return host + ":" + sourcePort;
+    }
+
     private void reply(int xid, SwitchMessage message) {
       if (!closed) {
         controller.scheduler.schedule(MILLISECOND, () -> handler.onMessage(xid, message));
@@ -254,7 +267,7 @@ final class FakeSwitch {
     }
 
     private void process(int xid, ControllerMessage message) {
-      if (closed) {
+      if (closed || messageLoss.test(message)) {
         return;
       }
       switch (message) {
@@ -318,7 +331,10 @@ final class FakeSwitch {
         case PORTS -> {
           upByPort.forEach((port, up) ->
               reply(xid, new SwitchMessage.Ports(List.of(new Port(port, up)), false)));
-          reply(xid, new SwitchMessage.Ports(List.of(new Port(FlowRule.LOCAL_PORT, true)), true));
+          reply(
+              xid,
+              new SwitchMessage.Ports(
+                  List.of(new Port(FlowRule.LOCAL_PORT, true, false, 0, hardwareAddress)), true));
         }
         case PORT_STATISTICS -> {
           if (refusesStatistics) {
@@ -342,11 +358,16 @@ final class FakeSwitch {
         case RULES -> {
           listingCount++;
           for (FlowRule rule : listRules()) {
-            reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), new int[0], false));
+            reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
           }
-          int[] meterIds = foreignMeterIds.stream().mapToInt(Integer::intValue).toArray();
-          reply(xid, new SwitchMessage.Rules(List.of(), List.of(), meterIds, true));
+          List<ForeignRule> foreign = new ArrayList<>(foreignRules);
+          foreignMeterIds.forEach(
+              meterId -> foreign.add(new ForeignRule(1, 0, 0, meterId, List.of())));
+          reply(xid, new SwitchMessage.Rules(List.of(), List.of(), foreign, true));
         }
+        case RULE_COUNT ->
+            reply(xid, new SwitchMessage.RuleCount(listRules().size() + foreignRules.size()));
+        case OWN_RULE_COUNT -> reply(xid, new SwitchMessage.RuleCount(listRules().size()));
         case METERS -> {
           List<SwitchMessage.Meter> meters = new ArrayList<>();
           meterRates.forEach((meterId, rate) ->

@@ -133,9 +133,10 @@ class FencingTest {
     DataPlaneFixture fixture = reconnectToSwitchWithHigherGeneration(SeededBug.NONE);
     assertEquals(List.of(), fixture.getSwitch(0).executed);
     assertEquals(
-        List.of(
-            "switch \"s0\" refused the MASTER request of epoch 1: it holds a higher generation"),
-        fixture.getController(1).southbound.getProblems());
+        Map.of(
+            "s0 REFUSED_MASTER",
+            "refused the MASTER request of epoch 1: it holds a higher generation"),
+        fixture.getController(1).conditions);
   }
 
   @Test

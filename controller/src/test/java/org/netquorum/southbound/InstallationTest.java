@@ -139,11 +139,12 @@ class InstallationTest {
     fixture.events.runFor(1000);
     assertFalse(isSettled(refused));
     assertTrue(isSettled(accepted));
-    String problem = fixture.getController(2).southbound.getProblems().getFirst();
-    assertTrue(problem.matches("switch \"s1\" refused .* error type 5, code 1"), problem);
+    assertEquals(
+        Map.of("s1 REFUSED_RULE", "refused a rule with OpenFlow error type 5, code 1"),
+        fixture.getController(2).conditions);
     fixture.getSwitch(1).refusal = _ -> false;
     awaitConvergence();
-    assertEquals(List.of(), fixture.getController(2).southbound.getProblems());
+    assertEquals(Map.of(), fixture.getController(2).conditions);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -213,7 +214,8 @@ class MonitoringTest {
   void unusedAccessPortIsNoProblem() {
     monitored.setPortUp(9, true);
     fixture.events.runFor(1100);
-    assertEquals(List.of(), owner.southbound.getProblems());
+
+    assertEquals(Map.of(), owner.conditions);
   }
 
   @Test
@@ -222,8 +224,7 @@ class MonitoringTest {
     fixture.assignOwner(2, 3);
     fixture.events.runFor(1100);
     assertEquals(
-        List.of("switch \"s2\" lacks ports that the inventory lists: 5"),
-        owner.southbound.getProblems());
+        Map.of("s2 MISSING_PORTS", "lacks ports that the inventory lists: 5"), owner.conditions);
   }
 
   @Test
@@ -249,11 +250,11 @@ class MonitoringTest {
 
   @Test
   void portWithoutTheLiveBitIsDownOnceTheSwitchUsesThatBit() {
-    monitored.sendPortStatus(new Port(1, true, true, 0));
+    monitored.sendPortStatus(new Port(1, true, true, 0, 0));
     assertEquals(
         Set.of("port 2:1 up", "port 2:2 down", "port 2:4 down", "port 2:5 down"),
         Set.copyOf(takeObservations(10)));
-    monitored.sendPortStatus(new Port(1, true, false, 0));
+    monitored.sendPortStatus(new Port(1, true, false, 0, 0));
     assertEquals(List.of("port 2:1 down"), takeObservations(10));
   }
 }

@@ -8,6 +8,7 @@ import static org.netquorum.southbound.DataPlaneFixture.SWITCH_COUNT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,12 @@ class RandomFaultSimulationTest {
         changeReservation(fixture, random);
       }
       fixture.events.runFor(random.nextInt(random.nextInt(20) == 0 ? 500 : 10));
+      for (int id = 1; id <= CONTROLLER_COUNT; id++) {
+        Map<String, String> conditions = fixture.getController(id).conditions;
+        assertTrue(
+            conditions.keySet().stream().noneMatch(key -> key.endsWith("DUPLICATE_DPID")),
+            conditions::toString);
+      }
     }
 
     fixture.messageLoss = () -> false;
@@ -81,6 +88,7 @@ class RandomFaultSimulationTest {
     for (int id = 1; id <= CONTROLLER_COUNT; id++) {
       reconciledCount += fixture.getController(id).southbound.getReconciledSwitchCount();
       assertEquals(List.of(), fixture.getController(id).southbound.getProblems());
+      assertEquals(Map.of(), fixture.getController(id).conditions);
     }
     assertEquals(SWITCH_COUNT, reconciledCount);
   }

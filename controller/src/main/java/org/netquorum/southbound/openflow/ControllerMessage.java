@@ -13,6 +13,10 @@ public sealed interface ControllerMessage {
     PORTS,
     PORT_STATISTICS,
     RULES,
+    /** Counts the rules of table 0. */
+    RULE_COUNT,
+    /** Counts the rules of table 0 that have our cookie. */
+    OWN_RULE_COUNT,
     METERS,
     /** Asks for no port status while the connection is a slave. */
     DISABLE_SLAVE_PORT_STATUS,

@@ -17,6 +17,7 @@ import static org.netquorum.southbound.openflow.WireFormat.HELLO_VERSION_BITMAP;
 import static org.netquorum.southbound.openflow.WireFormat.METER_BAND_DROP;
 import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_BURST;
 import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_KBPS;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_AGGREGATE;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
@@ -131,7 +132,8 @@ final class MessageDecoder {
     boolean up =
         (port.getInt(32) & PORT_CONFIG_UNUSABLE) == 0 && (state & PORT_STATE_UNUSABLE) == 0;
     int speedMbps = (int) (port.getUnsignedInt(56) / 1000);
-    return new Port(port.getInt(0), up, (state & PORT_STATE_LIVE) != 0, speedMbps);
+    return new Port(
+        port.getInt(0), up, (state & PORT_STATE_LIVE) != 0, speedMbps, port.getLong(8) >>> 16);
   }
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {
@@ -154,6 +156,7 @@ final class MessageDecoder {
         yield new SwitchMessage.Description(Dialect.fromDescription(manufacturer, hardware));
       }
       case MULTIPART_FLOW -> readRules(body, dialect, last);
+      case MULTIPART_AGGREGATE -> new SwitchMessage.RuleCount(body.skipBytes(16).readUnsignedInt());
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
       case MULTIPART_PORT_STATS -> readPortStatistics(body, last);
       case MULTIPART_PORT_DESC -> {
@@ -201,7 +204,7 @@ final class MessageDecoder {
   private static SwitchMessage readRules(ByteBuf body, Dialect dialect, boolean last) {
     List<FlowRule> rules = new ArrayList<>();
     List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
-    IntArrayList foreignMeterIds = new IntArrayList();
+    List<ForeignRule> foreignRules = new ArrayList<>();
     while (body.isReadable()) {
       ByteBuf flow = readElement(body, 0, FLOW_STATISTICS_BYTES + 8);
       int tableId = flow.getUnsignedByte(2);
@@ -211,9 +214,9 @@ final class MessageDecoder {
       ByteBuf instructions = flow.skipBytes(getPadding(encodedMatch.capacity()));
       if ((cookie & COOKIE_MARKER_MASK) != COOKIE_MARKER) {
         int meterId = RuleCodec.findMeterId(instructions);
-        if (meterId != 0) {
-          foreignMeterIds.add(meterId);
-        }
+        foreignRules.add(
+            new ForeignRule(
+                tableId, priority, cookie, meterId, RuleCodec.readFields(encodedMatch)));
         continue;
       }
       FlowMatch match = RuleCodec.readMatch(encodedMatch);
@@ -235,6 +238,6 @@ final class MessageDecoder {
                 ByteBufUtil.getBytes(flow, FLOW_STATISTICS_BYTES, paddedLength)));
       }
     }
-    return new SwitchMessage.Rules(rules, unrecognizedRules, foreignMeterIds.toIntArray(), last);
+    return new SwitchMessage.Rules(rules, unrecognizedRules, foreignRules, last);
   }
 }

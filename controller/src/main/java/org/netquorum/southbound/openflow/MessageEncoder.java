@@ -16,6 +16,7 @@ import static org.netquorum.southbound.openflow.WireFormat.METER_BAND_DROP;
 import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_BURST;
 import static org.netquorum.southbound.openflow.WireFormat.METER_FLAG_KBPS;
 import static org.netquorum.southbound.openflow.WireFormat.METER_MOD;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_AGGREGATE;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
@@ -137,13 +138,19 @@ final class MessageEncoder {
         writeMultipartHeader(MULTIPART_METER_CONFIG, output).writeInt(ANY).writeInt(0);
         yield MULTIPART_REQUEST;
       }
-      case RULES -> {
-        writeMultipartHeader(MULTIPART_FLOW, output).writeByte(ALL_TABLES).writeZero(3);
-        output.writeInt(ANY).writeInt(ANY).writeZero(20); // out_port, out_group, no cookie filter
-        output.writeShort(MATCH_TYPE_OXM).writeShort(4).writeInt(0);
-        yield MULTIPART_REQUEST;
-      }
+      case RULES -> writeRuleQuery(MULTIPART_FLOW, ALL_TABLES, 0, output);
+      case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, output);
+      case OWN_RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, COOKIE_MARKER_MASK, output);
     };
+  }
+
+  private static int writeRuleQuery(
+      int multipartType, int tableId, long cookieMask, ByteBuf output) {
+    writeMultipartHeader(multipartType, output).writeByte(tableId).writeZero(3);
+    output.writeInt(ANY).writeInt(ANY).writeInt(0); // out_port, out_group
+    output.writeLong(COOKIE_MARKER & cookieMask).writeLong(cookieMask);
+    output.writeShort(MATCH_TYPE_OXM).writeShort(4).writeInt(0);
+    return MULTIPART_REQUEST;
   }
 
   private static ByteBuf writeMultipartHeader(int multipartType, ByteBuf output) {

@@ -118,7 +118,12 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
   }
 
   @Override
+  public String getRemoteAddress() {
+    return String.valueOf(channel.remoteAddress()).replace("/", "");
+  }
+
+  @Override
   public String toString() {
-    return "OpenFlow connection from " + channel.remoteAddress();
+    return "OpenFlow connection from " + getRemoteAddress();
   }
 }

@@ -24,7 +24,9 @@ import static org.netquorum.southbound.openflow.WireFormat.getPadding;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the match and the instructions of a rule. */
@@ -176,6 +178,31 @@ final class RuleCodec {
         Integer.bitCount(sourceMask),
         destination & destinationMask,
         Integer.bitCount(destinationMask));
+  }
+
+  /** Parses any {@code ofp_match} without padding, and returns its fields of 16 or 32 bits. */
+  static List<ForeignRule.Field> readFields(ByteBuf input) {
+    List<ForeignRule.Field> fields = new ArrayList<>();
+    input.skipBytes(4);
+    while (input.isReadable()) {
+      int header = input.readInt();
+      ByteBuf payload = input.readSlice(header & 0xff);
+      boolean masked = (header & 0x100) != 0;
+      int valueBytes = payload.capacity() / (masked ? 2 : 1);
+      int unmaskedHeader = (header & ~0x1ff) | valueBytes;
+      if (valueBytes == 4) {
+        fields.add(
+            new ForeignRule.Field(
+                unmaskedHeader, payload.readInt(), masked ? payload.readInt() : -1));
+      } else if (valueBytes == 2) {
+        fields.add(
+            new ForeignRule.Field(
+                unmaskedHeader,
+                payload.readUnsignedShort(),
+                masked ? payload.readUnsignedShort() : -1));
+      }
+    }
+    return fields;
   }
 
   private static boolean isPrefixMask(int mask) {

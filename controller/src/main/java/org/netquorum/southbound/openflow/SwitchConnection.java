@@ -12,6 +12,9 @@ public interface SwitchConnection {
 
   void close();
 
+  /** Returns the host and port from which the switch connected. */
+  String getRemoteAddress();
+
   /** Receives the events of one connection. */
   interface Handler {
     void onMessage(int xid, SwitchMessage message);

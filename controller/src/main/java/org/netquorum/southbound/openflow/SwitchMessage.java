@@ -3,8 +3,13 @@ package org.netquorum.southbound.openflow;
 import java.util.List;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 
-/** A message from a switch. In a multipart reply, {@code last} marks the final part. */
+/** A message from a switch. */
 public sealed interface SwitchMessage {
+  /** Returns false if more parts of the same reply follow. */
+  default boolean last() {
+    return true;
+  }
+
   /** The messages whose content the controller does not use. */
   enum Signal implements SwitchMessage {
     ECHO_REPLY,
@@ -33,6 +38,8 @@ public sealed interface SwitchMessage {
   /** The switch refused the message with the same xid. */
   record ErrorReply(int type, int code) implements SwitchMessage {
     private static final int BAD_REQUEST = 1;
+    private static final int BAD_ACTION = 2;
+    private static final int BAD_MATCH = 4;
     private static final int ROLE_REQUEST_FAILED = 11;
     private static final int METER_MOD_FAILED = 12;
 
@@ -44,6 +51,13 @@ public sealed interface SwitchMessage {
     /** OFPBRC_BAD_TYPE or OFPBRC_BAD_MULTIPART. */
     public boolean isUnsupportedRequest() {
       return type == BAD_REQUEST && (code == 1 || code == 2);
+    }
+
+    /** OFPBRC_BAD_PORT, OFPBAC_BAD_OUT_PORT or OFPBMC_BAD_VALUE. */
+    public boolean isInvalidValue() {
+      return (type == BAD_REQUEST && code == 11)
+          || (type == BAD_ACTION && code == 4)
+          || (type == BAD_MATCH && code == 7);
     }
 
     /** OFPRRFC_STALE. */
@@ -69,9 +83,9 @@ public sealed interface SwitchMessage {
    * @param live OFPPS_LIVE, which a switch without liveness monitoring never sets
    * @param speedMbps the current bit rate, or 0 if the switch states none
    */
-  record Port(int number, boolean up, boolean live, int speedMbps) {
+  record Port(int number, boolean up, boolean live, int speedMbps, long hardwareAddress) {
     public Port(int number, boolean up) {
-      this(number, up, false, 0);
+      this(number, up, false, 0, 0);
     }
 
     /** Returns whether the number is above OFPP_MAX, as that of the LOCAL port is. */
@@ -95,14 +109,16 @@ public sealed interface SwitchMessage {
    *
    * @param rules the rules with our cookie and a match of our layout
    * @param unrecognizedRules the deletions of the other rules with our cookie
-   * @param foreignMeterIds the meters used by rules without our cookie
    */
   record Rules(
       List<FlowRule> rules,
       List<DeleteUnrecognizedRule> unrecognizedRules,
-      int[] foreignMeterIds,
+      List<ForeignRule> foreignRules,
       boolean last)
       implements SwitchMessage {}
+
+  /** The number of rules that a count request selected. */
+  record RuleCount(long count) implements SwitchMessage {}
 
   /** A rule with our cookie and a match of our layout was deleted, by any connection. */
   record RuleRemoved(FlowMatch match) implements SwitchMessage {}

@@ -60,6 +60,7 @@ import org.projectfloodlight.openflow.types.DatapathId;
 import org.projectfloodlight.openflow.types.EthType;
 import org.projectfloodlight.openflow.types.IPv4Address;
 import org.projectfloodlight.openflow.types.IPv4AddressWithMask;
+import org.projectfloodlight.openflow.types.MacAddress;
 import org.projectfloodlight.openflow.types.OFAuxId;
 import org.projectfloodlight.openflow.types.OFGroup;
 import org.projectfloodlight.openflow.types.OFPort;
@@ -262,7 +263,7 @@ class CodecTest {
             listRule(EGRESS)
                 .setInstructions(List.of(applyActions(FACTORY.actions().output(OFPort.of(2), 0)))),
             listRule(EGRESS).setMatch(arp).setPriority(3).setTableId(TableId.of(2)));
-    assertArrayEquals(new int[] {7}, rules.foreignMeterIds());
+    assertEquals(List.of(7), rules.foreignRules().stream().map(ForeignRule::meterId).toList());
     assertEquals(List.of(new FlowRule(EGRESS.match(), 42, 0, 0, 0)), rules.rules());
     OFFlowDeleteStrict delete = (OFFlowDeleteStrict) encode(rules.unrecognizedRules().getFirst());
     assertEquals(arp, delete.getMatch());
@@ -287,7 +288,11 @@ class CodecTest {
   void portsAndCountersAreDecoded() {
     List<OFPortDesc> ports =
         List.of(
-            describePort(1).setState(Set.of(OFPortState.LIVE)).setCurrSpeed(40_000_000).build(),
+            describePort(1)
+                .setState(Set.of(OFPortState.LIVE))
+                .setCurrSpeed(40_000_000)
+                .setHwAddr(MacAddress.of("fe:00:00:00:00:01"))
+                .build(),
             describePort(2).setState(Set.of(OFPortState.LINK_DOWN)).build(),
             describePort(3).setConfig(Set.of(OFPortConfig.PORT_DOWN)).build(),
             describePort(4).setState(Set.of(OFPortState.BLOCKED)).build(),
@@ -297,7 +302,7 @@ class CodecTest {
     assertEquals(
         new SwitchMessage.Ports(
             List.of(
-                new Port(1, true, true, 40_000),
+                new Port(1, true, true, 40_000, 0xfe0000000001L),
                 new Port(2, false),
                 new Port(3, false),
                 new Port(4, false),
@@ -444,5 +449,66 @@ class CodecTest {
     assertFalse(match.overlaps(new FlowMatch(0, 0, 0, 0x0a000000, 32, 0, 0)));
     assertFalse(match.overlaps(new FlowMatch(0, 0, 0, 0, 0, 0xc0a90000, 16)));
     assertFalse(match.overlaps(FlowMatch.ofLabel(3, 16)));
+  }
+
+  private static boolean shadowsIngress(int priority, Match.Builder match) {
+    return decodeRules(
+            FACTORY
+                .buildFlowStatsEntry()
+                .setTableId(TableId.ZERO)
+                .setPriority(priority)
+                .setMatch(match.build()))
+        .foreignRules()
+        .getFirst()
+        .shadows(IPV4_INGRESS.match());
+  }
+
+  private static Match.Builder matchIpv4() {
+    return FACTORY.buildMatch().setExact(MatchField.ETH_TYPE, EthType.IPv4);
+  }
+
+  @Test
+  void foreignRuleShadowsAnOverlappingMatchOfAtMostItsPriority() {
+    int priority = IPV4_INGRESS.match().getPriority();
+    assertTrue(shadowsIngress(priority, FACTORY.buildMatch()));
+    assertFalse(shadowsIngress(priority - 1, FACTORY.buildMatch()));
+    assertTrue(shadowsIngress(priority, matchIpv4().setExact(MatchField.IN_PORT, OFPort.of(3))));
+    assertFalse(shadowsIngress(priority, matchIpv4().setExact(MatchField.IN_PORT, OFPort.of(4))));
+    assertFalse(shadowsIngress(priority, matchIpv4().setExact(MatchField.ETH_TYPE, EthType.ARP)));
+    assertTrue(
+        shadowsIngress(priority, matchIpv4().setExact(MatchField.ETH_SRC, MacAddress.of(1))));
+    assertFalse(
+        shadowsIngress(
+            priority, matchIpv4().setExact(MatchField.VLAN_VID, OFVlanVidMatch.UNTAGGED)));
+    assertTrue(
+        shadowsIngress(
+            priority,
+            matchIpv4()
+                .setMasked(MatchField.VLAN_VID, OFVlanVidMatch.PRESENT, OFVlanVidMatch.PRESENT)));
+    assertTrue(
+        shadowsIngress(
+            priority,
+            matchIpv4().setMasked(MatchField.IPV4_DST, IPv4AddressWithMask.of("192.168.3.0/24"))));
+    assertFalse(
+        shadowsIngress(
+            priority,
+            matchIpv4().setMasked(MatchField.IPV4_SRC, IPv4AddressWithMask.of("10.1.0.0/16"))));
+  }
+
+  @Test
+  void ownRulesAreCountedByTheirCookie() throws Exception {
+    assertEquals(
+        FACTORY
+            .buildAggregateStatsRequest()
+            .setXid(5)
+            .setTableId(TableId.ZERO)
+            .setOutGroup(OFGroup.ANY)
+            .setCookie(U64.of(0x4e51L << 48))
+            .setCookieMask(U64.of(0xffffL << 48))
+            .build(),
+        encode(Request.OWN_RULE_COUNT));
+    assertEquals(
+        new SwitchMessage.RuleCount(12),
+        decode(FACTORY.buildAggregateStatsReply().setFlowCount(12).build()));
   }
 }

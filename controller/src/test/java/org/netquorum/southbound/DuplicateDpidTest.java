@@ -1,0 +1,110 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A clone has the dpid and the ports of switch 0, which controller 1 owns. */
+class DuplicateDpidTest {
+  private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+  private final FakeController owner = fixture.getController(1);
+  private final FakeSwitch original = fixture.getSwitch(0);
+  private final FakeSwitch clone = new FakeSwitch(fixture, 0);
+
+  @BeforeEach
+  void configureClone() {
+    clone.upByPort.putAll(original.upByPort);
+    clone.host = "192.0.2.2";
+  }
+
+  private void assertNeitherIsProgrammed(FakeController reporter) {
+    int slot = fixture.reserve(null, 100, 0, 1);
+    fixture.events.runFor(30_000);
+    assertFalse(fixture.records.get(slot).isSettled());
+    assertEquals(List.of(), original.executed);
+    assertEquals(List.of(), clone.executed);
+    String detail = reporter.conditions.getOrDefault("s0 DUPLICATE_DPID", "");
+    assertTrue(detail.contains(original.host) && detail.contains(clone.host), detail);
+  }
+
+  private void assertRecoveryWithoutTheClone(FakeController reporter) {
+    clone.restart();
+    fixture.events.runFor(13_000);
+    fixture.invariants.checkConverged();
+    assertEquals(Map.of(), reporter.conditions);
+  }
+
+  @Test
+  void cloneThatConnectsFirstGetsNoRule() {
+    original.restart();
+    fixture.reserve(null, 100, 0, 1);
+    fixture.events.runFor(100);
+    clone.connect(owner);
+    fixture.connectAll();
+    assertNeitherIsProgrammed(owner);
+    assertRecoveryWithoutTheClone(owner);
+  }
+
+  @Test
+  void cloneGetsNoRuleWhileTheOriginalReconnectsWithTheLongestBackoff() {
+    clone.connect(owner);
+    fixture.events.runFor(30);
+    assertNeitherIsProgrammed(owner);
+    original.restart();
+    fixture.events.runFor(8000);
+    fixture.connectAll();
+    assertNeitherIsProgrammed(owner);
+    assertRecoveryWithoutTheClone(owner);
+  }
+
+  @Test
+  void cloneAtAnotherControllerGetsNoRuleWhenThatControllerBecomesTheOwner() {
+    FakeController other = fixture.getController(2);
+    original.findConnection(other).close();
+    clone.connect(other);
+    fixture.events.runFor(1100);
+    assertNeitherIsProgrammed(owner);
+    fixture.assignOwner(0, 2);
+    assertNeitherIsProgrammed(other);
+    original.connect(other);
+    assertRecoveryWithoutTheClone(other);
+  }
+
+  @Test
+  void switchesOfOneGenerationDifferInTheirHardwareAddresses() {
+    clone.generation = original.generation;
+    clone.hardwareAddress = 2;
+    clone.connect(owner);
+    fixture.events.runFor(30);
+    assertNeitherIsProgrammed(owner);
+  }
+
+  @Test
+  void switchThatChangesDuringTheComparisonOfItsConnectionsIsNoDuplicate() {
+    for (int delayMillis = 0; delayMillis < 20; delayMillis++) {
+      FakeSwitch.Connection second = original.connect(owner);
+      fixture.events.runFor(delayMillis);
+      original.hardwareAddress++;
+      fixture.events.runFor(2000);
+      assertEquals(Map.of(), owner.conditions);
+      second.close();
+    }
+  }
+
+  @Test
+  void replacementOfASwitchWithHalfOpenConnectionsIsNoDuplicate() {
+    original.setSilent(true);
+    clone.hardwareAddress = 2;
+    clone.connect(owner);
+    clone.connect(fixture.getController(2));
+    int slot = fixture.reserve(null, 100, 0, 1);
+    fixture.events.runFor(4000);
+    assertEquals(Map.of(), owner.conditions);
+    assertTrue(fixture.records.get(slot).isSettled());
+  }
+}
