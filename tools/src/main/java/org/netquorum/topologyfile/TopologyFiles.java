@@ -1,5 +1,6 @@
 package org.netquorum.topologyfile;
 
+import org.netquorum.config.OutputFiles;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
@@ -71,8 +72,11 @@ public final class TopologyFiles {
 
   /** Writes node-link JSON with one node or link per line, replacing {@code file}. */
   public static void write(TopologyFile content, Path file) throws IOException {
-    try (OutputStream output = new FileOutputStream(file.toFile());
-        JsonGenerator json = new JsonFactory().createGenerator(output)) {
+    OutputFiles.write(file, output -> writeJson(content, output));
+  }
+
+  private static void writeJson(TopologyFile content, OutputStream output) throws IOException {
+    try (JsonGenerator json = new JsonFactory().createGenerator(output)) {
       json.setPrettyPrinter(
           new DefaultPrettyPrinter(
                   Separators.createDefaultInstance()
