@@ -114,7 +114,7 @@ final class OwnedSwitch {
             (number, port) -> new SwitchPort(number, PortState.UNKNOWN, port.speedMbps()));
       }
     }
-    SwitchReport.Details details = SwitchDetails.encode(ports.values().stream(), conditions);
+    SwitchReport.Details details = SwitchDetails.encode(ports.values(), conditions);
     if (details.equals(reportedDetails)) {
       return null;
     }

@@ -1,5 +1,9 @@
 package org.netquorum.view;
 
+import java.util.Collection;
+import java.util.ArrayList;
+import com.google.common.collect.Maps;
+import org.netquorum.view.wire.SwitchReport.PortRange;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
@@ -19,68 +23,81 @@ import org.netquorum.view.wire.SwitchReport;
  * storm of link events does not repeat them. Immutable.
  */
 final class SwitchDetails {
-  static final SwitchDetails EMPTY = new SwitchDetails(SwitchReport.Details.getDefaultInstance());
+  static final SwitchDetails EMPTY = new SwitchDetails(new PortRange[0], Map.of());
 
   private static final List<PortState> PORT_STATES = List.of(PortState.values());
   private static final List<SwitchCondition> CONDITIONS = List.of(SwitchCondition.values());
+  private static final PortRange ABSENT_RANGE =
+      PortRange.newBuilder().setState(PORT_STATES.indexOf(PortState.ABSENT)).build();
 
-  private final int[] portNumbers;
-  private final int[] speedsMbps;
-  private final byte[] portStates;
+  private final PortRange[] portRanges;
   private final Map<SwitchCondition, String> conditions;
 
-  private SwitchDetails(SwitchReport.Details message) {
-    portNumbers = new int[message.getPortNumbersCount()];
-    Arrays.setAll(portNumbers, message::getPortNumbers);
-    speedsMbps = new int[portNumbers.length];
-    Arrays.setAll(speedsMbps, message::getSpeedsMbps);
-    portStates = message.getPortStates().toByteArray();
-    Map<SwitchCondition, String> decoded = new EnumMap<>(SwitchCondition.class);
-    message.getConditionsMap().forEach((key, text) -> decoded.put(CONDITIONS.get(key), text));
-    conditions = decoded.isEmpty() ? Collections.emptyMap() : Collections.unmodifiableMap(decoded);
+  private SwitchDetails(PortRange[] portRanges, Map<SwitchCondition, String> conditions) {
+    this.portRanges = portRanges;
+    this.conditions = Maps.immutableEnumMap(conditions);
   }
 
   static SwitchReport.Details encode(
-      Stream<SwitchPort> ports, Map<SwitchCondition, String> conditions) {
+      Collection<SwitchPort> ports, Map<SwitchCondition, String> conditions) {
+    List<SwitchPort> sortedPorts = new ArrayList<>(ports);
+    sortedPorts.sort(Comparator.comparingLong(port -> Integer.toUnsignedLong(port.number())));
     SwitchReport.Details.Builder message = SwitchReport.Details.newBuilder();
-    ByteString.Output states = ByteString.newOutput();
-    ports
-        .sorted(Comparator.comparingInt(SwitchPort::number))
-        .forEachOrdered(port -> {
-          message.addPortNumbers(port.number()).addSpeedsMbps(port.speedMbps());
-          states.write(PORT_STATES.indexOf(port.state()));
-        });
+    PortRange.Builder range = null;
+    for (SwitchPort port : sortedPorts) {
+      int state = PORT_STATES.indexOf(port.state());
+      if (range == null
+          || range.getLastPort() + 1 != port.number()
+          || range.getState() != state
+          || range.getSpeedMbps() != port.speedMbps()) {
+        range = message.addPortRangesBuilder();
+        range.setFirstPort(port.number()).setState(state).setSpeedMbps(port.speedMbps());
+      }
+      range.setLastPort(port.number());
+    }
     conditions.forEach((key, text) -> message.putConditions(CONDITIONS.indexOf(key), text));
-    return message.setPortStates(states.toByteString()).build();
+    return message.build();
   }
 
   static SwitchDetails decode(SwitchReport.Details message) throws IOException {
-    int portCount = message.getPortNumbersCount();
-    if (message.getSpeedsMbpsCount() != portCount || message.getPortStates().size() != portCount) {
-      throw new IOException("speeds_mbps and port_states must have " + portCount + " elements");
+    for (PortRange range : message.getPortRangesList()) {
+      checkIndex("state", range.getState(), PORT_STATES.size());
     }
-    for (int index = 0; index < portCount; index++) {
-      checkIndex("port_states", message.getPortStates().byteAt(index), PORT_STATES.size());
+    Map<SwitchCondition, String> conditions = new EnumMap<>(SwitchCondition.class);
+    for (Map.Entry<Integer, String> condition : message.getConditionsMap().entrySet()) {
+      checkIndex("conditions", condition.getKey(), CONDITIONS.size());
+      conditions.put(CONDITIONS.get(condition.getKey()), condition.getValue());
     }
-    for (int condition : message.getConditionsMap().keySet()) {
-      checkIndex("conditions", condition, CONDITIONS.size());
-    }
-    return new SwitchDetails(message);
+    return new SwitchDetails(message.getPortRangesList().toArray(PortRange[]::new), conditions);
   }
 
   /** Returns {@code UNKNOWN} for a port whose state is in the owner's link report. */
   PortState getPortState(int port) {
-    int index = Arrays.binarySearch(portNumbers, port);
-    return index < 0 ? PortState.ABSENT : PORT_STATES.get(portStates[index]);
+    return PORT_STATES.get(findRange(port).getState());
   }
 
   int getPortSpeedMbps(int port) {
-    int index = Arrays.binarySearch(portNumbers, port);
-    return index < 0 ? 0 : speedsMbps[index];
+    return findRange(port).getSpeedMbps();
   }
 
   Map<SwitchCondition, String> getConditions() {
     return conditions;
+  }
+
+  private PortRange findRange(int port) {
+    int low = 0;
+    int high = portRanges.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Integer.compareUnsigned(port, portRanges[middle].getFirstPort()) < 0) {
+        high = middle;
+      } else if (Integer.compareUnsigned(port, portRanges[middle].getLastPort()) > 0) {
+        low = middle + 1;
+      } else {
+        return portRanges[middle];
+      }
+    }
+    return ABSENT_RANGE;
   }
 
   private static void checkIndex(String field, int index, int count) throws IOException {

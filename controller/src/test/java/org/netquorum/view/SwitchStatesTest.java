@@ -1,5 +1,6 @@
 package org.netquorum.view;
 
+import java.util.HashMap;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -42,6 +43,26 @@ class SwitchStatesTest {
       assertEquals(state, states.getPortState(0, 10));
       assertEquals(state == PortState.ABSENT ? 0 : 2500, states.getPortSpeedMbps(0, 10));
       assertTrue(states.getChangeCount() > changeCount);
+    }
+  }
+
+  @Test
+  void consecutivePortsKeepTheirOwnStatesAndSpeeds() {
+    Map<Integer, SwitchPort> ports = new HashMap<>();
+    for (int offset = -100; offset < 100; offset++) {
+      int number = Integer.MAX_VALUE + offset;
+      if (network.random.nextInt(8) > 0) {
+        PortState state = network.random.nextInt(4) == 0 ? PortState.DOWN : PortState.UP;
+        ports.put(number, new SwitchPort(number, state, network.random.nextInt(4) == 0 ? 10 : 100));
+        owner.onPortChanged(0, ports.get(number));
+      }
+    }
+    network.runMillis(100);
+    for (int offset = -110; offset < 110; offset++) {
+      int number = Integer.MAX_VALUE + offset;
+      assertEquals(
+          ports.getOrDefault(number, new SwitchPort(number, PortState.ABSENT, 0)),
+          new SwitchPort(number, states.getPortState(0, number), states.getPortSpeedMbps(0, number)));
     }
   }
 
