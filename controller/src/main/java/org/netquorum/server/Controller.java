@@ -145,7 +145,8 @@ public final class Controller {
         new NetworkView(
             config.getLocalMember(),
             log::getMembers,
-            reservationState::getInventory,
+            new LogBackedState(
+                config.clusterId(), logThread, log, reservationState::getInventory, ownershipState),
             health,
             network.openChannel(switchThread, VIEW_TOPIC),
             switchThread,

@@ -16,7 +16,6 @@ final class Delta {
   long fromSequence;
   long toSequence;
   int ageMicros;
-  int topologyWriteQuorum;
   int loadWriteQuorum;
   private final Report report;
 
@@ -37,8 +36,6 @@ final class Delta {
         case FeedDelta.FROM_SEQUENCE_FIELD_NUMBER << 3 -> fromSequence = input.readUInt64();
         case FeedDelta.TO_SEQUENCE_FIELD_NUMBER << 3 -> toSequence = input.readUInt64();
         case FeedDelta.AGE_MICROS_FIELD_NUMBER << 3 -> ageMicros = input.readUInt32();
-        case FeedDelta.TOPOLOGY_WRITE_QUORUM_FIELD_NUMBER << 3 ->
-            topologyWriteQuorum = input.readUInt32();
         case FeedDelta.LOAD_WRITE_QUORUM_FIELD_NUMBER << 3 -> loadWriteQuorum = input.readUInt32();
         case REPORT_TAG -> {
           report.readField(input, tagOffset);

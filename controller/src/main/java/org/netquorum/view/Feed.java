@@ -35,7 +35,6 @@ final class Feed {
   /** When an overlapping report of this feed last lost to a later epoch, which may be behind it. */
   long supersededTick = ViewClock.NEVER;
 
-  int topologyWriteQuorum = 1;
   int loadWriteQuorum = 1;
 
   ReportLog reports = new ReportLog();
@@ -77,7 +76,6 @@ final class Feed {
             .setFromSequence(Math.min(fromSequence, sequence))
             .setToSequence(sequence)
             .setAgeMicros(ViewClock.encodeAgeMicros(ageReferenceNanos, vouchedNanos))
-            .setTopologyWriteQuorum(topologyWriteQuorum)
             .setLoadWriteQuorum(loadWriteQuorum)
             .build()
             .toByteString();

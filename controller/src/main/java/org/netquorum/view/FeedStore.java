@@ -91,7 +91,6 @@ final class FeedStore {
       });
       feed.sequence = delta.toSequence;
       feed.changedTick = clock.getTick();
-      feed.topologyWriteQuorum = Math.max(1, delta.topologyWriteQuorum);
       feed.loadWriteQuorum = Math.max(1, delta.loadWriteQuorum);
     }
     feed.advancePeerSequence(senderId, delta.toSequence);

@@ -233,13 +233,12 @@ final class LoadReader {
         staleSwitches.set(switchIndex);
       }
     }
-    // Every replica that answers belongs to the write quorum of its owner.
     return new ReplyLabel(
         clock,
         scope.inventory(),
+        attempt.read.inventoryVerifiedNanos(),
         vouchedNanos,
         staleSwitches,
-        gate.encodeToken(attempt.read.token()),
-        true);
+        gate.encodeToken(attempt.read.token()));
   }
 }

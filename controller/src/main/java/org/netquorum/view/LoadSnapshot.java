@@ -46,13 +46,22 @@ public final class LoadSnapshot implements ViewReply {
     return LoadView.newBuilder()
         .addAllStaleSwitches(label.getStaleSwitchIds())
         .setSessionToken(label.sessionToken())
-        .setQuorumsIntersect(label.quorumsIntersect())
         .build();
   }
 
   @Override
   public double checkAgeMillis() {
     return label.checkAgeMillis();
+  }
+
+  @Override
+  public double getInventoryAgeMillis() {
+    return label.getInventoryAgeMillis();
+  }
+
+  @Override
+  public String getSessionToken() {
+    return label.sessionToken();
   }
 
   /** Writes nothing for a port that the switch does not have. */

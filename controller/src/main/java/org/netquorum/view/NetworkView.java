@@ -40,7 +40,7 @@ public final class NetworkView implements WeakQuorums {
   static final int MAX_PENDING_READS = 1024;
 
   private final Scheduler scheduler;
-  private final Supplier<Inventory> inventorySupplier;
+  private final ReplicatedState state;
   private final ViewClock clock;
   private final Peers peers;
   private final TopologyTable table;
@@ -50,11 +50,13 @@ public final class NetworkView implements WeakQuorums {
   private final FeedExchange exchange;
   private final QuorumWriter quorumWriter;
   private final QuorumReader quorumReader;
+  private final ReadWaiters waiters;
+  private final StateVerifier verifier;
   private final SessionGate gate;
   private final TopologyReader topologyReader;
   private final LoadReplica loadReplica;
   private final LoadReader loadReader;
-  private final ViewScope.Resolver scopeResolver = new ViewScope.Resolver();
+  private final ReadAdmission admission;
   private final Semaphore readPermits = new Semaphore(MAX_PENDING_READS);
   private int topologyReadQuorum = 1;
   private boolean flushPending;
@@ -66,14 +68,14 @@ public final class NetworkView implements WeakQuorums {
   public NetworkView(
       Member localMember,
       Supplier<List<Member>> members,
-      Supplier<Inventory> inventory,
+      ReplicatedState state,
       PeerHealth health,
       PeerChannel channel,
       Scheduler scheduler,
       RandomGenerator random,
       IntConsumer statisticsRequester) {
     this.scheduler = scheduler;
-    inventorySupplier = inventory;
+    this.state = state;
     clock = new ViewClock(scheduler);
     peers = new Peers(localMember, members, health, channel, clock, random);
     table = new TopologyTable(clock);
@@ -84,8 +86,20 @@ public final class NetworkView implements WeakQuorums {
     exchange = new FeedExchange(peers, clock, store);
     quorumWriter = new QuorumWriter(peers, clock, store);
     quorumReader = new QuorumReader(peers, clock, store);
-    gate = new SessionGate(clock, store, table);
-    topologyReader = new TopologyReader(peers, clock, store, table, gate, quorumReader);
+    waiters = new ReadWaiters(clock);
+    verifier = new StateVerifier(state, peers, clock, scheduler, waiters);
+    gate = new SessionGate(clock, store, table, waiters);
+    admission = new ReadAdmission(clock, gate, verifier, waiters, this::refreshInventory);
+    topologyReader =
+        new TopologyReader(
+            peers,
+            clock,
+            store,
+            table,
+            gate,
+            quorumReader,
+            new LinkEvaluator(table, state, verifier),
+            waiters);
     loadReplica = new LoadReplica(peers, clock, store.getLocalFeed(), poller);
     loadReader =
         new LoadReader(peers, clock, table, gate, topologyReader.getFreshnessGate(), loadReplica);
@@ -170,7 +184,9 @@ public final class NetworkView implements WeakQuorums {
   private <T> CompletableFuture<T> startRead(ViewRequest request, Consumer<ViewRead<T>> reader) {
     SessionToken token;
     try {
-      token = SessionToken.parse(request.getSessionToken());
+      token =
+          SessionToken.parse(
+              request.getSessionToken(), state.getClusterId(), peers.getLocalStream());
     } catch (NetquorumException failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -181,41 +197,21 @@ public final class NetworkView implements WeakQuorums {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     result.whenComplete((_, _) -> readPermits.release());
-    Runnable action =
-        () -> {
-          try {
-            reader.accept(
-                new ViewRead<>(resolveScope(request, token), token, request.getPartial(), result));
-          } catch (NetquorumException failure) {
-            result.completeExceptionally(failure);
-          }
-        };
     scheduler.execute(() -> {
       refreshInventory();
-      gate.runWhenSatisfied(token, action);
+      admission.admitRead(request, token, result, reader);
     });
     return result;
   }
 
-  private ViewScope resolveScope(ViewRequest request, SessionToken token) {
-    Inventory inventory = table.getInventory();
-    if (token.getInventoryRevision() > inventory.getRevision()) {
-      throw new NetquorumException(
-          Reason.STALE_VIEW,
-          "session_token has inventory revision %d, and this controller has only %d"
-              .formatted(token.getInventoryRevision(), inventory.getRevision()));
-    }
-    token.recordInventory(inventory);
-    return scopeResolver.resolveScope(inventory, request);
-  }
-
-  private void refreshInventory() {
-    Inventory inventory = inventorySupplier.get();
+  private Inventory refreshInventory() {
+    Inventory inventory = state.getInventory();
     Inventory previous = table.getInventory();
     if (inventory.getRevision() > previous.getRevision()) {
       table.setInventory(inventory);
       publisher.onInventoryChanged(previous);
     }
+    return table.getInventory();
   }
 
   private void runTick() {
@@ -225,10 +221,14 @@ public final class NetworkView implements WeakQuorums {
     publisher.onTick(scheduler.getHostUtilization());
     publisher.advanceWatermark();
     store.expireFeeds();
+    if (table.getUnmatchedFailures().removeExpired()) {
+      table.recordChange();
+    }
+    verifier.onTick();
     exchange.sendHeartbeats(FLUSH_SPACING_NANOS);
     quorumWriter.onTick();
     quorumReader.onTick();
-    gate.releaseWaiters();
+    waiters.checkConditions();
     topologyReader.onTick();
     loadReplica.onTick();
     loadReader.onTick();
@@ -291,7 +291,7 @@ public final class NetworkView implements WeakQuorums {
       if (exchange.isRelaying()) {
         requestFlush();
       }
-      gate.releaseWaiters();
+      waiters.checkConditions();
     }
   }
 

@@ -1,6 +1,7 @@
 package org.netquorum.view;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -25,7 +26,9 @@ final class OwnedSwitch {
 
   private final Int2ObjectMap<SwitchPort> portsByNumber = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<FlapPenalty> penaltiesByPort = new Int2ObjectArrayMap<>();
-  private int reportedLinkCount;
+
+  /** The flags of the last report of the epoch. */
+  private byte[] reportedFlags = ByteArrays.EMPTY_ARRAY;
 
   /** Null until the first report of the epoch. */
   private SwitchReport.@Nullable Details reportedDetails;
@@ -39,6 +42,7 @@ final class OwnedSwitch {
       demoted = false;
       overlapping = false;
       reportedDetails = null;
+      reportedFlags = ByteArrays.EMPTY_ARRAY;
     }
     epoch = newEpoch;
   }
@@ -83,21 +87,24 @@ final class OwnedSwitch {
   }
 
   boolean hasUnreportedLinks(TopologyTable table) {
-    return table.getLinks(index).length != reportedLinkCount;
+    return table.getLinks(index).length != reportedFlags.length;
   }
 
   SwitchReport.Builder createReport(TopologyTable table) {
     Inventory inventory = table.getInventory();
     int[] links = table.getLinks(index);
-    reportedLinkCount = links.length;
-    byte[] flags = new byte[links.length];
+    reportedFlags = ByteArrays.setLength(reportedFlags, links.length);
     for (int position = 0; position < links.length; position++) {
-      flags[position] = getFlags(inventory.getSourcePort(links[position]));
+      int flags = getFlags(inventory.getSourcePort(links[position]));
+      byte previous = reportedFlags[position];
+      boolean failed = (flags & ~previous & PortFlags.DOWN) != 0;
+      int failureCount = (previous >> PortFlags.FAILURE_COUNT_SHIFT) + (failed ? 1 : 0);
+      reportedFlags[position] = (byte) (failureCount << PortFlags.FAILURE_COUNT_SHIFT | flags);
     }
     return SwitchReport.newBuilder()
         .setSwitchIndex(index)
         .setEpoch(epoch)
-        .setPorts(ByteString.copyFrom(flags))
+        .setPorts(ByteString.copyFrom(reportedFlags))
         .setExcluded(excluded)
         .setUnreachable(!reachable)
         .setOverlapping(overlapping);

@@ -11,7 +11,18 @@ final class PortFlags {
   /** Local only: the end has no report within the age bound. */
   static final byte STALE = 8;
 
+  /**
+   * In a report, the upper bits count the port's failures in the epoch, modulo 16. A feed drops
+   * superseded reports, so a replica may receive none in which the port is down.
+   */
+  static final int FAILURE_COUNT_SHIFT = 4;
+
   private PortFlags() {}
+
+  /** Returns the number of failures between two reports of one epoch. */
+  static int countFailures(byte previousFlags, byte flags) {
+    return ((flags >> FAILURE_COUNT_SHIFT) - (previousFlags >> FAILURE_COUNT_SHIFT)) & 0xf;
+  }
 
   static LinkState getLinkState(int flags) {
     if ((flags & DOWN) != 0) {

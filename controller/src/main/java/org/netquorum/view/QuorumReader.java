@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.view.wire.ViewMessage;
 
@@ -18,8 +17,7 @@ final class QuorumReader {
 
   private static final class Round {
     final Set<Integer> awaitedIds = new TreeSet<>();
-    final List<IntConsumer> callbacks = new ArrayList<>();
-    int replicaCount = 1;
+    final List<Runnable> callbacks = new ArrayList<>();
     long startTick;
   }
 
@@ -36,10 +34,10 @@ final class QuorumReader {
     this.store = store;
   }
 
-  /** Passes {@code callback} the number of replicas merged, the local one included. */
-  void consultPeers(Collection<Integer> peerIds, IntConsumer callback) {
+  /** Runs {@code callback} once the peers have answered, or at the timeout. */
+  void consultPeers(Collection<Integer> peerIds, Runnable callback) {
     if (peerIds.isEmpty()) {
-      callback.accept(1);
+      callback.run();
       return;
     }
     nextRound.awaitedIds.addAll(peerIds);
@@ -57,7 +55,6 @@ final class QuorumReader {
   void receiveReply(int senderId, long number) {
     Round round = activeRound;
     if (round != null && number == roundNumber && round.awaitedIds.remove(senderId)) {
-      round.replicaCount++;
       if (round.awaitedIds.isEmpty()) {
         finishRound(round);
       }
@@ -85,7 +82,7 @@ final class QuorumReader {
 
   private void finishRound(Round round) {
     activeRound = null;
-    round.callbacks.forEach(callback -> callback.accept(round.replicaCount));
+    round.callbacks.forEach(Runnable::run);
     startRound();
   }
 }

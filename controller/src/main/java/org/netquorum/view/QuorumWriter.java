@@ -9,9 +9,6 @@ import org.netquorum.view.wire.ViewMessage;
 /**
  * Writes this controller's feed directly to its W - 1 nearest peers, and tracks the sequence that W
  * replicas hold. The relays carry the same changes independently, so W delays no event.
- *
- * <p>Readers learn W from the feed. A larger W is advertised only once it holds for every change,
- * and a smaller W acknowledges only once no fresh replica can still have the larger one.
  */
 final class QuorumWriter {
   /** Rounds are this far apart per replica, which bounds the message rate for any W. */
@@ -28,7 +25,6 @@ final class QuorumWriter {
   private final long[] requestTicks = new long[Member.MAX_ID + 1];
   private List<Integer> replicaIds = List.of();
   private int writeQuorum = 1;
-  private long loweredTick = ViewClock.NEVER;
   private long roundNanos = ViewClock.NEVER;
   private long acknowledgedSequence;
 
@@ -47,10 +43,6 @@ final class QuorumWriter {
   void setWriteQuorum(int size) {
     writeQuorum = size;
     replicaIds = peers.findNearestPeers(size - 1);
-    if (size < feed.topologyWriteQuorum) {
-      loweredTick = clock.getTick();
-      advertiseWriteQuorum();
-    }
   }
 
   void onTick() {
@@ -97,24 +89,13 @@ final class QuorumWriter {
   }
 
   private void advanceAcknowledgement() {
-    if (replicaIds.size() < writeQuorum - 1
-        || clock.getTicksSince(loweredTick) < ViewClock.MAX_AGE_TICKS) {
+    if (replicaIds.size() < writeQuorum - 1) {
       return;
     }
     long heldSequence = feed.sequence;
     for (int id : replicaIds) {
       heldSequence = Math.min(heldSequence, heldSequences[id]);
     }
-    if (heldSequence >= acknowledgedSequence) {
-      acknowledgedSequence = heldSequence;
-      if (writeQuorum > feed.topologyWriteQuorum) {
-        advertiseWriteQuorum();
-      }
-    }
-  }
-
-  private void advertiseWriteQuorum() {
-    feed.topologyWriteQuorum = writeQuorum;
-    store.advanceLocalSequence();
+    acknowledgedSequence = Math.max(acknowledgedSequence, heldSequence);
   }
 }

@@ -11,10 +11,10 @@ import org.netquorum.model.Inventory;
 record ReplyLabel(
     ViewClock clock,
     Inventory inventory,
+    long inventoryVerifiedNanos,
     long vouchedNanos,
     BitSet staleSwitches,
-    String sessionToken,
-    boolean quorumsIntersect) {
+    String sessionToken) {
   private static final int NAMED_SWITCH_COUNT = 5;
 
   /** Returns the age now, or throws {@code STALE_VIEW} if it exceeds the bound. */
@@ -23,13 +23,21 @@ record ReplyLabel(
   }
 
   static double checkAgeMillis(long ageNanos) {
-    double ageMillis = Math.ceilDiv(ageNanos, 1000) / 1000.0;
+    double ageMillis = convertToMillis(ageNanos);
     if (ageNanos > ViewClock.MAX_AGE_NANOS) {
       throw new NetquorumException(
           Reason.STALE_VIEW,
           "the reply has age_ms " + ageMillis + "; the limit is 500; retry or narrow the scope");
     }
     return ageMillis;
+  }
+
+  double getInventoryAgeMillis() {
+    return convertToMillis(clock.getAgeNanos(inventoryVerifiedNanos));
+  }
+
+  private static double convertToMillis(long nanos) {
+    return Math.ceilDiv(nanos, 1000) / 1000.0;
   }
 
   List<String> getStaleSwitchIds() {

@@ -1,8 +1,6 @@
 package org.netquorum.view;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.netquorum.view.wire.Session;
+import org.netquorum.client.wire.Session;
 
 /**
  * Holds a read until the local replica is at least as new as its session token.
@@ -12,30 +10,30 @@ import org.netquorum.view.wire.Session;
  * arrives, because its owner died or is partitioned, delays one read by the age bound.
  */
 final class SessionGate {
-  private record Waiter(SessionToken token, long arrivalTick, Runnable action) {}
-
   private final ViewClock clock;
   private final FeedStore store;
   private final TopologyTable table;
-  private List<Waiter> waiters = new ArrayList<>();
+  private final ReadWaiters waiters;
 
-  SessionGate(ViewClock clock, FeedStore store, TopologyTable table) {
+  SessionGate(ViewClock clock, FeedStore store, TopologyTable table, ReadWaiters waiters) {
     this.clock = clock;
     this.store = store;
     this.table = table;
+    this.waiters = waiters;
   }
 
   /** Runs {@code action} once the feeds satisfy {@code token}; the inventory may still be older. */
   void runWhenSatisfied(SessionToken token, Runnable action) {
-    admitWaiter(new Waiter(token, clock.getTick(), action));
-  }
-
-  void releaseWaiters() {
-    if (!waiters.isEmpty()) {
-      List<Waiter> previous = waiters;
-      waiters = new ArrayList<>();
-      previous.forEach(this::admitWaiter);
-    }
+    waiters.waitUntil(
+        () -> isSatisfied(token),
+        satisfied -> {
+          if (!satisfied) {
+            token.getPositions().clear();
+          }
+          token.recordArrival(
+              store.getLocalFeed().stream, table.getUnmatchedFailures().getReceivedCount());
+          action.run();
+        });
   }
 
   /** Returns the text of {@code token}, without the positions that every reply implies. */
@@ -44,17 +42,9 @@ final class SessionGate {
     return token.encode();
   }
 
-  private void admitWaiter(Waiter waiter) {
-    SessionToken token = waiter.token();
-    if (clock.getTicksSince(waiter.arrivalTick()) >= ViewClock.MAX_AGE_TICKS) {
-      token.getPositions().clear();
-      waiter.action().run();
-    } else if (token.getInventoryRevision() <= table.getInventory().getRevision()
-        && token.getPositions().stream().allMatch(this::isApplied)) {
-      waiter.action().run();
-    } else {
-      waiters.add(waiter);
-    }
+  private boolean isSatisfied(SessionToken token) {
+    return token.getInventoryRevision() <= table.getInventory().getRevision()
+        && token.getPositions().stream().allMatch(this::isApplied);
   }
 
   private boolean isApplied(Session.Position.Builder position) {

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.client.wire.Session;
 import org.netquorum.model.Inventory;
-import org.netquorum.view.wire.Session;
 
 /**
  * What a client has read: one position per owner process, so its size does not depend on the number
@@ -19,11 +19,19 @@ final class SessionToken {
   private static final int MAX_LENGTH = 16_384;
 
   private final Map<Long, Session.Position.Builder> positionsByStream = new TreeMap<>();
+  private final int clusterHash;
   private long inventoryRevision;
+  private long issuerStream;
+  private long arrivalFailureCount;
 
-  /** Parses {@code text}; the empty string starts a session. */
-  static SessionToken parse(String text) {
-    SessionToken token = new SessionToken();
+  private SessionToken(int clusterHash, long issuerStream) {
+    this.clusterHash = clusterHash;
+    this.issuerStream = issuerStream;
+  }
+
+  /** Parses {@code text}; the empty string, or a token of another cluster, starts a session. */
+  static SessionToken parse(String text, String clusterId, long localStream) {
+    SessionToken token = new SessionToken(clusterId.hashCode(), localStream);
     if (text.isEmpty()) {
       return token;
     }
@@ -41,6 +49,11 @@ final class SessionToken {
     if (session.getFormatVersion() != FORMAT_VERSION) {
       throw createMalformedError(text);
     }
+    if (session.getClusterHash() != 0 && session.getClusterHash() != token.clusterHash) {
+      return token;
+    }
+    token.issuerStream = session.getIssuerStream();
+    token.arrivalFailureCount = session.getArrivalFailureCount();
     token.inventoryRevision = session.getInventoryRevision();
     for (Session.Position position : session.getPositionsList()) {
       token.positionsByStream.put(position.getStream(), position.toBuilder());
@@ -52,13 +65,28 @@ final class SessionToken {
     Session.Builder session =
         Session.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
-            .setInventoryRevision(inventoryRevision);
+            .setClusterHash(clusterHash)
+            .setInventoryRevision(inventoryRevision)
+            .setIssuerStream(issuerStream)
+            .setArrivalFailureCount(arrivalFailureCount);
     positionsByStream.values().forEach(session::addPositions);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
   }
 
   long getInventoryRevision() {
     return inventoryRevision;
+  }
+
+  long getArrivalFailureCount() {
+    return arrivalFailureCount;
+  }
+
+  /** Has no effect if the session was already at the process {@code stream}. */
+  void recordArrival(long stream, long failureCount) {
+    if (stream != issuerStream) {
+      issuerStream = stream;
+      arrivalFailureCount = failureCount;
+    }
   }
 
   /** Returns a modifiable view. */

@@ -1,22 +1,18 @@
 package org.netquorum.view;
 
-import java.util.Collection;
-import java.util.ArrayList;
 import com.google.common.collect.Maps;
-import org.netquorum.view.wire.SwitchReport.PortRange;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.view.wire.SwitchReport;
+import org.netquorum.view.wire.SwitchReport.PortRange;
 
 /**
  * The ports and conditions of one switch. They are reported separately from its link states, so a

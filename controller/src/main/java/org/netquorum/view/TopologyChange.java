@@ -51,4 +51,14 @@ public final class TopologyChange implements ViewReply {
   public double checkAgeMillis() {
     return snapshot.checkAgeMillis();
   }
+
+  @Override
+  public double getInventoryAgeMillis() {
+    return snapshot.getInventoryAgeMillis();
+  }
+
+  @Override
+  public String getSessionToken() {
+    return snapshot.getSessionToken();
+  }
 }

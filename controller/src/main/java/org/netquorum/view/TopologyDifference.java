@@ -26,6 +26,7 @@ public final class TopologyDifference {
 
   private long inventoryRevision = -1;
   private int nextIndex;
+  private boolean firstMessage = true;
 
   /** Returns the changed links, and records them as sent unless it throws {@code STALE_VIEW}. */
   public TopologyChange buildMessage(TopologySnapshot snapshot) {
@@ -50,6 +51,8 @@ public final class TopologyDifference {
       changedIndexes.add(index);
     }
     snapshot.checkAgeMillis();
+    message.setReset(firstMessage);
+    firstMessage = false;
     nextIndex = resumeIndex;
     int[] changedLinks = new int[changedIndexes.size()];
     byte[] codes = new byte[changedLinks.length];

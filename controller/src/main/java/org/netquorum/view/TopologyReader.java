@@ -1,5 +1,6 @@
 package org.netquorum.view;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,10 +9,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.PortState;
 
 /** Reads the topology from R replicas, and from the owners themselves if the relays are late. */
 final class TopologyReader {
   private static final int MAX_CONSULTED_OWNERS = 12;
+
+  /** A second wait covers the links that became unverified during the first. */
+  private static final int MAX_LINK_WAIT_COUNT = 2;
 
   /** What a read may still do if its scope is late. */
   enum RetryMode {
@@ -29,6 +34,8 @@ final class TopologyReader {
   private final TopologyTable table;
   private final SessionGate gate;
   private final QuorumReader quorumReader;
+  private final LinkEvaluator evaluator;
+  private final ReadWaiters waiters;
   private final ReadBudget budget = new ReadBudget();
   private final FreshnessGate freshnessGate;
 
@@ -38,13 +45,17 @@ final class TopologyReader {
       FeedStore store,
       TopologyTable table,
       SessionGate gate,
-      QuorumReader quorumReader) {
+      QuorumReader quorumReader,
+      LinkEvaluator evaluator,
+      ReadWaiters waiters) {
     this.peers = peers;
     this.clock = clock;
     this.store = store;
     this.table = table;
     this.gate = gate;
     this.quorumReader = quorumReader;
+    this.evaluator = evaluator;
+    this.waiters = waiters;
     freshnessGate = new FreshnessGate(peers, clock, table, budget);
   }
 
@@ -60,20 +71,19 @@ final class TopologyReader {
 
   void readTopology(ViewRead<TopologySnapshot> read, int readQuorum, RetryMode retryMode) {
     quorumReader.consultPeers(
-        peers.findNearestPeers(readQuorum - 1),
-        replicaCount -> resumeRead(read, replicaCount, retryMode));
+        peers.findNearestPeers(readQuorum - 1), () -> resumeRead(read, 0, retryMode));
   }
 
   /** Checks the token again, since an owner can change during any wait. */
-  private void resumeRead(ViewRead<TopologySnapshot> read, int replicaCount, RetryMode retryMode) {
-    gate.runWhenSatisfied(read.token(), () -> completeRead(read, replicaCount, retryMode));
+  private void resumeRead(ViewRead<TopologySnapshot> read, int linkWaitCount, RetryMode retryMode) {
+    gate.runWhenSatisfied(read.token(), () -> completeRead(read, linkWaitCount, retryMode));
   }
 
   private void completeRead(
-      ViewRead<TopologySnapshot> read, int replicaCount, RetryMode retryMode) {
+      ViewRead<TopologySnapshot> read, int linkWaitCount, RetryMode retryMode) {
     ViewScope scope = read.scope();
     if (!budget.isAvailable(scope)) {
-      budget.deferRead(() -> resumeRead(read, replicaCount, retryMode));
+      budget.deferRead(() -> resumeRead(read, linkWaitCount, retryMode));
       return;
     }
     budget.chargeRead(scope);
@@ -81,31 +91,50 @@ final class TopologyReader {
     int[] links = scope.links();
     byte[] flags = new byte[links.length];
     BitSet staleSwitches = new BitSet();
+    IntArrayList awaitedLinks = new IntArrayList();
+    long verifiedNanos = clock.getNanos();
     boolean complete = true;
     for (int position = 0; position < links.length; position++) {
       int link = links[position];
-      flags[position] = table.getLinkFlags(link);
+      flags[position] = evaluator.getLinkFlags(link);
+      if ((flags[position] & ~PortFlags.DAMPED) == 0) {
+        continue;
+      }
+      long linkNanos = evaluator.getVerifiedNanos(link, read.token());
+      if (linkNanos < verifiedNanos && clock.isFresh(linkNanos)) {
+        verifiedNanos = linkNanos;
+      } else if (linkNanos < verifiedNanos) {
+        flags[position] = PortFlags.STALE;
+      }
+      if (isAwaited(link, linkNanos)) {
+        awaitedLinks.add(link);
+      }
       if (PortFlags.getLinkState(flags[position]) == LinkState.STALE) {
-        boolean sourceStale = markStaleEnd(link, staleSwitches);
-        markStaleEnd(link ^ 1, staleSwitches);
+        boolean sourceStale = markStaleEnds(link, staleSwitches);
         // A region stays readable when a partition hides the far end of its border links.
         complete &= !sourceStale && scope.borderLinks().get(position);
       }
     }
-    Sources sources = collectSources(scope);
+    if (!awaitedLinks.isEmpty() && linkWaitCount < MAX_LINK_WAIT_COUNT) {
+      waiters.waitUntil(
+          () -> removeVerifiedLinks(awaitedLinks, read.token()),
+          _ -> resumeRead(read, linkWaitCount + 1, retryMode));
+      return;
+    }
+    Sources sources = collectSources(scope, verifiedNanos);
     boolean mayWait = retryMode == RetryMode.CONSULT_OWNERS_AND_WAIT;
     boolean isLate =
         !complete
             || (mayWait
                 && clock.getNanos() - sources.vouchedNanos() > FreshnessGate.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && retryMode != RetryMode.NONE) {
-      Runnable retry = () -> resumeRead(read, replicaCount, RetryMode.NONE);
+      Runnable retry = () -> resumeRead(read, linkWaitCount, RetryMode.NONE);
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
-          mayWait ? _ -> freshnessGate.runWhenRecent(scope, retry) : _ -> retry.run());
+          mayWait ? () -> freshnessGate.runWhenRecent(scope, retry) : retry);
       return;
     }
-    ReplyLabel label = createLabel(read, sources, staleSwitches, replicaCount);
+    ReplyLabel label = createLabel(read, sources, staleSwitches);
     if (complete || read.partial()) {
       read.result().complete(new TopologySnapshot(scope, flags, label));
     } else {
@@ -113,10 +142,25 @@ final class TopologyReader {
     }
   }
 
-  private Sources collectSources(ViewScope scope) {
+  private boolean isAwaited(int directedLink, long verifiedNanos) {
+    return verifiedNanos != Long.MAX_VALUE
+        && clock.getNanos() - verifiedNanos > FreshnessGate.RECENT_AGE_NANOS
+        && evaluator.isVerificationPending(directedLink);
+  }
+
+  /** Removes links from the end until one is still awaited, and returns whether none is left. */
+  private boolean removeVerifiedLinks(IntArrayList links, SessionToken token) {
+    while (!links.isEmpty()
+        && !isAwaited(links.topInt(), evaluator.getVerifiedNanos(links.topInt(), token))) {
+      links.popInt();
+    }
+    return links.isEmpty();
+  }
+
+  private Sources collectSources(ViewScope scope, long verifiedNanos) {
     List<Feed> feeds = new ArrayList<>();
     LongOpenHashSet streams = new LongOpenHashSet();
-    long vouchedNanos = clock.getNanos();
+    long vouchedNanos = verifiedNanos;
     for (int[] switches : List.of(scope.requiredSwitches(), scope.outsideSwitches())) {
       for (int switchIndex : switches) {
         TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
@@ -131,12 +175,21 @@ final class TopologyReader {
     return new Sources(feeds, vouchedNanos);
   }
 
-  private boolean markStaleEnd(int directedLink, BitSet staleSwitches) {
-    boolean stale = table.isEndStale(directedLink);
-    if (stale) {
+  /**
+   * Marks the ends whose ports are unknown, or both if their reports disagree about an outage.
+   * Returns whether the source is marked.
+   */
+  private boolean markStaleEnds(int directedLink, BitSet staleSwitches) {
+    boolean sourceUnknown = table.getSourcePortState(directedLink) == PortState.UNKNOWN;
+    boolean targetUnknown = table.getSourcePortState(directedLink ^ 1) == PortState.UNKNOWN;
+    boolean sourceStale = sourceUnknown || !targetUnknown;
+    if (sourceStale) {
       staleSwitches.set(table.getInventory().getSource(directedLink));
     }
-    return stale;
+    if (targetUnknown || !sourceUnknown) {
+      staleSwitches.set(table.getInventory().getTarget(directedLink));
+    }
+    return sourceStale;
   }
 
   private Set<Integer> findLateOwners(ViewScope scope, BitSet staleSwitches) {
@@ -153,19 +206,14 @@ final class TopologyReader {
     return ownerIds;
   }
 
-  private ReplyLabel createLabel(
-      ViewRead<?> read, Sources sources, BitSet staleSwitches, int replicaCount) {
-    boolean quorumsIntersect = true;
-    for (Feed feed : sources.feeds()) {
-      read.token().recordTopology(feed);
-      quorumsIntersect &= feed.topologyWriteQuorum + replicaCount > peers.getMemberCount();
-    }
+  private ReplyLabel createLabel(ViewRead<?> read, Sources sources, BitSet staleSwitches) {
+    sources.feeds().forEach(read.token()::recordTopology);
     return new ReplyLabel(
         clock,
         read.scope().inventory(),
+        read.inventoryVerifiedNanos(),
         sources.vouchedNanos(),
         staleSwitches,
-        gate.encodeToken(read.token()),
-        quorumsIntersect);
+        gate.encodeToken(read.token()));
   }
 }

@@ -44,13 +44,22 @@ public final class TopologySnapshot implements ViewReply {
     return TopologyView.newBuilder()
         .addAllStaleSwitches(label.getStaleSwitchIds())
         .setSessionToken(label.sessionToken())
-        .setQuorumsIntersect(label.quorumsIntersect())
         .build();
   }
 
   @Override
   public double checkAgeMillis() {
     return label.checkAgeMillis();
+  }
+
+  @Override
+  public double getInventoryAgeMillis() {
+    return label.getInventoryAgeMillis();
+  }
+
+  @Override
+  public String getSessionToken() {
+    return label.sessionToken();
   }
 
   /** Returns the directed link at each position. */

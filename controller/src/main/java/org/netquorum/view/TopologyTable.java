@@ -35,12 +35,21 @@ final class TopologyTable implements LinkStateTable {
   /** The effective report of one switch. */
   static final class Entry {
     Feed feed;
-    private long epoch;
+    long epoch;
+
+    /** The last time at which a read found {@link #epoch} to be the newest. */
+    long epochVerifiedNanos = ViewClock.NEVER;
+
     private long sequence;
     private boolean excluded;
     private boolean overlapping;
     private boolean unreachable;
     private byte[] ports = ByteArrays.EMPTY_ARRAY;
+
+    /** The last reports of the previous epoch can arrive after the first of the next. */
+    private long previousEpoch;
+
+    private byte[] previousEpochPorts = ByteArrays.EMPTY_ARRAY;
 
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVouchedNanos = ViewClock.NEVER;
@@ -66,6 +75,7 @@ final class TopologyTable implements LinkStateTable {
   }
 
   private final ViewClock clock;
+  private final UnmatchedFailures unmatchedFailures;
   private final IntOpenHashSet freshExcludedSwitches = new IntOpenHashSet();
 
   /** The excluded switches that still have a reported state, oldest report first. */
@@ -99,6 +109,7 @@ final class TopologyTable implements LinkStateTable {
 
   TopologyTable(ViewClock clock) {
     this.clock = clock;
+    unmatchedFailures = new UnmatchedFailures(clock, this::getSourceVouchedNanos);
     oldestVouchedNanos = clock.getNanos();
   }
 
@@ -191,10 +202,6 @@ final class TopologyTable implements LinkStateTable {
     return index < elements.length ? getEndFlags(elements[index]) : PortFlags.STALE;
   }
 
-  boolean isEndStale(int directedLink) {
-    return getEndFlags(ends[directedLink]) == PortFlags.STALE;
-  }
-
   private int getEndFlags(char end) {
     return staleBySlot[end >> FLAG_BITS] || (end & PortFlags.STALE) != 0
         ? PortFlags.STALE
@@ -203,6 +210,15 @@ final class TopologyTable implements LinkStateTable {
 
   private int getReportedFlags(char end) {
     return liveBySlot[end >> FLAG_BITS] ? end & FLAG_MASK & ~PortFlags.STALE : getEndFlags(end);
+  }
+
+  UnmatchedFailures getUnmatchedFailures() {
+    return unmatchedFailures;
+  }
+
+  private long getSourceVouchedNanos(int directedLink) {
+    Entry entry = findEntry(inventory.getSource(directedLink));
+    return entry == null ? ViewClock.NEVER : entry.getVouchedNanos();
   }
 
   Inventory getInventory() {
@@ -239,12 +255,15 @@ final class TopologyTable implements LinkStateTable {
       switchFlags = grownFlags;
     }
     Entry entry = entries[switchIndex];
+    recordFailures(entry, report);
     if (entry == null) {
       entry = new Entry(feed);
       entries[switchIndex] = entry;
     } else if (report.epoch > entry.epoch) {
       recordSupersession(entry.feed, entry.overlapping);
       entry.excludedVouchedNanos = ViewClock.NEVER;
+      entry.previousEpoch = entry.epoch;
+      entry.previousEpochPorts = entry.ports.clone();
     } else if (report.epoch == entry.epoch && report.sequence >= entry.sequence) {
       // A watermark that covered an unreachable switch says nothing about its ports.
       entry.excludedVouchedNanos =
@@ -344,6 +363,33 @@ final class TopologyTable implements LinkStateTable {
         return;
       }
       updateLinks(reportedExcludedSwitches.removeFirstInt());
+    }
+  }
+
+  /** Compares {@code report} with the previous one of its epoch, before it is applied. */
+  private void recordFailures(@Nullable Entry entry, Report report) {
+    byte[] previousPorts = ByteArrays.EMPTY_ARRAY;
+    long previousNanos = ViewClock.NEVER;
+    if (entry != null && report.epoch == entry.epoch) {
+      previousPorts = entry.ports;
+      previousNanos = entry.unreachable ? ViewClock.NEVER : entry.getVouchedNanos();
+    } else if (entry != null && report.epoch < entry.epoch) {
+      if (report.epoch == entry.previousEpoch) {
+        previousPorts = entry.previousEpochPorts;
+      }
+      entry.previousEpoch = report.epoch;
+      entry.previousEpochPorts =
+          ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
+    }
+    int[] links = getLinks(report.switchIndex);
+    for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
+      byte previous = position < previousPorts.length ? previousPorts[position] : 0;
+      int count = PortFlags.countFailures(previous, report.bytes[report.portsOffset + position]);
+      if (count > 0) {
+        unmatchedFailures.recordFailures(links[position], count, previousNanos);
+      } else if ((previous & PortFlags.DOWN) != 0) {
+        unmatchedFailures.recordDownTime(links[position], previousNanos);
+      }
     }
   }
 

@@ -4,4 +4,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** An admitted read whose scope is resolved and whose session token the local replica satisfies. */
 record ViewRead<T>(
-    ViewScope scope, SessionToken token, boolean partial, CompletableFuture<T> result) {}
+    ViewScope scope,
+    long inventoryVerifiedNanos,
+    SessionToken token,
+    boolean partial,
+    CompletableFuture<T> result) {}

@@ -20,13 +20,18 @@ public interface ViewReply {
 
   void writeLinks(LinkWriter writer) throws IOException;
 
-  /** Returns the message without {@code links} and {@code age_ms}. */
+  /** Returns the message without {@code links} and the two ages. */
   Message buildOtherFields();
 
   /** Returns the age now, or throws {@code STALE_VIEW} if it exceeds the bound. */
   double checkAgeMillis();
 
-  /** Returns the protobuf encoding of all fields but {@code age_ms}. */
+  /** Returns the age of the inventory now, which has no bound. */
+  double getInventoryAgeMillis();
+
+  String getSessionToken();
+
+  /** Returns the protobuf encoding of all fields but the two ages. */
   default ByteString encodeWithoutAge() {
     ByteString.Output output = ByteString.newOutput();
     CodedOutputStream coded = CodedOutputStream.newInstance(output);

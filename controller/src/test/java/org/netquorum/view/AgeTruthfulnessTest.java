@@ -110,7 +110,7 @@ class AgeTruthfulnessTest {
     }
   }
 
-  private static void injectFault(SimulatedViews cluster) {
+  static void injectFault(SimulatedViews cluster) {
     SimulatedNetwork network = cluster.network;
     int id = network.chooseControllerId();
     Node node = network.getNode(id);

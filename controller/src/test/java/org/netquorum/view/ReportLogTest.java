@@ -45,7 +45,6 @@ class ReportLogTest {
             .setFromSequence(3)
             .setToSequence(1L << 40)
             .setAgeMicros(-1)
-            .setTopologyWriteQuorum(5)
             .setLoadWriteQuorum(6);
     for (long sequence = 0; sequence < 200; sequence++) {
       expected.addReports(createReport(sequence)).addReports(SwitchReport.getDefaultInstance());
@@ -58,7 +57,6 @@ class ReportLogTest {
             .setFromSequence(delta.fromSequence)
             .setToSequence(delta.toSequence)
             .setAgeMicros(delta.ageMicros)
-            .setTopologyWriteQuorum(delta.topologyWriteQuorum)
             .setLoadWriteQuorum(delta.loadWriteQuorum);
     delta.readReports(report ->
         actual

@@ -33,17 +33,31 @@ final class SimulatedViews {
   static final List<SwitchPort> UP_PORTS = List.of(createPort(1, true), createPort(2, true));
 
   private static final long SWITCH_DELAY_NANOS = MILLISECOND;
+  private static final long LOG_READ_NANOS = 60 * MILLISECOND;
 
   final SimulatedNetwork network;
   final int switchCount;
   final Inventory[] inventories;
   int statisticsRequestCount;
+  String clusterId = "simulated";
+
+  /** A seeded bug. */
+  boolean verifiesWithoutQuorum;
+
+  /** A controller with an older inventory gets this one with its next confirmed read of the log. */
+  Inventory committedInventory = Inventory.EMPTY;
 
   private final int switchesPerController;
   private final NetworkView[] views;
   private final int[] ownerIds;
   private final long[] epochs;
   private final BitSet silentSwitches = new BitSet();
+
+  /** The last time at which the current owner of each switch had no connection to it. */
+  private final long[] unreachableNanos;
+
+  /** By directed link: whether its source port is down. */
+  private final BitSet downPorts = new BitSet();
 
   /** The times at which each link toggled; a link starts up. */
   private final LongArrayList[] toggleNanos;
@@ -57,6 +71,8 @@ final class SimulatedViews {
     Arrays.fill(inventories, createInventory(switchCount));
     ownerIds = new int[switchCount];
     epochs = new long[switchCount];
+    unreachableNanos = new long[switchCount];
+    Arrays.fill(unreachableNanos, ViewClock.NEVER);
     toggleNanos = new LongArrayList[switchCount];
     Arrays.setAll(toggleNanos, _ -> new LongArrayList());
     network.members.forEach(member -> startView(network.getNode(member.id())));
@@ -123,15 +139,25 @@ final class SimulatedViews {
     if (ownerIds[switchIndex] != 0) {
       deliverToOwner(switchIndex, observer -> observer.onReleased(switchIndex));
     }
+    connectOwner(switchIndex, controllerId);
+  }
+
+  /** The switch restarts and gets a new owner, of which the previous owner does not learn. */
+  void replaceOwner(int switchIndex, int controllerId) {
+    disconnectSwitch(switchIndex);
+    connectOwner(switchIndex, controllerId);
+  }
+
+  private void connectOwner(int switchIndex, int controllerId) {
+    unreachableNanos[switchIndex] = Math.min(unreachableNanos[switchIndex], network.getTrueNanos());
     ownerIds[switchIndex] = controllerId;
     silentSwitches.clear(switchIndex);
     long epoch = ++epochs[switchIndex];
     long requestNanos = network.getNode(controllerId).getNanos();
     List<SwitchPort> ports =
-        IntStream.of(1, 2)
-            .mapToObj(port ->
-                createPort(port, isUp((switchIndex + switchCount + 1 - port) % switchCount)))
-            .toList();
+        List.of(
+            createPort(1, !downPorts.get(2 * switchIndex)),
+            createPort(2, !downPorts.get(Math.floorMod(2 * switchIndex - 1, 2 * switchCount))));
     deliverToOwner(
         switchIndex, observer -> observer.onPortsRead(switchIndex, epoch, ports, requestNanos));
   }
@@ -142,6 +168,7 @@ final class SimulatedViews {
   }
 
   void disconnectSwitch(int switchIndex) {
+    unreachableNanos[switchIndex] = Long.MAX_VALUE;
     long epoch = epochs[switchIndex];
     deliverToOwner(switchIndex, observer -> observer.onUnreachable(switchIndex, epoch));
     silenceSwitch(switchIndex);
@@ -153,10 +180,42 @@ final class SimulatedViews {
 
   void toggleLink(int link) {
     toggleNanos[link].add(network.getTrueNanos());
-    boolean up = isUp(link);
-    int target = (link + 1) % switchCount;
-    deliverFromSwitch(link, observer -> observer.onPortChanged(link, createPort(1, up)));
-    deliverFromSwitch(target, observer -> observer.onPortChanged(target, createPort(2, up)));
+    togglePort(2 * link);
+    togglePort(2 * link + 1);
+  }
+
+  /** Only the source of {@code directedLink} detects the change; its target port must be up. */
+  void toggleLinkAtSource(int directedLink) {
+    toggleNanos[directedLink / 2].add(network.getTrueNanos());
+    togglePort(directedLink);
+  }
+
+  private void togglePort(int directedLink) {
+    downPorts.flip(directedLink);
+    int switchIndex = (directedLink + 1) / 2 % switchCount;
+    SwitchPort port = createPort(1 + directedLink % 2, !downPorts.get(directedLink));
+    deliverFromSwitch(switchIndex, observer -> observer.onPortChanged(switchIndex, port));
+  }
+
+  /**
+   * Returns the lowest number of toggles, from {@code minVersion} on, after which the link had the
+   * state {@code up} within the last {@code ageMillis}, or -1.
+   */
+  int findVersion(int link, boolean up, int minVersion, double ageMillis) {
+    LongArrayList toggles = toggleNanos[link];
+    for (int version = minVersion; version <= toggles.size(); version++) {
+      if ((version % 2 == 0) == up
+          && (version == toggles.size()
+              || network.getTrueNanos() - toggles.getLong(version) <= ageMillis * 1e6)) {
+        return version;
+      }
+    }
+    return -1;
+  }
+
+  boolean hadUnreachableEnd(int link, double ageMillis) {
+    return Math.max(unreachableNanos[link], unreachableNanos[(link + 1) % switchCount])
+        >= network.getTrueNanos() - ageMillis * 1e6;
   }
 
   static int getLink(LinkStatus status) {
@@ -166,18 +225,16 @@ final class SimulatedViews {
 
   /** Returns whether each link of {@code reply} had its state within the last {@code age_ms}. */
   boolean isAgeTruthful(TopologyView reply) {
-    for (LinkStatus status : reply.getLinksList()) {
-      int link = getLink(status);
-      LongArrayList toggles = toggleNanos[link];
-      if (status.getState() != LinkStatus.State.UNREACHABLE
-          && isUp(link) != (status.getState() == LinkStatus.State.UP)
-          && (toggles.isEmpty()
-              || network.getTrueNanos() - toggles.getLong(toggles.size() - 1)
-                  > reply.getAgeMs() * 1e6)) {
-        return false;
-      }
-    }
-    return true;
+    return reply.getLinksList().stream()
+        .allMatch(status ->
+            status.getState() == LinkStatus.State.UNREACHABLE
+                ? hadUnreachableEnd(getLink(status), reply.getAgeMs())
+                : findVersion(
+                        getLink(status),
+                        status.getState() == LinkStatus.State.UP,
+                        0,
+                        reply.getAgeMs())
+                    >= 0);
   }
 
   TopologyView readTopology(int controllerId, ViewRequest.Builder request) {
@@ -206,7 +263,7 @@ final class SimulatedViews {
         new NetworkView(
             node.member,
             () -> network.members,
-            () -> inventories[id],
+            new SimulatedState(node),
             node,
             node,
             node,
@@ -214,6 +271,53 @@ final class SimulatedViews {
             this::requestStatistics);
     views[id] = view;
     network.scheduleEvent(network.random.nextLong(16 * MILLISECOND), view::start);
+  }
+
+  /** A replica of the log, which catches up only in the reads that a majority answers. */
+  private final class SimulatedState implements ReplicatedState {
+    private final Node node;
+    private long[] appliedEpochs = new long[switchCount];
+
+    SimulatedState(Node node) {
+      this.node = node;
+    }
+
+    @Override
+    public String getClusterId() {
+      return clusterId;
+    }
+
+    @Override
+    public Inventory getInventory() {
+      return inventories[node.member.id()];
+    }
+
+    @Override
+    public long getEpoch(int switchIndex) {
+      return appliedEpochs[switchIndex];
+    }
+
+    @Override
+    public void verifyCurrent(Runnable callback) {
+      node.schedule(
+          LOG_READ_NANOS,
+          () -> {
+            long reachableCount =
+                network.members.stream()
+                    .map(member -> network.getNode(member.id()))
+                    .filter(other -> !other.killed && other.side == node.side)
+                    .count();
+            if (2 * reachableCount > network.members.size()) {
+              appliedEpochs = epochs.clone();
+              if (committedInventory.getRevision() > getInventory().getRevision()) {
+                inventories[node.member.id()] = committedInventory;
+              }
+              callback.run();
+            } else if (verifiesWithoutQuorum) {
+              callback.run();
+            }
+          });
+    }
   }
 
   private void sendEcho(int switchIndex) {

@@ -1,6 +1,5 @@
 package org.netquorum.view;
 
-import java.util.HashMap;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -11,6 +10,7 @@ import static org.netquorum.view.SimulatedViews.createPort;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,8 @@ class SwitchStatesTest {
       int number = Integer.MAX_VALUE + offset;
       assertEquals(
           ports.getOrDefault(number, new SwitchPort(number, PortState.ABSENT, 0)),
-          new SwitchPort(number, states.getPortState(0, number), states.getPortSpeedMbps(0, number)));
+          new SwitchPort(
+              number, states.getPortState(0, number), states.getPortSpeedMbps(0, number)));
     }
   }
 

@@ -85,6 +85,16 @@ class ViewEncodingTest {
     }
 
     @Override
+    public double getInventoryAgeMillis() {
+      return 1000 + ageMillis;
+    }
+
+    @Override
+    public String getSessionToken() {
+      return "token";
+    }
+
+    @Override
     public double checkAgeMillis() {
       return ReplyLabel.checkAgeMillis(ageMillis * ViewClock.MILLISECOND_NANOS);
     }
@@ -139,6 +149,7 @@ class ViewEncodingTest {
             .addLinks(link.setState(LinkStatus.State.UP).setDamped(true))
             .addLinks(link.setState(LinkStatus.State.DOWN).setDamped(false))
             .setAgeMs(125)
+            .setInventoryAgeMs(1125)
             .build();
     assertEquals(expected, client.getTopology(REQUEST));
     assertJsonEquals(expected, "/v1/topology");
@@ -162,6 +173,7 @@ class ViewEncodingTest {
                     .setUtilization(0.0125)
                     .setTransmittedBytes(-1))
             .setAgeMs(125)
+            .setInventoryAgeMs(1125)
             .build();
     assertEquals(expected, client.getLoad(REQUEST));
     assertJsonEquals(expected, "/v1/load");

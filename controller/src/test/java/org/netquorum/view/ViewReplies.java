@@ -25,6 +25,9 @@ final class ViewReplies {
       return message
           .setField(
               message.getDescriptorForType().findFieldByName("age_ms"), reply.checkAgeMillis())
+          .setField(
+              message.getDescriptorForType().findFieldByName("inventory_age_ms"),
+              reply.getInventoryAgeMillis())
           .build();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -44,7 +44,8 @@ public final class JsonMessageWriter {
     ByteString withoutAge =
         writeLine(generator -> {
           generator.writeStartObject();
-          JsonTranscoder.writeFields(generator, view.buildOtherFields(), Set.of("links", "age_ms"));
+          JsonTranscoder.writeFields(
+              generator, view.buildOtherFields(), Set.of("links", "inventory_age_ms", "age_ms"));
           generator.writeArrayFieldStart("links");
           view.writeLinks(new JsonLinkWriter(view.getInventory(), generator));
           generator.writeEndArray();
@@ -52,7 +53,12 @@ public final class JsonMessageWriter {
         });
     return List.of(
         withoutAge.substring(0, withoutAge.size() - LINE_END.length()).toByteArray(),
-        (",\"age_ms\":" + view.checkAgeMillis() + LINE_END).getBytes(StandardCharsets.UTF_8));
+        (",\"inventory_age_ms\":"
+                + view.getInventoryAgeMillis()
+                + ",\"age_ms\":"
+                + view.checkAgeMillis()
+                + LINE_END)
+            .getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the body of an error response. */

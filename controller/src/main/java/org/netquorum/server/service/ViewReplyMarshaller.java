@@ -16,7 +16,7 @@ final class ViewReplyMarshaller implements MethodDescriptor.Marshaller<ViewReply
   public InputStream stream(ViewReply reply) {
     // The stream opens each part when the transport has copied the one before it.
     List<Supplier<InputStream>> parts =
-        List.of(() -> reply.encodeWithoutAge().newInput(), () -> encodeAge(reply));
+        List.of(() -> reply.encodeWithoutAge().newInput(), () -> encodeAges(reply));
     return new SequenceInputStream(
         Iterators.asEnumeration(Iterators.transform(parts.iterator(), Supplier::get)));
   }
@@ -26,10 +26,12 @@ final class ViewReplyMarshaller implements MethodDescriptor.Marshaller<ViewReply
     throw new UnsupportedOperationException("a server parses no replies");
   }
 
-  private static InputStream encodeAge(ViewReply reply) {
+  /** The ages have the same field numbers in a {@code LoadView}. */
+  private static InputStream encodeAges(ViewReply reply) {
     try {
       return TopologyView.newBuilder()
           .setAgeMs(reply.checkAgeMillis())
+          .setInventoryAgeMs(reply.getInventoryAgeMillis())
           .build()
           .toByteString()
           .newInput();

@@ -75,6 +75,16 @@ class LargeViewReplyTest {
     }
 
     @Override
+    public double getInventoryAgeMillis() {
+      return 0;
+    }
+
+    @Override
+    public String getSessionToken() {
+      return "token";
+    }
+
+    @Override
     public double checkAgeMillis() {
       return 100.5;
     }

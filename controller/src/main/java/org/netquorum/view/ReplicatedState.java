@@ -1,0 +1,19 @@
+package org.netquorum.view;
+
+import org.netquorum.model.Inventory;
+
+/** The local replica of the log's state, as the view uses it. Callable from any thread. */
+public interface ReplicatedState {
+  String getClusterId();
+
+  Inventory getInventory();
+
+  /** Returns the ownership epoch of the switch. */
+  long getEpoch(int switchIndex);
+
+  /**
+   * Runs {@code callback}, on any thread, once the inventory and the epochs include every change
+   * that was visible anywhere before this call. It never runs if no read quorum answers.
+   */
+  void verifyCurrent(Runnable callback);
+}
