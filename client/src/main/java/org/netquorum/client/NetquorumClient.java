@@ -326,8 +326,15 @@ public final class NetquorumClient implements AutoCloseable {
         consumer);
   }
 
-  /** Streams the whole {@code scope}, then its changes. A failover repeats the whole scope. */
+  /**
+   * Streams the whole {@code scope}, then its changes. A failover repeats the whole scope, with
+   * {@code reset}. A later {@link #getTopology} is at least as new as every delivered message.
+   */
   public Watch watchTopology(ViewRequest scope, Consumer<TopologyView> consumer) {
+    return topologySession.watchView(scope, consumer, this::startTopologyWatch);
+  }
+
+  private Watch startTopologyWatch(ViewRequest scope, Consumer<TopologyView> consumer) {
     return Watch.start(
         settings,
         ViewServiceGrpc.getWatchTopologyMethod(),

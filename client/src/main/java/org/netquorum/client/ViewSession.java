@@ -1,16 +1,22 @@
 package org.netquorum.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.netquorum.api.ViewRequest;
 
 /**
- * Makes the reads of one weak class monotonic. Tokens are opaque and cannot be merged, so the reads
- * run one at a time, and each carries the token of the previous reply.
+ * Makes the reads of one weak class monotonic. The reads run one at a time, and each carries a
+ * token that covers the previous reply and all watch messages delivered so far.
  */
 final class ViewSession<V> {
   private final Function<V, String> getToken;
-  private CompletableFuture<String> latestToken = CompletableFuture.completedFuture("");
+  private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(true);
+  private String token = "";
+
+  /** Covers the watch messages since the last read was sent, which its reply may not cover. */
+  private String watchToken = "";
 
   ViewSession(Function<V, String> getToken) {
     this.getToken = getToken;
@@ -22,15 +28,52 @@ final class ViewSession<V> {
     if (!request.getSessionToken().isEmpty()) {
       return read.apply(request);
     }
-    CompletableFuture<String> nextToken = new CompletableFuture<>();
-    CompletableFuture<String> previousToken;
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    CompletableFuture<?> previousRead;
     synchronized (this) {
-      previousToken = latestToken;
-      latestToken = nextToken;
+      previousRead = lastRead;
+      lastRead = finished;
     }
-    return previousToken.thenCompose(token ->
-        read.apply(request.toBuilder().setSessionToken(token).build())
-            .whenComplete((view, failure) ->
-                nextToken.complete(failure == null ? getToken.apply(view) : token)));
+    // The copy keeps a cancellation by the caller from skipping the steps below.
+    return previousRead
+        .thenCompose(_ -> read.apply(startRead(request)))
+        .thenApply(this::recordReply)
+        .whenComplete((_, _) -> finished.complete(true))
+        .copy();
+  }
+
+  /** Runs {@code watch}. A request with its own session_token is not part of this session. */
+  Watch watchView(
+      ViewRequest request,
+      Consumer<V> consumer,
+      BiFunction<ViewRequest, Consumer<V>, Watch> watch) {
+    if (!request.getSessionToken().isEmpty()) {
+      return watch.apply(request, consumer);
+    }
+    return watch.apply(
+        addToken(request),
+        view -> {
+          recordWatchMessage(view);
+          consumer.accept(view);
+        });
+  }
+
+  private synchronized ViewRequest addToken(ViewRequest request) {
+    return request.toBuilder().setSessionToken(token).build();
+  }
+
+  private synchronized ViewRequest startRead(ViewRequest request) {
+    watchToken = "";
+    return addToken(request);
+  }
+
+  private synchronized V recordReply(V view) {
+    token = SessionTokens.merge(watchToken, getToken.apply(view));
+    return view;
+  }
+
+  private synchronized void recordWatchMessage(V view) {
+    token = SessionTokens.merge(token, getToken.apply(view));
+    watchToken = SessionTokens.merge(watchToken, getToken.apply(view));
   }
 }

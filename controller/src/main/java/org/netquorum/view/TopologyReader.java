@@ -15,9 +15,6 @@ import org.netquorum.model.PortState;
 final class TopologyReader {
   private static final int MAX_CONSULTED_OWNERS = 12;
 
-  /** A second wait covers the links that became unverified during the first. */
-  private static final int MAX_LINK_WAIT_COUNT = 2;
-
   /** What a read may still do if its scope is late. */
   enum RetryMode {
     CONSULT_OWNERS_AND_WAIT,
@@ -71,19 +68,18 @@ final class TopologyReader {
 
   void readTopology(ViewRead<TopologySnapshot> read, int readQuorum, RetryMode retryMode) {
     quorumReader.consultPeers(
-        peers.findNearestPeers(readQuorum - 1), () -> resumeRead(read, 0, retryMode));
+        peers.findNearestPeers(readQuorum - 1), () -> resumeRead(read, clock.getTick(), retryMode));
   }
 
   /** Checks the token again, since an owner can change during any wait. */
-  private void resumeRead(ViewRead<TopologySnapshot> read, int linkWaitCount, RetryMode retryMode) {
-    gate.runWhenSatisfied(read.token(), () -> completeRead(read, linkWaitCount, retryMode));
+  private void resumeRead(ViewRead<TopologySnapshot> read, long startTick, RetryMode retryMode) {
+    gate.runWhenSatisfied(read.token(), () -> completeRead(read, startTick, retryMode));
   }
 
-  private void completeRead(
-      ViewRead<TopologySnapshot> read, int linkWaitCount, RetryMode retryMode) {
+  private void completeRead(ViewRead<TopologySnapshot> read, long startTick, RetryMode retryMode) {
     ViewScope scope = read.scope();
     if (!budget.isAvailable(scope)) {
-      budget.deferRead(() -> resumeRead(read, linkWaitCount, retryMode));
+      budget.deferRead(() -> resumeRead(read, startTick, retryMode));
       return;
     }
     budget.chargeRead(scope);
@@ -115,10 +111,10 @@ final class TopologyReader {
         complete &= !sourceStale && scope.borderLinks().get(position);
       }
     }
-    if (!awaitedLinks.isEmpty() && linkWaitCount < MAX_LINK_WAIT_COUNT) {
+    if (!awaitedLinks.isEmpty() && clock.getTicksSince(startTick) < ViewClock.MAX_AGE_TICKS) {
       waiters.waitUntil(
           () -> removeVerifiedLinks(awaitedLinks, read.token()),
-          _ -> resumeRead(read, linkWaitCount + 1, retryMode));
+          _ -> resumeRead(read, startTick, retryMode));
       return;
     }
     Sources sources = collectSources(scope, verifiedNanos);
@@ -128,7 +124,7 @@ final class TopologyReader {
             || (mayWait
                 && clock.getNanos() - sources.vouchedNanos() > FreshnessGate.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && retryMode != RetryMode.NONE) {
-      Runnable retry = () -> resumeRead(read, linkWaitCount, RetryMode.NONE);
+      Runnable retry = () -> resumeRead(read, startTick, RetryMode.NONE);
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
           mayWait ? () -> freshnessGate.runWhenRecent(scope, retry) : retry);

@@ -384,11 +384,13 @@ final class TopologyTable implements LinkStateTable {
     int[] links = getLinks(report.switchIndex);
     for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
       byte previous = position < previousPorts.length ? previousPorts[position] : 0;
-      int count = PortFlags.countFailures(previous, report.bytes[report.portsOffset + position]);
+      byte flags = report.bytes[report.portsOffset + position];
+      int count = PortFlags.countFailures(previous, flags);
       if (count > 0) {
         unmatchedFailures.recordFailures(links[position], count, previousNanos);
-      } else if ((previous & PortFlags.DOWN) != 0) {
-        unmatchedFailures.recordDownTime(links[position], previousNanos);
+      }
+      if ((count > 0 || (previous & PortFlags.DOWN) != 0) && (flags & PortFlags.DOWN) == 0) {
+        unmatchedFailures.recordRecovery(links[position], previousNanos);
       }
     }
   }

@@ -12,18 +12,29 @@ import org.jspecify.annotations.Nullable;
  * end has confirmed its ports since. An outage thus appears once (journal/view-sessions.md).
  */
 final class UnmatchedFailures {
-  /** The unmatched failures of one link. */
+  /**
+   * The watermarks that precede two reports of one failure differ by about a probe period at most.
+   */
+  private static final long MAX_WATERMARK_SKEW_NANOS = 120 * ViewClock.MILLISECOND_NANOS;
+
+  /** The last unmatched failure of one link. */
   static final class Failure {
-    /** The value of {@link UnmatchedFailures#getReceivedCount} after the last of the failures. */
+    /** The value of {@link UnmatchedFailures#getReceivedCount} after its receipt. */
     long number;
 
-    /** The link was down at this time or later. */
-    long downNanos = ViewClock.NEVER;
+    /** Its outage lasted until this time or later. */
+    long downNanos;
+
+    /** Its outage began after this time. */
+    private long afterNanos;
+
+    private int directedLink;
+    private boolean recovered;
 
     /** The failures at the source of the link, minus those at its target. */
     private int difference;
 
-    /** False if a failure may be older than the age bound, and so unrelated to a recent one. */
+    /** False if the failures of the two ends may belong to different outages. */
     private boolean matchable = true;
 
     private long receivedMonotonicNanos;
@@ -48,22 +59,30 @@ final class UnmatchedFailures {
   void recordFailures(int directedLink, int count, long afterNanos) {
     Failure failure = failuresByLink.computeIfAbsent(directedLink >> 1, _ -> new Failure());
     int sign = (directedLink & 1) == 0 ? 1 : -1;
+    boolean isSeparateOutage =
+        sign * failure.difference < 0
+            && failure.recovered
+            && afterNanos - failure.afterNanos > MAX_WATERMARK_SKEW_NANOS;
+    failure.matchable &= clock.isFresh(afterNanos) && !isSeparateOutage;
     failure.difference += sign * count;
-    failure.matchable &= clock.isFresh(afterNanos);
-    failure.downNanos = Math.max(failure.downNanos, afterNanos);
     if (!failure.matchable || sign * failure.difference > 0) {
       failure.number = ++receivedCount;
+      failure.directedLink = directedLink;
+      failure.afterNanos = afterNanos;
+      failure.downNanos = afterNanos;
+      failure.recovered = false;
       failure.receivedMonotonicNanos = clock.getMonotonicNanos();
     } else if (failure.difference == 0) {
       failuresByLink.remove(directedLink >> 1);
     }
   }
 
-  /** An end of the link was down at {@code downNanos} or later. */
-  void recordDownTime(int directedLink, long downNanos) {
+  /** The source of {@code directedLink} recovered after {@code afterNanos}. */
+  void recordRecovery(int directedLink, long afterNanos) {
     Failure failure = failuresByLink.get(directedLink >> 1);
-    if (failure != null) {
-      failure.downNanos = Math.max(failure.downNanos, downNanos);
+    if (failure != null && failure.directedLink == directedLink) {
+      failure.recovered = true;
+      failure.downNanos = Math.max(failure.downNanos, afterNanos);
     }
   }
 

@@ -6,7 +6,10 @@ import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
 
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
 import org.netquorum.model.LinkState;
 
 /** 48 controllers in 8 regions, in simulated time with no processing cost. */
@@ -64,6 +67,44 @@ class EventStormTest {
     assertTrue(ageMillis.getValueAtPercentile(99) < 300, figures);
     assertTrue(stormMessageRate <= 20_000, figures);
     assertTrue(reply.getSessionToken().length() < 1200, figures);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4800, 0", "4800, 100", "480, 10"})
+  void sessionThatMovesBetweenControllersReadsTheWholeNetworkDuringAStorm(
+      int flappingLinkCount, int oneSidedPercent) {
+    SimulatedViews cluster = new SimulatedViews(1, 8, 2, 300);
+    SimulatedNetwork network = cluster.network;
+    network.runMillis(1000);
+    network.repeatEvent(
+        50_000,
+        () -> {
+          int index = network.random.nextInt(flappingLinkCount);
+          int link = (index + 1) * (cluster.switchCount / flappingLinkCount) - 1;
+          if (index % 100 < oneSidedPercent) {
+            cluster.toggleLinkAtSource(2 * link);
+          } else {
+            cluster.toggleLink(link);
+          }
+        });
+    network.runMillis(500);
+    Histogram latencyMillis = new Histogram(3);
+    Histogram ageMillis = new Histogram(3);
+    ViewRequest.Builder request = TopologyViewTest.createRequest();
+    for (int readCount = 0; readCount < 20; readCount++) {
+      long startNanos = network.getTrueNanos();
+      TopologyView reply = cluster.readTopology(network.chooseControllerId(), request);
+      request.setSessionToken(reply.getSessionToken());
+      assertEquals(4800, reply.getLinksCount());
+      latencyMillis.recordValue((network.getTrueNanos() - startNanos) / MILLISECOND);
+      ageMillis.recordValue((long) reply.getAgeMs());
+    }
+    System.out.printf(
+        "%d links, %d%% one-sided: median latency %d ms, maximum age %d ms%n",
+        flappingLinkCount,
+        oneSidedPercent,
+        latencyMillis.getValueAtPercentile(50),
+        ageMillis.getMaxValue());
   }
 
   @Test

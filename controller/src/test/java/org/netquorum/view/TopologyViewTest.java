@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -408,6 +409,53 @@ class TopologyViewTest {
   }
 
   @Test
+  void shortOutageBetweenRegionsIsReadOnceAndDoesNotDelayPathComputation() {
+    // Link 11 joins regions r0 and r1, which are 67 ms apart, and c3 owns its end in r0.
+    network.scheduleEvent(5 * MILLISECOND, () -> cluster.toggleLink(11));
+    network.scheduleEvent(25 * MILLISECOND, () -> cluster.toggleLink(11));
+    network.scheduleEvent(
+        30 * MILLISECOND, () -> assertEquals(LinkState.UP, cluster.getState(3, 11)));
+    assertEquals("[UP, DOWN, UP]", collectStates(3, 11, 90).toString());
+  }
+
+  @Test
+  void shortOutageThatOneEndDetectsIsReadOnceAndRefusesNoRead() {
+    for (int link = 0; link < cluster.switchCount; link++) {
+      int directedLink = 2 * link + link % 2;
+      network.scheduleEvent(5 * MILLISECOND, () -> cluster.toggleLinkAtSource(directedLink));
+      network.scheduleEvent(25 * MILLISECOND, () -> cluster.toggleLinkAtSource(directedLink));
+      assertEquals("[UP, DOWN, UP]", collectStates(1, link, 400).toString(), "link " + link);
+    }
+  }
+
+  @Test
+  void minorityServesLinkStatesButNothingThatNeedsTheLog() {
+    network.setPartition(id -> id <= 3);
+    cluster.replaceOwner(1, 4);
+    network.runMillis(15_000);
+    long startNanos = network.getTrueNanos();
+    TopologyView view = cluster.readTopology(1, createRequest().setSwitch("s2").setPartial(true));
+    assertEquals(1, view.getLinksCount());
+    assertEquals(List.of("s1"), view.getStaleSwitchesList());
+    assertTrue(view.getInventoryAgeMs() >= 15_000, view.toString());
+    assertRefused(
+        Reason.STALE_VIEW, () -> cluster.readTopology(1, createRequest().setSwitch("s1")));
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readTopology(1, createRequest().setSwitch("x")));
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(1, createRequest().setRegion("x")));
+    assertEquals(4 * MILLISECOND, network.getTrueNanos() - startNanos);
+  }
+
+  @Test
+  void tokenOfAnotherClusterStartsASession() {
+    String token = cluster.readTopology(1, createRequest()).getSessionToken();
+    SimulatedViews restored = new SimulatedViews(2, 1, 3, 1);
+    restored.clusterId = "restored";
+    restored.network.runMillis(1000);
+    assertEquals(
+        3, restored.readTopology(1, createRequest().setSessionToken(token)).getLinksCount());
+  }
+
+  @Test
   void badScopesAndTokensAreRefused() {
     assertRefused(Reason.NOT_FOUND, () -> cluster.readTopology(1, createRequest().setSwitch("x")));
     assertRefused(Reason.NOT_FOUND, () -> cluster.readTopology(1, createRequest().setRegion("x")));
@@ -427,6 +475,20 @@ class TopologyViewTest {
 
   static void assertRefused(Reason expected, Executable read) {
     assertEquals(expected, assertThrows(NetquorumException.class, read).getReason());
+  }
+
+  /** Reads {@code link} in one session, and returns its states without repetitions. */
+  private List<LinkStatus.State> collectStates(int controllerId, int link, int readCount) {
+    List<LinkStatus.State> states = new ArrayList<>();
+    ViewRequest.Builder request = createRequest().setSwitch("s" + link).setPort(1);
+    for (int index = 0; index < readCount; index++) {
+      TopologyView view = cluster.readTopology(controllerId, request);
+      request.setSessionToken(view.getSessionToken());
+      if (states.isEmpty() || states.getLast() != view.getLinks(0).getState()) {
+        states.add(view.getLinks(0).getState());
+      }
+    }
+    return states;
   }
 
   private void toggleLink(int link, int count) {

@@ -107,6 +107,8 @@ class TopologyWatchTest {
         List.of(20_000, 1000), stream.messages.stream().map(TopologyView::getLinksCount).toList());
     assertEquals(
         List.of(true, false), stream.messages.stream().map(TopologyView::getIncomplete).toList());
+    assertEquals(
+        List.of(true, false), stream.messages.stream().map(TopologyView::getReset).toList());
   }
 
   @Test

@@ -10,12 +10,14 @@ import com.google.protobuf.Message;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.CookieManager;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,7 @@ class ViewEncodingTest {
 
   private final TopologyView topologyFields =
       TopologyView.newBuilder().setSessionToken("token").addStaleSwitches("c").build();
+  private final List<String> receivedTokens = new CopyOnWriteArrayList<>();
   private volatile long encodingMillis = 25;
   private ApiServer server;
   private NetquorumClient client;
@@ -115,11 +118,13 @@ class ViewEncodingTest {
             null,
             List.of(() ->
                 ViewGrpcService.bindMethods(
-                    (_, observer) -> {
+                    (request, observer) -> {
+                      receivedTokens.add(request.getSessionToken());
                       observer.onNext(new SlowReply(topologyFields));
                       observer.onCompleted();
                     },
-                    (_, observer) -> {
+                    (request, observer) -> {
+                      receivedTokens.add(request.getSessionToken());
                       observer.onNext(new SlowReply(LoadView.getDefaultInstance()));
                       observer.onCompleted();
                     },
@@ -157,6 +162,19 @@ class ViewEncodingTest {
     try (Watch _ = client.watchTopology(REQUEST, watched::complete)) {
       assertEquals(expected, watched.get());
     }
+  }
+
+  @Test
+  void cookieJarKeepsOneSessionPerClassUnlessARequestHasAToken() throws Exception {
+    try (HttpClient http = HttpClient.newBuilder().cookieHandler(new CookieManager()).build()) {
+      for (String path :
+          List.of("topology", "topology", "topology?session_token=own", "load", "load")) {
+        http.send(
+            HttpRequest.newBuilder(createUrl("/v1/" + path)).build(),
+            HttpResponse.BodyHandlers.discarding());
+      }
+    }
+    assertEquals(List.of("", "token", "own", "", "token"), receivedTokens);
   }
 
   @Test

@@ -159,7 +159,10 @@ final class RequestSender {
           exchange.sendViewRead(
               ViewServiceGrpc.getGetLoadMethod(),
               LoadView::getSessionToken,
-              view -> ViewRead.newBuilder().setAgeMs(view.getAgeMs()));
+              view ->
+                  ViewRead.newBuilder()
+                      .setAgeMs(view.getAgeMs())
+                      .setInventoryAgeMs(view.getInventoryAgeMs()));
       default -> throw new IllegalArgumentException(operation.kind() + " is not a request");
     };
   }
@@ -190,7 +193,8 @@ final class RequestSender {
   }
 
   private ViewRead.Builder toViewRead(TopologyView view) {
-    ViewRead.Builder read = ViewRead.newBuilder().setAgeMs(view.getAgeMs());
+    ViewRead.Builder read =
+        ViewRead.newBuilder().setAgeMs(view.getAgeMs()).setInventoryAgeMs(view.getInventoryAgeMs());
     for (LinkStatus link : view.getLinksList()) {
       int direction = network.findDirection(link.getSource(), link.getSourcePort());
       if (direction != NetworkIndex.UNKNOWN) {
@@ -289,7 +293,12 @@ final class RequestSender {
             double ageMillis = Double.NaN;
             if (reply != null) {
               Entry.Builder entry = toEntry.apply(reply.value());
-              ageMillis = entry.hasViewRead() ? entry.getViewRead().getAgeMs() : Double.NaN;
+              if (entry.hasViewRead()) {
+                ageMillis = entry.getViewRead().getAgeMs();
+                entry
+                    .getViewReadBuilder()
+                    .setController(clients.getControllerId(reply.controllerUrl()));
+              }
               history.append(startMicros, endMicros, entry);
             }
             return new Result(

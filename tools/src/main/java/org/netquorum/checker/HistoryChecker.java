@@ -10,6 +10,7 @@ public final class HistoryChecker {
 
   public static List<Finding> checkHistory(History history) {
     Outages outages = new Outages(history);
+    Isolations isolations = new Isolations(history);
     List<Supplier<List<Finding>>> checks =
         List.of(
             () -> ReservationCheck.check(history),
@@ -17,8 +18,8 @@ public final class HistoryChecker {
             () -> RefusalCheck.check(history, outages),
             () -> CapacityCheck.check(history),
             () -> OwnershipCheck.check(history),
-            () -> ViewCheck.check(history, outages),
-            () -> MinorityCheck.check(history),
+            () -> ViewCheck.check(history, outages, isolations),
+            () -> MinorityCheck.check(history, isolations),
             () -> ForwardingCheck.check(history, outages),
             () -> FinalStateCheck.check(history));
     return checks.parallelStream().map(Supplier::get).flatMap(List::stream).toList();

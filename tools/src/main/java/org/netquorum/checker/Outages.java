@@ -63,6 +63,19 @@ final class Outages {
         getChanges(changesByPort, direction), up, minVersion, fromMicros, untilMicros);
   }
 
+  /**
+   * Returns whether {@code version} of the port of {@code direction} certainly ended before {@code
+   * otherVersion} of the opposite port began. Equal versions follow the same changes of the link.
+   */
+  boolean isEarlierVersion(int direction, int version, int otherVersion) {
+    List<Entry> changes = getChanges(changesByPort, direction);
+    return version != otherVersion
+        && version < changes.size()
+        && otherVersion > 0
+        && changes.get(version).getEndUs()
+            < getChanges(changesByPort, direction ^ 1).get(otherVersion - 1).getStartUs();
+  }
+
   /** Returns whether the switch may have been down, and so lost its state, in the interval. */
   boolean mayHaveRestarted(int switchIndex, long fromMicros, long untilMicros) {
     return findVersion(getChanges(changesBySwitch, switchIndex), false, 0, fromMicros, untilMicros)

@@ -15,6 +15,9 @@ import org.netquorum.history.wire.ViewRead;
 final class ViewCheck {
   private static final double MAX_AGE_MILLIS = 500;
 
+  /** Exceeds a read lease, with which a minority can still verify its inventory and owners. */
+  private static final long LEASE_MILLIS = 1000;
+
   private record SessionLink(String session, int link) {}
 
   /** Lower bounds on the versions of a link's two ends that a session has seen. */
@@ -26,21 +29,25 @@ final class ViewCheck {
 
   private final History history;
   private final Outages outages;
+  private final Isolations isolations;
   private final Finding bounds = new Finding("P4 age at most 500 ms", "topology and load replies");
   private final Finding labels = new Finding("P4 truthful ages", "states of links that changed");
   private final Finding sessions =
       new Finding("P4 monotonic sessions", "repeated reads of links that changed");
+  private final Finding minorities =
+      new Finding("P4 ages on a minority side", "topology and load replies of a minority side");
   private final Map<SessionLink, List<PortVersions>> explanations = new HashMap<>();
 
-  private ViewCheck(History history, Outages outages) {
+  private ViewCheck(History history, Outages outages, Isolations isolations) {
     this.history = history;
     this.outages = outages;
+    this.isolations = isolations;
   }
 
-  static List<Finding> check(History history, Outages outages) {
-    ViewCheck check = new ViewCheck(history, outages);
+  static List<Finding> check(History history, Outages outages, Isolations isolations) {
+    ViewCheck check = new ViewCheck(history, outages, isolations);
     history.getEntries(Entry.EventCase.VIEW_READ).forEach(check::checkRead);
-    return List.of(check.bounds, check.labels, check.sessions);
+    return List.of(check.bounds, check.labels, check.sessions, check.minorities);
   }
 
   private void checkRead(Entry entry) {
@@ -49,6 +56,9 @@ final class ViewCheck {
     if (!(read.getAgeMs() >= 0 && read.getAgeMs() <= MAX_AGE_MILLIS)) {
       bounds.addViolation("session %s: age_ms %.1f", read.getSession(), read.getAgeMs());
     }
+    isolations
+        .findStartMicros(read.getController(), entry)
+        .ifPresent(startMicros -> checkMinorityRead(entry, startMicros));
     for (int index = 0; index < read.getLinksCount(); index++) {
       int link = read.getLinks(index);
       if (read.getStates(index) == LinkStatus.State.UNREACHABLE || !outages.hasChanges(link)) {
@@ -75,9 +85,29 @@ final class ViewCheck {
     }
   }
 
+  /** Only a majority can know the inventory, or that a switch has no newer owner who reaches it. */
+  private void checkMinorityRead(Entry entry, long isolatedMicros) {
+    ViewRead read = entry.getViewRead();
+    long isolatedMillis = (entry.getStartUs() - isolatedMicros) / 1000;
+    long minAgeMillis = isolatedMillis - LEASE_MILLIS;
+    minorities.addEvidence(1);
+    if (read.getInventoryAgeMs() < minAgeMillis) {
+      minorities.addViolation(
+          "%s stated inventory_age_ms %.1f after %d ms without a majority",
+          read.getController(), read.getInventoryAgeMs(), isolatedMillis);
+    }
+    int index = read.getStatesList().indexOf(LinkStatus.State.UNREACHABLE);
+    if (index >= 0 && read.getAgeMs() < minAgeMillis) {
+      minorities.addViolation(
+          "%s from %s, after %d ms without a majority",
+          formatRead(entry, index), read.getController(), isolatedMillis);
+    }
+  }
+
   /**
    * Returns the lowest port versions, none before {@code previous}, that explain the reply. Each
-   * end's report advances by itself. UP needs both ends up; DOWN needs one end down.
+   * end's report advances by itself. UP needs both ends up at the same time; DOWN needs one end
+   * down.
    */
   private List<PortVersions> explainState(
       Entry entry, int link, boolean up, List<PortVersions> previous) {
@@ -93,6 +123,19 @@ final class ViewCheck {
       int advancedTarget =
           outages.findPortVersion(2 * link + 1, up, target, oldestMicros, entry.getEndUs());
       if (up) {
+        while (Math.max(advancedSource, advancedTarget) != Outages.NO_VERSION) {
+          if (outages.isEarlierVersion(2 * link, advancedSource, advancedTarget)) {
+            advancedSource =
+                outages.findPortVersion(
+                    2 * link, true, advancedSource + 1, oldestMicros, entry.getEndUs());
+          } else if (outages.isEarlierVersion(2 * link + 1, advancedTarget, advancedSource)) {
+            advancedTarget =
+                outages.findPortVersion(
+                    2 * link + 1, true, advancedTarget + 1, oldestMicros, entry.getEndUs());
+          } else {
+            break;
+          }
+        }
         candidates.add(new PortVersions(advancedSource, advancedTarget));
       } else {
         candidates.add(new PortVersions(advancedSource, target));

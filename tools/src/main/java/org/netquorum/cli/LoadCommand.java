@@ -24,6 +24,6 @@ final class LoadCommand extends ViewCommand<LoadView> {
           link.getUtilization() * 100);
     }
     table.print(output);
-    printAge(view.getAgeMs(), view.getStaleSwitchesList(), output);
+    printAge(view.getAgeMs(), view.getInventoryAgeMs(), view.getStaleSwitchesList(), output);
   }
 }

@@ -34,6 +34,6 @@ final class TopologyCommand extends ViewCommand<TopologyView> {
           link.getDamped());
     }
     table.print(output);
-    printAge(view.getAgeMs(), view.getStaleSwitchesList(), output);
+    printAge(view.getAgeMs(), view.getInventoryAgeMs(), view.getStaleSwitchesList(), output);
   }
 }

@@ -42,8 +42,10 @@ abstract class ViewCommand<R extends Message> extends ClientCommand<R> {
         .build();
   }
 
-  static void printAge(double ageMillis, List<String> staleSwitches, PrintWriter output) {
+  static void printAge(
+      double ageMillis, double inventoryAgeMillis, List<String> staleSwitches, PrintWriter output) {
     output.println("\nage: " + Table.formatCell(ageMillis) + " ms");
+    output.println("inventory age: " + Table.formatCell(inventoryAgeMillis) + " ms");
     if (!staleSwitches.isEmpty()) {
       output.printf(
           "stale switches (%d): %s%s%n",

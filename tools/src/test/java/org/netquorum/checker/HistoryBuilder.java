@@ -128,6 +128,11 @@ final class HistoryBuilder {
   }
 
   HistoryBuilder addViewRead(long time, double ageMillis, LinkStatus.State state) {
+    return addViewRead(time, ageMillis, ageMillis, state);
+  }
+
+  HistoryBuilder addViewRead(
+      long time, double ageMillis, double inventoryAgeMillis, LinkStatus.State state) {
     return add(
         time,
         time + 1,
@@ -135,6 +140,8 @@ final class HistoryBuilder {
             .setViewRead(
                 ViewRead.newBuilder()
                     .setSession("s")
+                    .setController("c1")
+                    .setInventoryAgeMs(inventoryAgeMillis)
                     .setAgeMs(ageMillis)
                     .addLinks(0)
                     .addStates(state)));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.history.History;
 import org.netquorum.history.HistoryFile;
@@ -57,6 +58,7 @@ class HistoryCheckerTest {
         .addCommand(3, "c1", true, 1)
         .addFault(20, "partition", "c1")
         .addFailure(21, 22, RESIZE, "r", 70, NO_QUORUM)
+        .addViewRead(25, 10, UP)
         .addFault(30, "heal")
         .addLinkChange(100, false)
         .addLinkChange(200, true)
@@ -277,18 +279,27 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void eachEndOfALinkMayReportOneOutageOnce() {
-    Supplier<HistoryBuilder> twice =
+  void sessionSeesOneOutageOnceAlthoughBothEndsReportIt() {
+    Supplier<HistoryBuilder> once =
         () ->
             new HistoryBuilder()
                 .addLinkChange(100, false)
                 .addLinkChange(105, true)
                 .addViewRead(110, 100, DOWN)
-                .addViewRead(120, 100, UP)
-                .addViewRead(130, 100, DOWN)
-                .addViewRead(140, 100, UP);
-    assertValid(twice.get());
-    assertViolated(twice.get().addViewRead(150, 100, DOWN), "P4 monotonic sessions");
+                .addViewRead(120, 100, UP);
+    assertValid(once.get());
+    assertViolated(once.get().addViewRead(130, 100, DOWN), "P4 monotonic sessions");
+  }
+
+  @Test
+  void minorityKnowsNeitherTheInventoryNorThatASwitchIsUnreachable() {
+    Supplier<HistoryBuilder> isolated = () -> new HistoryBuilder().addFault(0, "partition", "c1");
+    LinkStatus.State unreachable = LinkStatus.State.UNREACHABLE;
+    assertValid(isolated.get().addViewRead(15_000, 140, 15_000, UP));
+    assertValid(isolated.get().addFault(14_000, "heal").addViewRead(15_000, 140, unreachable));
+    assertViolated(isolated.get().addViewRead(15_000, 140, 159, UP), "P4 ages on a minority side");
+    assertViolated(
+        isolated.get().addViewRead(15_000, 140, 15_000, unreachable), "P4 ages on a minority side");
   }
 
   @Test

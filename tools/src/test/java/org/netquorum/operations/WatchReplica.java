@@ -82,6 +82,9 @@ final class WatchReplica implements AutoCloseable {
   }
 
   private void applyTopology(TopologyView view) {
+    if (view.getReset()) {
+      links.clear();
+    }
     for (LinkStatus link : view.getLinksList()) {
       links.put(
           Stream.of(link.getSource(), link.getTarget()).sorted().collect(Collectors.joining()),

@@ -131,7 +131,11 @@ final class HttpGateway implements HttpService {
                     context,
                     body.content().length(),
                     () -> parseRequest(prototype, body.content().array(), parameters)))
-            .thenComposeAsync(message -> startCall(context, method, message), context.eventLoop())
+            .thenComposeAsync(
+                message ->
+                    SessionCookies.callInSession(
+                        context, descriptor, message, sent -> startCall(context, method, sent)),
+                context.eventLoop())
             .thenCompose(response -> convertResponse(context, response))
             .thenApply(HttpGateway::createResponse));
   }

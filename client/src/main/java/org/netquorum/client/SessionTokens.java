@@ -1,0 +1,66 @@
+package org.netquorum.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.netquorum.client.wire.Session;
+
+/** Merges the tokens of replies that did not follow each other, such as a read's and a watch's. */
+final class SessionTokens {
+  /**
+   * Only a controller removes the positions of ended processes, so this bounds the token of a
+   * client that watches and never reads. It exceeds the number of controllers.
+   */
+  private static final int MAX_POSITION_COUNT = 256;
+
+  private SessionTokens() {}
+
+  /** Returns a token that implies both arguments, either of which may be empty. */
+  static String merge(String earlierToken, String laterToken) {
+    if (earlierToken.isEmpty() || laterToken.isEmpty() || earlierToken.equals(laterToken)) {
+      return laterToken.isEmpty() ? earlierToken : laterToken;
+    }
+    Session earlier = decode(earlierToken);
+    Session later = decode(laterToken);
+    if (earlier.getClusterHash() != later.getClusterHash()) {
+      return laterToken;
+    }
+    Map<Long, Session.Position> positionsByStream = new LinkedHashMap<>();
+    for (Session session : List.of(later, earlier)) {
+      session
+          .getPositionsList()
+          .forEach(position ->
+              positionsByStream.merge(
+                  position.getStream(), position, SessionTokens::mergePositions));
+    }
+    Session.Builder merged =
+        later.toBuilder()
+            .setInventoryRevision(
+                Math.max(earlier.getInventoryRevision(), later.getInventoryRevision()))
+            .setIssuerStream(
+                earlier.getIssuerStream() == later.getIssuerStream() ? later.getIssuerStream() : 0)
+            .setArrivalFailureCount(
+                Math.max(earlier.getArrivalFailureCount(), later.getArrivalFailureCount()))
+            .clearPositions();
+    positionsByStream.values().stream().limit(MAX_POSITION_COUNT).forEach(merged::addPositions);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(merged.build().toByteArray());
+  }
+
+  private static Session.Position mergePositions(Session.Position first, Session.Position second) {
+    return first.toBuilder()
+        .setTopologySequence(Math.max(first.getTopologySequence(), second.getTopologySequence()))
+        .setLoadSequence(Math.max(first.getLoadSequence(), second.getLoadSequence()))
+        .build();
+  }
+
+  private static Session decode(String token) {
+    try {
+      return Session.parseFrom(Base64.getUrlDecoder().decode(token));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException failure) {
+      throw new IllegalStateException(
+          "a controller sent the malformed session_token " + token, failure);
+    }
+  }
+}
