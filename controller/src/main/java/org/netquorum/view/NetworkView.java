@@ -116,7 +116,7 @@ public final class NetworkView implements WeakQuorums {
   }
 
   public Inventory getInventory() {
-    return inventorySupplier.get();
+    return state.getInventory();
   }
 
   public LinkStateTable getLinkStates() {
