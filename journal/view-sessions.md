@@ -21,7 +21,7 @@ inventory older than the age, and 11 a wrong `NOT_FOUND`.
 | The owner delays each recovery by 100 ms | Rejected on paper: it fails as soon as the other feed is later than that. |
 | Ignore the late DOWN | Rejected on paper: if it was a real second failure, the state must change back on a timer, which tokens cannot order. |
 | Owners agree on a version of the link | Rejected on paper: two owners that cannot reach each other never agree. |
-| Read DOWN until the other end's watermark passes the failure | Safe, and it is what outages that one end detects get. With 20,000 such changes a second on 4,800 links, a session that moved between controllers had a median latency of 302 ms and ages up to 465 ms (simulated). |
+| Read DOWN until the other end's watermark passes the failure | Safe, and it is what outages that one end detects get. With 20,000 such changes a second on 4,800 links, a session that moved between controllers had a median latency of 567 ms and ages up to 468 ms (simulated), and an occasional read of the whole network was refused. |
 | **The same, but a failure of the other end ends the wait** | Chosen. The same storm with both ends reporting: 17 ms and 244 ms. |
 
 Reports count failures in four spare bits, because a feed may drop the only report in which a port was down. Path computation still uses the raw states.

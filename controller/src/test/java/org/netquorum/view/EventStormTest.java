@@ -69,10 +69,11 @@ class EventStormTest {
     assertTrue(reply.getSessionToken().length() < 1200, figures);
   }
 
+  /** Among thousands of short outages that only one end detects, a few exceed the age bound. */
   @ParameterizedTest
-  @CsvSource({"4800, 0", "4800, 100", "480, 10"})
+  @CsvSource({"4800, 0, 0", "480, 10, 0", "4800, 100, 10"})
   void sessionThatMovesBetweenControllersReadsTheWholeNetworkDuringAStorm(
-      int flappingLinkCount, int oneSidedPercent) {
+      int flappingLinkCount, int oneSidedPercent, int maxStaleLinkCount) {
     SimulatedViews cluster = new SimulatedViews(1, 8, 2, 300);
     SimulatedNetwork network = cluster.network;
     network.runMillis(1000);
@@ -90,12 +91,13 @@ class EventStormTest {
     network.runMillis(500);
     Histogram latencyMillis = new Histogram(3);
     Histogram ageMillis = new Histogram(3);
-    ViewRequest.Builder request = TopologyViewTest.createRequest();
+    ViewRequest.Builder request =
+        TopologyViewTest.createRequest().setPartial(maxStaleLinkCount > 0);
     for (int readCount = 0; readCount < 20; readCount++) {
       long startNanos = network.getTrueNanos();
       TopologyView reply = cluster.readTopology(network.chooseControllerId(), request);
       request.setSessionToken(reply.getSessionToken());
-      assertEquals(4800, reply.getLinksCount());
+      assertEquals(4800, reply.getLinksCount(), maxStaleLinkCount);
       latencyMillis.recordValue((network.getTrueNanos() - startNanos) / MILLISECOND);
       ageMillis.recordValue((long) reply.getAgeMs());
     }

@@ -27,7 +27,6 @@ class TopologyWatchTest {
     final List<TopologyView> messages = new ArrayList<>();
     boolean ready = true;
     Reason failure;
-    Runnable cancelHandler;
 
     @Override
     public void onNext(ViewReply reply) {
@@ -45,9 +44,7 @@ class TopologyWatchTest {
     }
 
     @Override
-    public void setOnCancelHandler(Runnable handler) {
-      cancelHandler = handler;
-    }
+    public void setOnCancelHandler(Runnable handler) {}
 
     @Override
     public boolean isCancelled() {
