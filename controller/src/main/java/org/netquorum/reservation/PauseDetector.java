@@ -8,8 +8,9 @@ import org.netquorum.model.Scheduler;
  * socket for the whole pause, while its caller timed out and retried on another controller.
  */
 final class PauseDetector {
-  private static final long TICK_NANOS = 100_000_000L;
-  private static final long MIN_PAUSE_NANOS = 500_000_000L;
+  private static final long TICK_NANOS = 20_000_000L;
+  private static final long MIN_PAUSE_NANOS = 40_000_000L;
+  private static final long LONG_PAUSE_NANOS = 500_000_000L;
 
   /** The time allowed for reading the requests that were queued during a pause. */
   private static final long BACKLOG_NANOS = 1_000_000_000L;
@@ -20,6 +21,7 @@ final class PauseDetector {
   private long backlogEndNanos;
   private long indexBeforePause;
   private long nanosBeforePause;
+  private long lastPauseEndNanos;
 
   PauseDetector(Scheduler scheduler, LongSupplier appliedIndex) {
     this.scheduler = scheduler;
@@ -27,13 +29,17 @@ final class PauseDetector {
     lastTickNanos = scheduler.getNanos();
     backlogEndNanos = lastTickNanos;
     nanosBeforePause = lastTickNanos;
+    lastPauseEndNanos = lastTickNanos - BACKLOG_NANOS;
     scheduler.repeat(TICK_NANOS, this::mayHaveBacklog);
   }
 
-  /** Returns whether a request that arrives now may have been sent during a pause. */
+  /** Returns whether a request that arrives now may have been sent during a long pause. */
   boolean mayHaveBacklog() {
     long nowNanos = scheduler.getNanos();
     if (nowNanos - lastTickNanos >= MIN_PAUSE_NANOS) {
+      lastPauseEndNanos = nowNanos;
+    }
+    if (nowNanos - lastTickNanos >= LONG_PAUSE_NANOS) {
       backlogEndNanos = nowNanos + BACKLOG_NANOS;
     }
     lastTickNanos = nowNanos;
@@ -45,7 +51,13 @@ final class PauseDetector {
     return false;
   }
 
-  /** Returns an applied index from before the pause, or a recent one without a pause. */
+  /** Returns the time for which the process has run without even a short pause. */
+  long getNanosSincePause() {
+    mayHaveBacklog();
+    return lastTickNanos - lastPauseEndNanos;
+  }
+
+  /** Returns an applied index from before the long pause, or a recent one without a pause. */
   long getIndexBeforePause() {
     return indexBeforePause;
   }

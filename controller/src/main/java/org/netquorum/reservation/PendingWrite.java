@@ -50,6 +50,9 @@ final class PendingWrite {
   /** The request may be much older than {@code arrivalNanos}. */
   boolean mayBeDelayed;
 
+  /** The write has waited once for a cancellation that a pause may have delayed. */
+  boolean awaitedCancellation;
+
   /** The log has the final outcome of the request. */
   boolean decided;
 

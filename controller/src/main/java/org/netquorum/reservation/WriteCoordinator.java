@@ -34,6 +34,9 @@ final class WriteCoordinator implements CommandListener {
    */
   private static final long RECHECK_NANOS = 1_000_000_000L;
 
+  /** The time allowed after a pause for reading a queued request, and then its cancellation. */
+  private static final long CANCELLATION_NANOS = 50_000_000L;
+
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
@@ -134,12 +137,29 @@ final class WriteCoordinator implements CommandListener {
   }
 
   private void startAttempt(PendingWrite write) {
-    if (isActive(write) && requireLeader(write, () -> startAttempt(write))) {
-      if (write.attempt > 0 && !mayBeAbandoned(write)) {
-        write.checkedIndex = log.getAppliedIndex();
-      }
-      attempts.planAttempt(write);
+    if (!isActive(write) || !requireLeader(write, () -> startAttempt(write))) {
+      return;
     }
+    if (!write.awaitedCancellation && mayHaveUnreadCancellation(write)) {
+      write.awaitedCancellation = true;
+      scheduler.schedule(CANCELLATION_NANOS, () -> startAttempt(write));
+      return;
+    }
+    if (write.attempt > 0 && !mayBeAbandoned(write)) {
+      write.checkedIndex = log.getAppliedIndex();
+    }
+    attempts.planAttempt(write);
+  }
+
+  /**
+   * Returns whether a pause has just ended, and the id has a write that may have completed in it.
+   * The caller may then have given up first, and its cancellation follows the request in the
+   * socket.
+   */
+  private boolean mayHaveUnreadCancellation(PendingWrite write) {
+    return pauses.getNanosSincePause() < CANCELLATION_NANOS
+        && state.getLastWriteIndex(write.request.id())
+            > appliedIndexes.getIndexBeforeRequest(write.arrivalNanos, /* retryAgeMillis= */ 0);
   }
 
   private void propose(PendingWrite write, Request attempt) {

@@ -33,15 +33,13 @@ class AbandonedWriteTest {
   void writeQueuedDuringAPauseDoesNotOverwriteALaterOne(
       Request.Kind abandonedKind, Request.Kind laterKind, long laterMbps) throws IOException {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
-    // The pause detector records the applied index now, and not again before the pause.
-    cluster.await(cluster.reserve(3, "unrelated", "b", "a", 1));
     var later = cluster.submit(1, laterKind, "r", 0, laterMbps, getEndpoints(laterKind));
-    cluster.advanceMillis(5);
     cluster.pauseMillis(1000);
-    var abandoned = cluster.submit(3, abandonedKind, "r", 0, 10, null);
-    cluster.reloadSnapshots();
-
+    // The controller catches up with the log before it reads the queued request.
     cluster.await(later);
+    cluster.reloadSnapshots();
+    var abandoned = cluster.submit(3, abandonedKind, "r", 0, 10, null);
+
     cluster.assertRefused(Reason.OVERLOADED, abandoned);
     assertEquals(laterMbps, cluster.getState().findRecord("r").bandwidthMbps());
   }
@@ -61,6 +59,22 @@ class AbandonedWriteTest {
     assertEquals(laterMbps, cluster.getState().findRecord("r").bandwidthMbps());
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 900", "false, 10"})
+  void writeQueuedDuringAShortPauseTakesEffectOnlyIfItsCallerWaits(
+      boolean isCancelled, long expectedMbps) {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.await(cluster.resize("r", 900));
+    cluster.pauseMillis(100);
+    var queued = cluster.submit(3, Request.Kind.RESIZE, "r", 0, 10, null);
+    cluster.advanceMillis(20);
+    if (isCancelled) {
+      queued.cancel(false);
+    }
+    cluster.advanceMillis(1000);
+    assertEquals(expectedMbps, cluster.getBookedMbps(0));
+  }
+
   private static WriteRequest.Endpoints getEndpoints(Request.Kind kind) {
     return kind == Request.Kind.RESERVE ? A_TO_B : null;
   }
@@ -73,6 +87,25 @@ class AbandonedWriteTest {
         .toList()
         .forEach(cluster::await);
     assertEquals(599, cluster.sumCounter(Counter.TWO_ATTEMPTS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 10", "400, 900"})
+  void thirdAttemptPassesAStreamOfFasterWritesUnlessItIsDelayed(
+      long delayMillis, long expectedMbps) {
+    cluster.leaderRepairs = true;
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.replicas.getFirst().withholdsProposals = true;
+    cluster.submit(1, Request.Kind.RESIZE, "r", 0, 10, null);
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      cluster.advanceMillis(attempt == 3 ? delayMillis : 50);
+      cluster.await(cluster.resize("r", 900));
+      long index = cluster.getState().getLastIndex() + 1;
+      cluster.commit(
+          cluster.getState().reviseProposal(index, cluster.withheldProposals.removeFirst()));
+      assertEquals(
+          attempt == 3 ? expectedMbps : 900, cluster.getState().findRecord("r").bandwidthMbps());
+    }
   }
 
   @Test

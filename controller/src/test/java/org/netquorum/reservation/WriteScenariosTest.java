@@ -219,8 +219,9 @@ class WriteScenariosTest {
   @Test
   void attemptQueuedDuringAPauseDoesNotRecreateAReleasedReservation() {
     cluster.await(cluster.reserve(2, "r", "a", "b", 100));
-    cluster.await(cluster.release("r"));
+    var release = cluster.release("r");
     cluster.pauseMillis(2000);
+    cluster.await(release);
     cluster.assertRefused(Reason.OVERLOADED, cluster.reserve(1, "r", "a", "b", 100));
     cluster.await(cluster.reserve(1, "unrelated", "a", "b", 100));
     cluster.advanceMillis(1000);

@@ -27,23 +27,27 @@ final class RequestRules {
         && history.hasEvictedAfter(request.getIndexBeforeRequest())) {
       return Outcome.EXPIRED;
     }
-    // After a conflict the origin may give a definite error, so every copy of that attempt must
-    // conflict too. Once this entry is evicted, the horizon supersedes the copies.
+    // After a rejection the origin may give a definite error, so every copy of that attempt must
+    // be rejected too. Once this entry is evicted, the horizon supersedes the copies.
     long attemptKey =
         ReservationKeys.hashValues(
             request.getRequestId(), request.getAttempt(), request.getCheckedIndex());
-    if (history.findOutcome(attemptKey) != null) {
-      return Outcome.CONFLICT;
+    Outcome rejection = history.findOutcome(attemptKey);
+    if (rejection != null) {
+      return rejection;
     }
     long idKey = ReservationKeys.hashId(request.getId());
     long fenceIndex = history.getFenceIndex(idKey);
     Outcome outcome =
         cancelledReserves.contains(request.getId(), request.getCallerRequestId())
             ? Outcome.CANCELLED
-            : recordRules.applyRequest(index, request, request.getCheckedIndex() < fenceIndex);
+            : recordRules.applyRequest(
+                index,
+                request,
+                request.getCheckedIndex() < fenceIndex && !request.getIgnoresFence());
     if (outcome.isFinal()) {
       recordOutcome(index, request, outcome, idKey, fenceIndex);
-    } else if (outcome == Outcome.CONFLICT && request.getVersion() > 0) {
+    } else if (request.getVersion() > 0) {
       history.add(attemptKey, RequestHistory.NO_ID, index, index, outcome);
     }
     return outcome;

@@ -13,6 +13,8 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,7 +146,17 @@ final class HttpGateway implements HttpService {
   private static <Q, R> CompletableFuture<R> startCall(
       ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
     LocalCall<Q, R> call = LocalCall.start(context.eventLoop().withoutContext(), method, request);
-    context.log().whenComplete().thenRun(call::cancel);
+    // Armeria completes an HTTP/1 request only 1 s after its connection has closed.
+    ChannelFuture closed = Objects.requireNonNull(context.log().partial().channel()).closeFuture();
+    ChannelFutureListener canceller = _ -> call.cancel();
+    closed.addListener(canceller);
+    context
+        .log()
+        .whenComplete()
+        .thenRun(() -> {
+          closed.removeListener(canceller);
+          call.cancel();
+        });
     return call.getResult();
   }
 

@@ -1,0 +1,60 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.server.service.ReservationEncoder;
+
+/** The faults that a reply derives from the view. */
+class ReservationFaultTest {
+  private final ScriptedCluster cluster = new ScriptedCluster("a x 10 1", "x b 10 1", "b y 10 1");
+  private final ReservationRecord record =
+      cluster.await(cluster.reserve(1, "r", "a", "b", 1)).orElseThrow().record();
+
+  @ParameterizedTest
+  @CsvSource({"1, DOWN, LINK_DOWN x 2", "1, DAMPED, ''", "1, STALE, ''", "2, DOWN, ''"})
+  void linkOfThePathThatIsDownIsAFault(int linkIndex, LinkState state, String expected) {
+    cluster.setLinkState(linkIndex, state);
+    assertEquals(expected, formatFaults());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "x, REFUSED_RULE, RULES_REFUSED x 0",
+    "y, REFUSED_RULE, ''",
+    "a, REFUSED_METER, RULES_REFUSED a 0",
+    "x, REFUSED_METER, ''",
+    "a, FOREIGN_RULE, FOREIGN_RULE a 0",
+    "b, DUPLICATE_DPID, DUPLICATE_DPID b 0",
+    "x, UNANSWERED_BARRIER, SWITCH_UNREACHABLE x 0",
+    "x, MISSING_PORTS, ''"
+  })
+  void conditionThatConcernsThePathIsAFault(
+      String switchId, SwitchCondition condition, String expected) {
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch(switchId), condition);
+    assertEquals(expected, formatFaults());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, ''", "1000, DELAY_EXCEEDED a 0"})
+  void delayAboveTheBoundIsAFault(int delayMicros, String expected) {
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a x 10 " + delayMicros)));
+    assertEquals(expected, formatFaults());
+  }
+
+  private String formatFaults() {
+    return new ReservationEncoder(
+            cluster.getState()::getBookings, cluster.linkStates, cluster.linkStates)
+            .encodeReservation(new ReservationView(record, cluster.getState().getInventory(), true))
+            .getFaultsList()
+            .stream()
+            .map(fault -> fault.getReason() + " " + fault.getSwitch() + " " + fault.getPort())
+            .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,43 @@
+# Writes whose caller has gone
+
+**Problem.** A controller was paused, got a resize to 10 from a client with a 1 s timeout, and resumed after another
+controller had resized to 900. The result was 10 in 8 of 8 trials. Only releases and refusals rejected older attempts.
+The same gap let an abandoned release delete a reservation that was created or resized later.
+
+An attempt carries `checked_index`, an index that its controller had applied while the caller still waited.
+
+| Option | Result |
+|---|---|
+| Reject an attempt if any write of its id was applied after `checked_index` | Safe, but only one of N concurrent writes passes per commit. Not built |
+| **Reject it if such a write's *first attempt* was logged after `checked_index`** | Chosen. A write that had reached the log before the check is concurrent. 600 concurrent resizes need two attempts each |
+| Order writes by arrival time | Compares the clocks of controllers |
+| Require `expected_revision` | Leaves a plain `curl` unsafe. It is offered for delays outside the cluster |
+
+## Starvation
+
+With 32 clients resizing one id, 427 of 1,025 writes on one controller needed four or more attempts. A client near the leader could
+also defeat every attempt of a distant one, and no index distinguishes that from an abandoned write. The leader's own clock
+does: if it appended `checked_index` in the last 300 ms, the caller waited that recently. From the third attempt, such a
+write ignores the fence. In the same test, none of 1,049 then needed a fourth attempt. The price is a window of 300 ms for a write that has already lost a race.
+
+## Short pauses
+
+The fence fixed the 1 s pause, but pauses of 300 and 100 ms still gave 10 in every trial, since only pauses of 500 ms
+made a request suspect. Lowering that threshold would refuse requests after ordinary scheduling delays. After a short pause,
+a write to a recently changed id now waits 50 ms, so that the closed connection of its caller is noticed.
+
+Wrong guess: that this was enough. Still 24 of 24 trials failed, because the HTTP server did not report the close of an HTTP/1 connection
+promptly. With a listener on the channel itself, 0 of 24 failed (pauses of 300, 100 and 50 ms).
+
+## Cancellations
+
+`cancel_request_id` could be one more entry in the request history, but that turns over in 9 s at 60,000 writes/s, while TCP
+retransmits for minutes. Cancellations have their own bounded set, which ordinary writes do not evict.
+
+A resize to the current bandwidth used to keep the revision, so a delayed write with that `expected_revision` would still
+have passed. With `expected_revision`, it now creates a revision.
+
+## Duplicated attempts
+
+After a conflict, a controller may give a definite error. A second copy of that attempt could then find the capacity free and take
+effect. The history now keeps rejected attempts too, so all copies share one result.
