@@ -120,20 +120,47 @@ inline end_lease() {
 #define CAN_ANSWER_READ(node_id) IS_CONFIRMED(node_id)
 #endif
 
+#ifdef NAIVE_READ_REPLY_OF_REPLACED_PROCESS
+#define IS_COMPATIBLE_WITH(slot) true
+#else
+#define IS_COMPATIBLE_WITH(slot) (POSITION(log_term[node_id], replacement_index) <= slot)
+#endif
+
+/*
+ * The reader discards a reply of the duplicated member if any other reply replaces its sender.
+ * A process that lacks the write at log_index was confirmed by an earlier entry.
+ */
+inline add_unleased_reply() {
+#if DUPLICATE
+  for (confirmation_index : 0 .. log_index - 1) {
+    ADD(compatible_reply_set[INDEX_PAIR(log_index, confirmation_index)], MEMBER(node_id),
+        (node_id < N - 1 -> IS_COMPATIBLE_WITH(POSITION(commit_term, confirmation_index))
+                          : confirmation_slot[node_id] == POSITION(commit_term, confirmation_index)));
+    CHECK(reads_are_linearizable,
+          COUNT(compatible_reply_set[INDEX_PAIR(log_index, confirmation_index)]) < UNLEASED_R)
+  }
+#endif
+  ADD(stale_reply_set[log_index], node_id, node_id < N - DUPLICATE)
+}
+
 /*
  * A reply is the (term, index) of the newest write. It is stale for the write at log_index if a
  * reader whose visible index is log_index - 1 would not wait. Each controller answers whenever its
  * reply would be stale, so a read can miss that write exactly if R controllers have done so.
  */
 inline collect_read_replies() {
-  for (node_id : 0 .. N - 1) {
+  for (node_id : 0 .. PROCESS_COUNT - 1) {
+#if DUPLICATE
+    FIND_NEWEST(log_term[node_id], log_length[node_id], NAMES_DUPLICATE);
+    replacement_index = found_index;
+#endif
     FIND_NEWEST(log_term[node_id], log_length[node_id], IS_WRITE);
     for (log_index : 1 .. visible_index) {
       if
       :: KIND_AT(commit_term, log_index) == WRITE && CAN_ANSWER_READ(node_id) &&
          (found_index < log_index ||
           TERM_AT(commit_term, log_index - 1) > TERM_AT(log_term[node_id], found_index)) ->
-         ADD(stale_reply_set[log_index], node_id, true);
+         add_unleased_reply();
          ADD(stale_leased_reply_set[log_index], node_id, IS_LEASED(node_id))
       :: else
       fi

@@ -1,9 +1,5 @@
 /* Elections, replication, the two frontiers, restarts and confirmation. */
 
-#define IS_QUORUM(counted_set, confirmed_set) \
-  (COUNT(counted_set) >= M && \
-   (COUNT(confirmed_set) >= FALLBACK_R || COUNT(counted_set) >= FALLBACK_R + S))
-
 #ifdef NAIVE_COMMIT_QUORUM_JUMP
 /* A LOWER entry switches (commit, election) from (M, M) to (M - 1, N - M + 2) in one step. */
 #define HAS_ELECTION_QUORUM \
@@ -41,12 +37,19 @@ inline adopt_term(new_term) {
 inline record_vote(receiver) {
   voted_for[SELF] = VOTE_FOR(receiver);
 #ifdef NAIVE_UNCONFIRMED_VOTE
-  ADD(confirmed_vote_set[receiver], SELF, true);
+  ADD(confirmed_vote_set[receiver], MEMBER(SELF), true);
 #else
-  ADD(confirmed_vote_set[receiver], SELF, IS_CONFIRMED(SELF));
+  ADD(confirmed_vote_set[receiver], MEMBER(SELF), IS_CONFIRMED(SELF));
 #endif
-  ADD(counted_vote_set[receiver], SELF,
-      HAS(confirmed_vote_set[receiver] | booted_before_set[receiver], SELF))
+  ADD(counted_vote_set[receiver], MEMBER(SELF),
+      HAS(confirmed_vote_set[receiver], MEMBER(SELF)) || HAS(booted_before_set[receiver], SELF));
+
+  /* The last vote elects at once: a leader that then does nothing stands for a delayed reply. */
+  find_membership(log_term[receiver], log_length[receiver]);
+  if
+  :: HAS_ELECTION_QUORUM -> elect_candidate()
+  :: else
+  fi
 }
 
 /* A candidate may skip terms, which stands for failed elections. */
@@ -56,22 +59,24 @@ inline start_election() {
     adopt_term(append_term);
     set_role(SELF, CANDIDATE);
     printf("c%d is a candidate in term %d\n", SELF, term[SELF]);
-    record_vote(SELF)
+    candidate = SELF;
+    record_vote(candidate)
   }
 }
 
+/* The code also drops the requests and appends of a replaced process, which only removes steps. */
 #define CAN_VOTE(c) \
-  (c != SELF && role[c] == CANDIDATE && \
+  (MEMBER(c) != MEMBER(SELF) && role[c] == CANDIDATE && !IS_REFUSED_BY(c) && \
    (term[c] > term[SELF] || term[c] == term[SELF] && IS_VOTE_AVAILABLE(c)) && \
-   SLOT(log_term[c], log_length[c]) >= SLOT(log_term[SELF], log_length[SELF]))
+   LAST_SLOT(c) >= LAST_SLOT(SELF) && REACHES_FLOOR(c))
 
 inline select_candidate() {
   if
   :: CAN_VOTE(0) -> candidate = 0
   :: CAN_VOTE(1) -> candidate = 1
   :: CAN_VOTE(2) -> candidate = 2
-  :: N > 3 && CAN_VOTE(3) -> candidate = 3
-  :: N > 4 && CAN_VOTE(4) -> candidate = 4
+  :: PROCESS_COUNT > 3 && CAN_VOTE(3) -> candidate = 3
+  :: PROCESS_COUNT > 4 && CAN_VOTE(4) -> candidate = 4
   fi
 }
 
@@ -87,16 +92,11 @@ inline elect_candidate() {
   inherited_set[term[candidate]] = requested_set
 }
 
-/* The last vote elects at once: a leader that then does nothing stands for a delayed reply. */
 inline grant_vote() {
   d_step {
     printf("c%d votes for c%d\n", SELF, candidate);
     adopt_term(term[candidate]);
-    record_vote(candidate);
-    if
-    :: HAS_ELECTION_QUORUM -> elect_candidate()
-    :: else
-    fi
+    record_vote(candidate)
   }
 }
 
@@ -110,7 +110,7 @@ inline grant_vote() {
 #ifdef NAIVE_ACK_OF_ENTRY_BEFORE_BOOT
 #define WAS_CREATED_AFTER_BOOT(index) true
 #else
-#define WAS_CREATED_AFTER_BOOT(index) (found_index > 0 && found_index <= index)
+#define WAS_CREATED_AFTER_BOOT(index) (confirmation_index > 0 && confirmation_index <= index)
 #endif
 
 /*
@@ -128,12 +128,20 @@ inline send_ack(match_index) {
   ADD(once_confirmed_set[term[SELF]], SELF, IS_CONFIRMED(SELF));
 #endif
   FIND_NEWEST(term[SELF], match_index, IS_OWN_CONFIRMATION);
+  confirmation_index = found_index;
   for (log_index : 1 .. match_index) {
     ack_slot = SLOT(term[SELF], log_index);
+#ifdef NAIVE_ACK_OF_REPLACED_PROCESS
+    is_replaced = false;
+#else
+    /* Whoever counts this index holds at least the log through it. */
+    find_replacement(SELF, term[SELF], log_index);
+#endif
     if
-    :: IS_COUNTABLE(log_index) ->
-       ADD(confirmed_ack_set[ack_slot], SELF, IS_ACK_CONFIRMED);
-       ADD(counted_ack_set[ack_slot], SELF, IS_ACK_CONFIRMED || WAS_CREATED_AFTER_BOOT(log_index))
+    :: IS_COUNTABLE(log_index) && !is_replaced ->
+       ADD(confirmed_ack_set[ack_slot], MEMBER(SELF), IS_ACK_CONFIRMED);
+       ADD(counted_ack_set[ack_slot], MEMBER(SELF),
+           IS_ACK_CONFIRMED || WAS_CREATED_AFTER_BOOT(log_index))
     :: else
     fi
   }
@@ -148,7 +156,7 @@ inline append_entry() {
     printf("c%d appends entry %d of kind %d\n", SELF, log_length[SELF], entry_kind);
     log_term[SELF] = term[SELF];
     term_length[term[SELF]] = log_length[SELF];
-    ENTRY(term[SELF], log_length[SELF]) = term[SELF] * 8 + entry_kind;
+    ENTRY(term[SELF], log_length[SELF]) = term[SELF] * 16 + entry_kind;
     send_ack(log_length[SELF])
   }
 }
@@ -191,6 +199,7 @@ inline advance_frontiers() {
   for (term_id : 1 .. MAX_TERM) {
     for (log_index : 1 .. term_length[term_id]) {
       find_configuration(term_id, log_index);
+      find_membership(term_id, log_index);
       if
       :: HAS_COMMIT_QUORUM(SLOT(term_id, log_index)) ->
          common_index = (log_index < commit_index -> log_index : commit_index);
@@ -202,7 +211,8 @@ inline advance_frontiers() {
          fi;
          if
          :: log_index > visible_index &&
-            COUNT(confirmed_ack_set[SLOT(term_id, log_index)]) >= (is_raised -> RAISED_W : M) ->
+            IS_MAJORITY(confirmed_ack_set[SLOT(term_id, log_index)]) &&
+            (!is_raised || COUNT(confirmed_ack_set[SLOT(term_id, log_index)]) >= RAISED_W) ->
             visible_index = log_index
          :: else
          fi
@@ -221,7 +231,7 @@ inline advance_frontiers() {
   visible_write_index = found_index;
 
   confirmable_set = 0;
-  for (node_id : 0 .. N - 1) {
+  for (node_id : 0 .. PROCESS_COUNT - 1) {
     for (log_index : 1 .. commit_index) {
       if
       :: !IS_CONFIRMED(node_id) && log_index <= log_length[node_id] &&
@@ -235,13 +245,30 @@ inline advance_frontiers() {
   skip
 }
 
-/* An old disk is an empty one that then receives delayed appends. */
+/*
+ * An old disk is an empty one that then receives delayed appends. A membership record refuses some
+ * of those, so with one the disk also keeps any prefix of its log.
+ */
 inline erase_disk() {
+  select_value(append_length, 0, HAS(recorded_set, SELF) * log_length[SELF]);
   d_step {
-    printf("c%d loses its disk\n", SELF);
-    term[SELF] = 0; voted_for[SELF] = 0; log_term[SELF] = 0; log_length[SELF] = 0;
-    rolled_back_set = rolled_back_set | BIT(SELF)
+    printf("c%d loses its disk after index %d\n", SELF, append_length);
+#ifdef NAIVE_FLOOR_WITHOUT_TERM
+    term[SELF] = 0;
+#else
+    term[SELF] = floor_slot[SELF] / (MAX_INDEX + 1);
+#endif
+    voted_for[SELF] = 0;
+    log_term[SELF] = TERM_AT(log_term[SELF], append_length);
+    log_length[SELF] = append_length;
+    adopt_term(log_term[SELF]);
+    rolled_back_set = rolled_back_set | BIT(MEMBER(SELF))
   }
+}
+
+inline reset_memory() {
+  set_role(SELF, FOLLOWER);
+  end_lease()
 }
 
 inline restart_controller() {
@@ -249,13 +276,14 @@ inline restart_controller() {
     boot_count++;
     printf("c%d boots as incarnation %d\n", SELF, boot_count);
     incarnation[SELF] = boot_count;
-    set_role(SELF, FOLLOWER);
+    confirmation_slot[SELF] = 0;
+    ADD(duplicate_boots, boot_count, DUPLICATE && MEMBER(SELF) == N - 1);
 #ifndef NAIVE_VOTE_AFTER_LATE_BOOT
-    for (node_id : 0 .. N - 1) {
+    for (node_id : 0 .. PROCESS_COUNT - 1) {
       REMOVE(booted_before_set[node_id], SELF)
     }
 #endif
-    end_lease()
+    reset_memory()
   }
 }
 
@@ -264,7 +292,16 @@ inline restart_controller() {
 inline confirm_incarnation() {
   d_step {
     printf("c%d is confirmed\n", SELF);
-    incarnation[SELF] = 0;
-    REMOVE(rolled_back_set, SELF)
+    if
+    :: DUPLICATE && MEMBER(SELF) == N - 1 ->
+       found_index = 1;
+       do
+       :: !IS_OWN_CONFIRMATION(KIND_AT(commit_term, found_index)) -> found_index++
+       :: else -> break
+       od;
+       confirmation_slot[SELF] = POSITION(commit_term, found_index)
+    :: else -> REMOVE(rolled_back_set, SELF)
+    fi;
+    incarnation[SELF] = 0
   }
 }
