@@ -24,7 +24,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs Spin on every line of model/checks.txt, two lines at a time. */
+/** Runs Spin on every line of model/checks.txt, up to four lines at a time. */
 class SpinModelTest {
   private static final Path MODEL_DIRECTORY =
       Path.of(System.getProperty("netquorum.home"), "model");
@@ -34,7 +34,10 @@ class SpinModelTest {
       Pattern.compile("Search not completed|max search depth too small|out of memory");
 
   @TempDir Path outputDirectory;
-  @AutoClose final ExecutorService executor = Executors.newFixedThreadPool(2);
+
+  @AutoClose
+  final ExecutorService executor =
+      Executors.newFixedThreadPool(Math.min(4, Runtime.getRuntime().availableProcessors()));
 
   @TestFactory
   List<DynamicTest> rulesPassAndEachSwitchProducesACounterexample() throws IOException {
