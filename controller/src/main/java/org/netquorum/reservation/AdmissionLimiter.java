@@ -1,11 +1,12 @@
 package org.netquorum.reservation;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.fairness.ClientId;
+import org.netquorum.fairness.ClientQuota;
 import org.netquorum.model.Scheduler;
 
 /**
@@ -22,6 +23,9 @@ final class AdmissionLimiter {
   private static final int MIN_CLUSTER_LIMIT = 3072;
 
   private static final int MIN_LIMIT = 128;
+
+  /** One connection may fill the limit; a further quarter is left for other clients. */
+  private static final int CONNECTION_FACTOR = 4;
 
   private static final long LATE_NANOS = 400_000_000L;
   private static final long TARGET_NANOS = 800_000_000L;
@@ -51,11 +55,42 @@ final class AdmissionLimiter {
 
   /** One call in progress. */
   final class Permit {
-    private final long startNanos = scheduler.getNanos();
+    private final ClientId client;
+    private long startNanos = scheduler.getNanos();
+    private long suspensionNanos;
+    private boolean suspended;
+    private boolean released;
+
+    private Permit(ClientId client) {
+      this.client = client;
+    }
+
+    ClientId getClient() {
+      return client;
+    }
+
+    /** Stops counting the call and its latency, while it waits in a queue with its own bound. */
+    void suspend() {
+      if (!released) {
+        suspended = true;
+        suspensionNanos = scheduler.getNanos();
+        calls.addAmount(client, -1);
+      }
+    }
+
+    void resume() {
+      if (suspended) {
+        suspended = false;
+        startNanos += scheduler.getNanos() - suspensionNanos;
+        calls.addAmount(client, 1);
+      }
+    }
 
     /** Call it exactly once. */
     void release() {
-      callCount.decrementAndGet();
+      resume();
+      released = true;
+      calls.addAmount(client, -1);
       long latencyNanos = scheduler.getNanos() - startNanos;
       current.completedCount += latencyNanos < EXPIRED_NANOS ? 1 : 0;
       if (latencyNanos < LATE_NANOS) {
@@ -73,7 +108,7 @@ final class AdmissionLimiter {
   private final BooleanSupplier hasLeader;
   private final int maxLimit;
   private final NetquorumException refusal;
-  private final AtomicInteger callCount = new AtomicInteger();
+  private final ClientQuota calls = new ClientQuota(CONNECTION_FACTOR);
   private final ArrayDeque<Interval> window = new ArrayDeque<>();
   private volatile int limit;
   private Interval current = new Interval();
@@ -104,12 +139,11 @@ final class AdmissionLimiter {
   }
 
   /** Throws {@code OVERLOADED} at the limit. */
-  Permit acquirePermit() {
-    if (callCount.incrementAndGet() > limit) {
-      callCount.decrementAndGet();
+  Permit acquirePermit(ClientId client) {
+    if (!calls.tryAcquire(client, 1, limit + Math.ceilDiv(limit, CONNECTION_FACTOR))) {
       throw refusal;
     }
-    return new Permit();
+    return new Permit(client);
   }
 
   int getLimit() {
@@ -128,7 +162,8 @@ final class AdmissionLimiter {
     current = new Interval();
     intervalStartNanos = nowNanos;
     boolean hasProgress = ended.completedCount + ended.lateCount > 0;
-    boolean isStalled = !hasProgress && callCount.get() > getMinLimit() && hasLeader.getAsBoolean();
+    boolean isStalled =
+        !hasProgress && calls.getTotal() > getMinLimit() && hasLeader.getAsBoolean();
     stalledIntervalCount = isStalled ? stalledIntervalCount + 1 : 0;
     if (hasProgress) {
       window.add(ended);
@@ -136,7 +171,7 @@ final class AdmissionLimiter {
         window.remove();
       }
       applyWindow();
-    } else if (callCount.get() == 0) {
+    } else if (calls.getTotal() == 0) {
       window.clear();
       raiseLimit();
     } else if (stalledIntervalCount >= STALL_INTERVAL_COUNT) {

@@ -1,7 +1,7 @@
 package org.netquorum.reservation;
 
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +13,7 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
@@ -33,7 +34,8 @@ final class AttemptPlanner {
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
-  private final Executor searchPool;
+  private final SearchScheduler searches;
+  private final StateLimit stateLimit;
   private final PathPlanner planner;
   private final ReservationCounters counters;
   private final BiConsumer<PendingWrite, Request> proposer;
@@ -43,7 +45,8 @@ final class AttemptPlanner {
       ReservationLog log,
       ReservationStateMachine state,
       Scheduler scheduler,
-      Executor searchPool,
+      SearchScheduler searches,
+      StateLimit stateLimit,
       PathPlanner planner,
       ReservationCounters counters,
       BiConsumer<PendingWrite, Request> proposer,
@@ -51,7 +54,8 @@ final class AttemptPlanner {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
-    this.searchPool = searchPool;
+    this.searches = searches;
+    this.stateLimit = stateLimit;
     this.planner = planner;
     this.counters = counters;
     this.proposer = proposer;
@@ -115,16 +119,17 @@ final class AttemptPlanner {
       return;
     }
     LinkBookings bookings = state.getBookings();
-    searchPool.execute(() -> {
-      PathPlanner.Plan plan =
-          planner.planPath(
-              bookings,
-              demand,
-              request.bandwidthMbps(),
-              record == null ? List.of() : record.paths(),
-              link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR);
-      scheduler.execute(() -> proposePlan(write, attempt, plan, record));
-    });
+    searches.submitSearch(
+        write.permit,
+        () ->
+            planner.planPath(
+                bookings,
+                demand,
+                request.bandwidthMbps(),
+                record == null ? List.of() : record.paths(),
+                link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR),
+        plan -> proposePlan(write, attempt, plan, record),
+        write::fail);
   }
 
   private boolean needsSearch(WriteRequest request, @Nullable ReservationRecord record) {
@@ -176,6 +181,13 @@ final class AttemptPlanner {
         }
         return;
       }
+    }
+    if (record == null) {
+      int hopCount = plan.candidates().isEmpty() ? 0 : plan.candidates().getFirst().getLinksCount();
+      boolean hasMatch = Objects.requireNonNull(write.demand).match() != null;
+      attempt.setMaxRecordCount(
+          stateLimit.computeReservationLimit(
+              StateSize.estimateRecordBytes(attempt.getId().length(), hasMatch, hopCount)));
     }
     proposer.accept(write, attempt.setInventoryRevision(plan.inventoryRevision()).build());
   }

@@ -67,6 +67,7 @@ public final class InventoryLoader implements CommandListener {
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
+  private final StateLimit stateLimit;
   private final Scheduler scheduler;
   private final Executor backgroundPool;
   private final RandomGenerator random;
@@ -75,11 +76,13 @@ public final class InventoryLoader implements CommandListener {
   InventoryLoader(
       ReservationLog log,
       ReservationStateMachine state,
+      StateLimit stateLimit,
       Scheduler scheduler,
       Executor backgroundPool,
       RandomGenerator random) {
     this.log = log;
     this.state = state;
+    this.stateLimit = stateLimit;
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
     this.random = random;
@@ -162,6 +165,11 @@ public final class InventoryLoader implements CommandListener {
                 return;
               }
               load.base = base.resultNow();
+              NetquorumException excess = stateLimit.findInventoryRefusal(load.base, change);
+              if (excess != null) {
+                log.runWhenVisible(log.getAppliedIndex(), () -> load.fail(excess));
+                return;
+              }
               load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
               if (!load.isRemoval
                   && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {

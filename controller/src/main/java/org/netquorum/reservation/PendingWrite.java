@@ -56,7 +56,7 @@ final class PendingWrite {
   /** The log has the final outcome of the request. */
   boolean decided;
 
-  private final AdmissionLimiter.Permit permit;
+  final AdmissionLimiter.Permit permit;
   private boolean permitTransferred;
 
   PendingWrite(
@@ -167,7 +167,7 @@ final class PendingWrite {
                   + " exceeds the request history, so this attempt had no effect; read "
                   + id
                   + " to learn whether an earlier one had");
-      case APPLIED, CONFLICT, SUPERSEDED ->
+      case APPLIED, CONFLICT, SUPERSEDED, STATE_FULL ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };
   }

@@ -5,8 +5,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.fairness.ClientId;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
@@ -14,6 +16,8 @@ import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.Heap;
+import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinder;
 
 /**
@@ -24,21 +28,23 @@ public final class ReservationManager {
   /**
    * The means of path computation.
    *
-   * @param pathFinders returns the path finder of an inventory version; called on {@code
-   *     searchPool}
+   * @param pathFinders returns the path finder of an inventory version; called on both pools
    */
   public record Routing(
       Function<Inventory, PathFinder> pathFinders,
       LinkStateTable linkStates,
       SwitchStateTable switchStates,
-      Executor searchPool) {}
+      Executor searchPool,
+      Executor longSearchPool) {}
 
   private static final int MAX_WRITES_IN_PROGRESS = 4096;
   private static final int MAX_READS_IN_PROGRESS = 32_768;
 
   private final Scheduler scheduler;
   private final AdmissionLimiter writeLimiter;
+  private final AdmissionLimiter releaseLimiter;
   private final AdmissionLimiter readLimiter;
+  private final StateLimit stateLimit;
   private final ReservationCounters counters = new ReservationCounters();
   private final WriteCoordinator writes;
   private final ReservationReader reader;
@@ -51,6 +57,7 @@ public final class ReservationManager {
       Scheduler scheduler,
       PeerHealth health,
       Routing routing,
+      Supplier<Heap> smallestHeap,
       Executor backgroundPool,
       RandomGenerator random) {
     ReservationLog log = new ReservationLog(replicatedLog, scheduler);
@@ -59,18 +66,27 @@ public final class ReservationManager {
     writeLimiter =
         new AdmissionLimiter(
             scheduler, memberCount, log::isReady, "writes", MAX_WRITES_IN_PROGRESS);
+    // Releases relieve an overload, so other writes cannot take their permits.
+    releaseLimiter =
+        new AdmissionLimiter(
+            scheduler, memberCount, log::isReady, "releases", MAX_WRITES_IN_PROGRESS);
     readLimiter =
         new AdmissionLimiter(scheduler, memberCount, log::isReady, "reads", MAX_READS_IN_PROGRESS);
     log.addLeaderListener(writeLimiter::onLeaderChanged);
+    log.addLeaderListener(releaseLimiter::onLeaderChanged);
     log.addLeaderListener(readLimiter::onLeaderChanged);
+    stateLimit = new StateLimit(state, smallestHeap);
+    SearchScheduler searches =
+        new SearchScheduler(scheduler, routing.searchPool(), routing.longSearchPool());
     PathPlanner planner =
         new PathPlanner(routing.pathFinders(), routing.linkStates(), routing.switchStates());
     InstallTracker installs = new InstallTracker(state, scheduler, routing.switchStates());
     writes =
         new WriteCoordinator(
-            log, state, scheduler, routing.searchPool(), planner, installs, counters);
+            log, state, scheduler, searches, stateLimit, planner, installs, counters);
     reader = new ReservationReader(log, state);
-    inventoryLoader = new InventoryLoader(log, state, scheduler, backgroundPool, random);
+    inventoryLoader =
+        new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
     ConflictRepairer repairer = new ConflictRepairer(state, scheduler, planner, counters);
     state.setProposalReviser(repairer::reviseProposal);
@@ -84,7 +100,7 @@ public final class ReservationManager {
             log,
             state,
             scheduler,
-            routing.searchPool(),
+            searches::executeLocalSearch,
             new RestorationPlanner(scheduler, planner),
             pathHealth,
             counters,
@@ -108,14 +124,16 @@ public final class ReservationManager {
    * log thread nothing.
    */
   public void submitWrite(
-      WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    AdmissionLimiter.Permit permit = writeLimiter.acquirePermit();
+      ClientId client, WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
+    AdmissionLimiter.Permit permit =
+        (request.kind() == Request.Kind.RELEASE ? releaseLimiter : writeLimiter)
+            .acquirePermit(client);
     scheduler.execute(() -> writes.submitWrite(request, reply, permit));
   }
 
   /** Reads one reservation. Callable from any thread, and throws like {@link #submitWrite}. */
-  public void submitRead(String id, CompletableFuture<ReservationView> reply) {
-    AdmissionLimiter.Permit permit = readLimiter.acquirePermit();
+  public void submitRead(ClientId client, String id, CompletableFuture<ReservationView> reply) {
+    AdmissionLimiter.Permit permit = readLimiter.acquirePermit(client);
     scheduler.execute(() -> {
       reply.whenComplete((_, _) -> permit.release());
       reader.getReservation(id, reply);
@@ -125,6 +143,10 @@ public final class ReservationManager {
   /** Returns the current limit of writes in progress. Callable from any thread. */
   public int getWriteLimit() {
     return writeLimiter.getLimit();
+  }
+
+  public StateLimit getStateLimit() {
+    return stateLimit;
   }
 
   public ReservationCounters getCounters() {

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
@@ -53,7 +52,8 @@ final class WriteCoordinator implements CommandListener {
       ReservationLog log,
       ReservationStateMachine state,
       Scheduler scheduler,
-      Executor searchPool,
+      SearchScheduler searches,
+      StateLimit stateLimit,
       PathPlanner planner,
       InstallTracker installs,
       ReservationCounters counters) {
@@ -66,12 +66,13 @@ final class WriteCoordinator implements CommandListener {
             log,
             state,
             scheduler,
-            searchPool,
+            searches,
+            stateLimit,
             planner,
             counters,
             this::propose,
             this::startAttempt);
-    replier = new WriteReplier(log, state, installs, this::removeWrite);
+    replier = new WriteReplier(log, state, stateLimit, installs, this::removeWrite);
     pauses = new PauseDetector(scheduler, log::getAppliedIndex);
     appliedIndexes = new AppliedIndexHistory(scheduler, log::getAppliedIndex);
     progress = new ProposalProgress(scheduler.getNanos());

@@ -16,16 +16,19 @@ final class WriteReplier {
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
+  private final StateLimit stateLimit;
   private final InstallTracker installs;
   private final Consumer<PendingWrite> beforeReply;
 
   WriteReplier(
       ReservationLog log,
       ReservationStateMachine state,
+      StateLimit stateLimit,
       InstallTracker installs,
       Consumer<PendingWrite> beforeReply) {
     this.log = log;
     this.state = state;
+    this.stateLimit = stateLimit;
     this.installs = installs;
     this.beforeReply = beforeReply;
   }
@@ -40,7 +43,10 @@ final class WriteReplier {
     ReservationRecord record =
         isRelease ? state.findReleasedRecord(outcomeIndex) : state.findRecord(request.id());
     if (outcome != Outcome.APPLIED) {
-      NetquorumException refusal = write.createRefusal(outcome, state);
+      NetquorumException refusal =
+          outcome == Outcome.STATE_FULL
+              ? stateLimit.createReserveRefusal()
+              : write.createRefusal(outcome, state);
       log.runWhenVisible(index, () -> finishWrite(write).completeExceptionally(refusal));
     } else if (isRelease && record == null) {
       log.runWhenVisible(index, () -> finishWrite(write).complete(Optional.empty()));

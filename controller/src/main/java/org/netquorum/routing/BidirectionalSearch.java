@@ -26,6 +26,7 @@ final class BidirectionalSearch {
   private long bestWeight;
   private int meetingSwitch;
   private boolean optimistic;
+  private int settledCount;
 
   BidirectionalSearch(SearchGraph graph, Landmarks landmarks, int optimisticRounds) {
     this.optimisticRounds = optimisticRounds;
@@ -146,6 +147,9 @@ final class BidirectionalSearch {
     int node = frontier.queue.removeMin();
     if (!frontier.markSettled(node)) {
       return;
+    }
+    if (++settledCount % SearchBudget.SWITCHES_PER_CHECK == 0) {
+      SearchBudget.checkBudget();
     }
     long distance = frontier.getDistance(node);
     int end = graph.adjacencyOffsets()[node + 1];

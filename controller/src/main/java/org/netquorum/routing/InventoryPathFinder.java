@@ -30,26 +30,28 @@ final class InventoryPathFinder implements PathFinder {
   @Override
   public PathResult findPath(PathQuery query, LinkStateTable linkStates) {
     BidirectionalSearch search = acquireSearch();
-    boolean wasCurrent = linkStates.isCurrent();
-    PathResult result;
-    int[] links = findPreferredLinks(search, query, linkStates::getState);
-    if (links != null) {
-      result = new PathResult.Found(links);
-    } else {
+    try {
+      boolean wasCurrent = linkStates.isCurrent();
+      int[] links = findPreferredLinks(search, query, linkStates::getState);
+      if (links != null) {
+        return new PathResult.Found(links);
+      }
       PathResult refusal = wasCurrent ? classifyRefusal(search, query, linkStates) : STALE_VIEW;
-      result = linkStates.isCurrent() ? refusal : STALE_VIEW;
+      return linkStates.isCurrent() ? refusal : STALE_VIEW;
+    } finally {
+      idleSearches.offer(search);
     }
-    idleSearches.offer(search);
-    return result;
   }
 
   @Override
   public SearchResult findLinks(PathQuery query, IntFunction<LinkState> linkStates) {
     BidirectionalSearch search = acquireSearch();
-    int[] links = findPreferredLinks(search, query, linkStates);
-    SearchResult result = new SearchResult(links, search.getFilter().hasExcludedUncertain());
-    idleSearches.offer(search);
-    return result;
+    try {
+      int[] links = findPreferredLinks(search, query, linkStates);
+      return new SearchResult(links, search.getFilter().hasExcludedUncertain());
+    } finally {
+      idleSearches.offer(search);
+    }
   }
 
   /**

@@ -24,6 +24,7 @@ import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.policy.CountingLog;
 import org.netquorum.policy.PolicyRunner;
+import org.netquorum.reservation.MemberHeaps;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.state.CommandForecast;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -68,6 +69,7 @@ public final class Controller {
   private static final int HOP_TOPIC = 4;
   private static final int VIEW_TOPIC = 5;
   private static final int POLICY_TOPIC = 6;
+  private static final int HEAP_TOPIC = 7;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -155,10 +157,13 @@ public final class Controller {
 
     PathFinderCache pathFinders = new PathFinderCache(backgroundPool);
     reservationState.addListener(pathFinders);
-    Executor searchPool =
-        Executors.newFixedThreadPool(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
-            Thread.ofPlatform().name("search-", 1).factory());
+    MemberHeaps heaps =
+        new MemberHeaps(
+            config.id(),
+            Runtime.getRuntime().maxMemory(),
+            log::getMembers,
+            network.openChannel(logThread, HEAP_TOPIC),
+            logThread);
     reservations =
         new ReservationManager(
             countingLog,
@@ -169,7 +174,9 @@ public final class Controller {
                 pathFinders,
                 view.getLinkStates(),
                 view.getSwitchStates(),
-                task -> searchPool.execute(() -> logThread.runGuarded(task))),
+                createSearchPool("search-"),
+                createSearchPool("long-search-")),
+            heaps::getSmallestHeap,
             backgroundPool,
             random.split());
     ownership =
@@ -280,6 +287,14 @@ public final class Controller {
             lifecycle,
             new BackupExporter(
                 logThread, log, reservations.getReader(), reservationState, ownershipState)));
+  }
+
+  private Executor createSearchPool(String threadPrefix) {
+    Executor pool =
+        Executors.newFixedThreadPool(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+            Thread.ofPlatform().name(threadPrefix, 1).factory());
+    return task -> pool.execute(() -> logThread.runGuarded(task));
   }
 
   private void requestPortStatistics(int switchIndex) {

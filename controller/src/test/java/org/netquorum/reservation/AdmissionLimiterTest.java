@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.fairness.ClientId;
 import org.netquorum.model.ManualScheduler;
 
 /** Runs the limiter in simulated time, before a FIFO server with a capacity and a base latency. */
@@ -85,7 +86,7 @@ class AdmissionLimiterTest {
       limiter.onLeaderChanged();
       // One fast call, such as an invalid one, takes the permit of a queued call.
       queue.removeLast().permit().release();
-      limiter.acquirePermit().release();
+      limiter.acquirePermit(ClientId.LOCAL).release();
       runLoad(1200, 100);
     }
     assertTrue(limiter.getLimit() <= 400, "limit " + limiter.getLimit());
@@ -94,7 +95,7 @@ class AdmissionLimiterTest {
   @Test
   void minorityOfBlockedCallsDoesNotLowerTheLimit() {
     for (int step = 0; step < 1000; step++) {
-      scheduler.schedule(4_500_000_000L, limiter.acquirePermit()::release);
+      scheduler.schedule(4_500_000_000L, limiter.acquirePermit(ClientId.LOCAL)::release);
       runLoad(300, 10);
     }
     assertEquals(MAX_LIMIT, limiter.getLimit());
@@ -134,7 +135,7 @@ class AdmissionLimiterTest {
   private void startCalls(long count) {
     for (int index = 0; index < count; index++) {
       try {
-        queue.add(new Call(limiter.acquirePermit(), nowMillis));
+        queue.add(new Call(limiter.acquirePermit(ClientId.LOCAL), nowMillis));
       } catch (NetquorumException refusal) {
         assertEquals(Reason.OVERLOADED, refusal.getReason());
         refusalCount++;

@@ -25,12 +25,14 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.simulation.RegisterWorkload;
 import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
+import org.netquorum.fairness.ClientId;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.TruthfulReplies.Write;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
 
@@ -77,7 +79,8 @@ final class ReservationWorkload implements Workload {
             state,
             thread,
             links,
-            new ReservationManager.Routing(PathFinders::createUnindexed, links, links, pool),
+            new ReservationManager.Routing(PathFinders::createUnindexed, links, links, pool, pool),
+            () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
             pool,
             new SplittableRandom(log.getIncarnation()));
     managersById.put(controller.getId(), manager);
@@ -219,6 +222,7 @@ final class ReservationWorkload implements Workload {
       unknownRequests.add(request);
     }
     manager.submitWrite(
+        ClientId.LOCAL,
         request,
         createReply(reply -> {
           Reason reason = getReason(reply);

@@ -20,6 +20,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.fairness.ClientId;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
@@ -28,6 +29,7 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
 
@@ -98,7 +100,8 @@ final class ScriptedCluster {
               logThread,
               linkStates,
               new ReservationManager.Routing(
-                  PathFinders::createUnindexed, linkStates, linkStates, scheduler),
+                  PathFinders::createUnindexed, linkStates, linkStates, scheduler, scheduler),
+              () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
               scheduler,
               new Random(id));
     }
@@ -328,7 +331,7 @@ final class ScriptedCluster {
     replicas
         .get(controllerId - 1)
         .manager
-        .submitWrite(createRequest.apply(reply::isCancelled), reply);
+        .submitWrite(ClientId.LOCAL, createRequest.apply(reply::isCancelled), reply);
     return reply;
   }
 

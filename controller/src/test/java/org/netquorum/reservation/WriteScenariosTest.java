@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.fairness.ClientId;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -210,6 +211,7 @@ class WriteScenariosTest {
         .getFirst()
         .manager
         .submitWrite(
+            ClientId.LOCAL,
             new WriteRequest(
                 kind, "r", requestId, 0, 100 + requestId % 2, endpoints, 0, 0, false, () -> false),
             reply);

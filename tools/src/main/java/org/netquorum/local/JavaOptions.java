@@ -111,11 +111,15 @@ record JavaOptions(List<String> controller, List<String> emulator) {
       List<String> common, int coreCount, Heap heap, List<String> overrides) {
     List<String> options = new ArrayList<>(common);
     options.add("-XX:ActiveProcessorCount=" + coreCount);
-    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    boolean hasDefaultCollector =
+        overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
+    if (hasDefaultCollector) {
       options.add(heap.concurrent ? "-XX:+UseZGC" : "-XX:+UseSerialGC");
     }
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
-      options.add("-Xmx" + Math.max(2048, 4 * heap.mebibytes) + "m");
+      // The maximum sets the limit on reservations. Only the serial collector leaves it unused.
+      int minLimitMebibytes = hasDefaultCollector && !heap.concurrent ? 16_384 : 2048;
+      options.add("-Xmx" + Math.max(minLimitMebibytes, 4 * heap.mebibytes) + "m");
       options.addAll(
           heap.concurrent
               ? List.of("-XX:SoftMaxHeapSize=" + heap.mebibytes + "m")

@@ -21,7 +21,9 @@ public enum Outcome {
   EXPIRED,
   REVISION_MISMATCH,
   /** An earlier release named this reserve in its {@code cancel_request_id}. */
-  CANCELLED;
+  CANCELLED,
+  /** The reserve would exceed its {@code max_record_count}. */
+  STATE_FULL;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {

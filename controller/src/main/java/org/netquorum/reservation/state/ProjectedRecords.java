@@ -88,6 +88,12 @@ final class ProjectedRecords implements RecordTable {
   }
 
   /** Returns a negative slot, which no applied record has; an entry creates at most one record. */
+  /** Ignores the entries that are not applied yet, which matter only at the limit. */
+  @Override
+  public int getRecordCount() {
+    return applied.getRecordCount();
+  }
+
   @Override
   public int findFreeSlot() {
     return (int) currentIndex | Integer.MIN_VALUE;

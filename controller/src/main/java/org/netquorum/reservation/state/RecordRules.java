@@ -76,6 +76,9 @@ final class RecordRules {
     if (store.findIdWithSameMatch(demand) != null) {
       return Outcome.MATCH_IN_USE;
     }
+    if (request.hasMaxRecordCount() && store.getRecordCount() >= request.getMaxRecordCount()) {
+      return Outcome.STATE_FULL;
+    }
     if (!hasCurrentInventory(request)) {
       return Outcome.CONFLICT;
     }

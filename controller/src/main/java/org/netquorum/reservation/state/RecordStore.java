@@ -31,6 +31,7 @@ final class RecordStore implements RecordTable {
       new LabelAllocator(FIRST_LINK_LABEL, LINK_LABEL_COUNT, this::findLinkLabels);
   final LabelAllocator bindingLabels =
       new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
+  final StateSize size = new StateSize();
   private final RecordPages records = new RecordPages();
   private final IdIndex ids = new IdIndex();
   private final Map<Selector, String> idBySelector = new HashMap<>();
@@ -92,9 +93,9 @@ final class RecordStore implements RecordTable {
     return records.copyRecords(getSlotLimit());
   }
 
-  /** Includes released records. */
-  int getRecordCount() {
-    return usedSlots.cardinality();
+  @Override
+  public int getRecordCount() {
+    return size.getRecordCount();
   }
 
   int getSlotLimit() {
@@ -152,6 +153,7 @@ final class RecordStore implements RecordTable {
     if (record == null) {
       return;
     }
+    size.countRecord(record, sign);
     downCount += record.phase() == Phase.DOWN ? sign : 0;
     unsettledCount += record.isSettled() ? 0 : sign;
     if (!sameBookings) {

@@ -16,6 +16,9 @@ interface RecordTable {
   /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
   @Nullable String findIdWithSameMatch(Demand demand);
 
+  /** Includes released records. */
+  int getRecordCount();
+
   int findFreeSlot();
 
   /** Replaces the record in {@code slot} and its bookings, and returns the previous one. */

@@ -232,6 +232,10 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
         : new InventoryRefusal.Conflict();
   }
 
+  public StateSize getSize() {
+    return state.store.size;
+  }
+
   public ReservationCounts getCounts() {
     return state.store.getCounts();
   }

@@ -90,7 +90,8 @@ public final class ReservationGrpcService
         observer,
         () -> {
           CompletableFuture<ReservationView> reply = new CompletableFuture<>();
-          manager.submitRead(Arguments.checkName("id", request.getId()), reply);
+          manager.submitRead(
+              ApiCall.getCurrent().getClient(), Arguments.checkName("id", request.getId()), reply);
           return reply.thenApply(encoder::encodeReservation);
         });
   }
@@ -123,7 +124,7 @@ public final class ReservationGrpcService
 
   private CompletableFuture<Optional<ReservationView>> submitWrite(WriteRequest write) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
-    manager.submitWrite(write, reply);
+    manager.submitWrite(ApiCall.getCurrent().getClient(), write, reply);
     return reply;
   }
 
