@@ -225,6 +225,7 @@ public final class Controller {
             ownershipState,
             view,
             southbound,
+            reservations.getStateLimit(),
             networkMonitor,
             readiness,
             logThread);

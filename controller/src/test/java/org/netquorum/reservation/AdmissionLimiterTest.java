@@ -1,9 +1,11 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +132,19 @@ class AdmissionLimiterTest {
     refusalCount = 0;
     runLoad(500, 3000);
     assertEquals(0, refusalCount);
+  }
+
+  @Test
+  void clientAtTheLimitLeavesPermitsForOtherConnectionsAndSources() {
+    startCalls(MAX_LIMIT + 1);
+    assertEquals(1, refusalCount);
+    limiter.acquirePermit(new ClientId(0, 1));
+    assertThrows(
+        NetquorumException.class,
+        () ->
+            IntStream.range(2, MAX_LIMIT / 4)
+                .forEach(port -> limiter.acquirePermit(new ClientId(0, port))));
+    limiter.acquirePermit(new ClientId(1, 1));
   }
 
   private void startCalls(long count) {

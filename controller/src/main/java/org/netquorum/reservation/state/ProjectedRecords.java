@@ -87,13 +87,13 @@ final class ProjectedRecords implements RecordTable {
     return applied.findIdWithSameMatch(demand);
   }
 
-  /** Returns a negative slot, which no applied record has; an entry creates at most one record. */
   /** Ignores the entries that are not applied yet, which matter only at the limit. */
   @Override
   public int getRecordCount() {
     return applied.getRecordCount();
   }
 
+  /** Returns a negative slot, which no applied record has; an entry creates at most one record. */
   @Override
   public int findFreeSlot() {
     return (int) currentIndex | Integer.MIN_VALUE;

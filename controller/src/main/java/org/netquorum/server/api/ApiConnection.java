@@ -1,5 +1,6 @@
 package org.netquorum.server.api;
 
+import com.linecorp.armeria.common.HttpRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,6 +32,7 @@ final class ApiConnection extends IdleStateHandler {
 
   private final Channel channel;
   private final ConnectionLimiter.Connection limitedConnection;
+  private @Nullable HttpRequest lastUpload;
   private int callCount;
   private int idleIntervalCount;
   private long submittedBytes;
@@ -51,6 +53,20 @@ final class ApiConnection extends IdleStateHandler {
   void addCalls(int count) {
     callCount += count;
     limitedConnection.recordUse(callCount > 0);
+  }
+
+  /** Registers the request whose body is arriving on this HTTP/1 connection. */
+  void setLastUpload(HttpRequest request) {
+    lastUpload = request;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    // The library would keep the partial body for another second.
+    if (lastUpload != null) {
+      lastUpload.abort();
+    }
+    super.channelInactive(context);
   }
 
   /** Returns the number of bytes that the socket has accepted. */

@@ -1,6 +1,9 @@
 package org.netquorum.server.api;
 
 import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.FilteredHttpRequest;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
@@ -69,8 +72,24 @@ final class CallAccounting extends SimpleDecoratingHttpService {
     }
     // A call stream has no length limit, since it consumes its messages as they arrive.
     if (context.maxRequestLength() > 0 && !request.isEmpty()) {
-      context.updateRequest(request.peekData(data -> call.addBytes(data.length())));
+      context.updateRequest(chargeRequestData(request, call));
+      if (!context.sessionProtocol().isMultiplex()) {
+        account.connection.setLastUpload(request);
+      }
     }
     return unwrap().serve(context, context.request()).peekData(call::onResponseData);
+  }
+
+  /** {@code peekData} would see the data of an aggregated request only once it is complete. */
+  private static HttpRequest chargeRequestData(HttpRequest request, ApiCall call) {
+    return new FilteredHttpRequest(request, /* withPooledObjects= */ true) {
+      @Override
+      protected HttpObject filter(HttpObject object) {
+        if (object instanceof HttpData data) {
+          call.addBytes(data.length());
+        }
+        return object;
+      }
+    };
   }
 }

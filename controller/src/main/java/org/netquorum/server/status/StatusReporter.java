@@ -10,6 +10,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.southbound.Southbound;
@@ -30,6 +31,7 @@ public final class StatusReporter {
   private final Southbound southbound;
   private final NetworkMonitor network;
   private final QuorumProblems quorum;
+  private final StateLimit stateLimit;
   private final Readiness readiness;
   private final Scheduler logThread;
 
@@ -41,6 +43,7 @@ public final class StatusReporter {
       OwnerTable owners,
       NetworkView view,
       Southbound southbound,
+      StateLimit stateLimit,
       NetworkMonitor network,
       Readiness readiness,
       Scheduler logThread) {
@@ -55,6 +58,7 @@ public final class StatusReporter {
     this.network = network;
     this.readiness = readiness;
     this.logThread = logThread;
+    this.stateLimit = stateLimit;
     quorum = new QuorumProblems(log, health);
   }
 
@@ -155,6 +159,7 @@ public final class StatusReporter {
         status.getDownReservationCount(),
         "reservations that are DOWN, waiting for a repair or for capacity");
     status.addAllProblems(southbound.getProblems());
+    stateLimit.findProblem().ifPresent(status::addProblems);
   }
 
   private static void addCount(ClusterStatus.Builder status, int count, String description) {

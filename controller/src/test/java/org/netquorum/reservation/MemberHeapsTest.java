@@ -1,0 +1,63 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.ManualScheduler;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+
+class MemberHeapsTest {
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final Map<Integer, PeerChannel.Receiver> receiversById = new HashMap<>();
+  private List<Integer> memberIds = List.of(1, 2, 3);
+
+  private MemberHeaps startController(int localId, long heapBytes) {
+    PeerChannel channel =
+        new PeerChannel() {
+          @Override
+          public void send(int controllerId, byte[] message) {
+            Receiver receiver = receiversById.get(controllerId);
+            if (receiver != null && receiversById.containsKey(localId)) {
+              scheduler.execute(() -> assertDoesNotThrow(() -> receiver.receive(localId, message)));
+            }
+          }
+
+          @Override
+          public void setReceiver(Receiver receiver) {
+            receiversById.put(localId, receiver);
+          }
+        };
+    MemberHeaps heaps =
+        new MemberHeaps(
+            localId,
+            heapBytes,
+            () ->
+                memberIds.stream()
+                    .map(id -> new Member(id, "region", "host" + id, 1, 2, 3))
+                    .toList(),
+            channel,
+            scheduler);
+    scheduler.advanceMillis(1000);
+    return heaps;
+  }
+
+  @Test
+  void smallestHeapCountsWhileItsMemberIsDownUntilItGrowsOrIsRemoved() {
+    startController(1, 100);
+    startController(2, 300);
+    startController(3, 400);
+    receiversById.remove(1);
+    MemberHeaps third = startController(3, 400);
+    assertEquals(100, third.getSmallestHeap().getSizeBytes());
+    startController(1, 200);
+    assertEquals(200, third.getSmallestHeap().getSizeBytes());
+    memberIds = List.of(2, 3);
+    scheduler.advanceMillis(1000);
+    assertEquals(2, third.getSmallestHeap().getControllerId());
+  }
+}
