@@ -1,12 +1,10 @@
 package org.netquorum.topologyfile;
 
-import org.netquorum.config.OutputFiles;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -21,6 +19,7 @@ import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.config.InputFiles;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.config.OutputFiles;
 import org.netquorum.topologyfile.NodeImporter.ImportedNode;
 
 /** Reads node-link JSON, GraphML and GML, and writes node-link JSON. */

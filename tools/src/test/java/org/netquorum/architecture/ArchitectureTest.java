@@ -15,7 +15,8 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("org.netquorum");
-  private static final String[] CORE = getPackages("consensus", "quorum", "routing", "model");
+  private static final String[] CORE =
+      getPackages("consensus", "quorum", "routing", "model", "fairness");
   private static final String[] PROTOCOLS =
       getPackages("reservation", "ownership", "view", "policy", "southbound");
 
