@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterBurst;
 
 /** Reads and writes a controller's JSON configuration. Paths are relative to the file. */
 public final class ConfigFile {
@@ -88,6 +89,8 @@ public final class ConfigFile {
       @Nullable Boolean insecure,
       @Nullable Integer toleratedRollbacks,
       @Nullable Integer writeBudgetMs,
+      @Nullable Integer meterBurstMs,
+      @Nullable Integer meterMinBurstKbit,
       List<MemberJson> members) {
     ConfigJson {
       requireField("cluster_id", clusterId);
@@ -120,6 +123,7 @@ public final class ConfigFile {
         throw new IllegalArgumentException(
             "tolerated_rollbacks " + toleratedRollbacks + " must not be negative");
       }
+      createMeterBurst(meterBurstMs, meterMinBurstKbit); // Validates both values.
       if (writeBudgetMs != null && writeBudgetMs < 1) {
         throw new IllegalArgumentException(
             "write_budget_ms " + writeBudgetMs + " must be positive");
@@ -140,7 +144,8 @@ public final class ConfigFile {
         Objects.requireNonNullElse(json.bindAddress(), DEFAULT_BIND_ADDRESS),
         json.credentials() == null ? null : json.credentials().toCredentials(directory),
         json.toleratedRollbacks(),
-        Objects.requireNonNullElse(json.writeBudgetMs(), DEFAULT_WRITE_BUDGET_MILLIS));
+        Objects.requireNonNullElse(json.writeBudgetMs(), DEFAULT_WRITE_BUDGET_MILLIS),
+        createMeterBurst(json.meterBurstMs(), json.meterMinBurstKbit()));
   }
 
   /** Writes {@code config}; without credentials and beyond loopback, it is marked insecure. */
@@ -157,8 +162,17 @@ public final class ConfigFile {
             (credentials == null && !Addresses.isLoopback(config.bindAddress())) ? true : null,
             config.toleratedRollbacks(),
             config.writeBudgetMillis(),
+            config.meterBurst().millis(),
+            config.meterBurst().minKilobits(),
             config.members().stream().map(MemberJson::from).toList()),
         file);
+  }
+
+  private static MeterBurst createMeterBurst(
+      @Nullable Integer millis, @Nullable Integer minKilobits) {
+    return new MeterBurst(
+        Objects.requireNonNullElse(millis, MeterBurst.DEFAULT.millis()),
+        Objects.requireNonNullElse(minKilobits, MeterBurst.DEFAULT.minKilobits()));
   }
 
   private static Path getDirectory(Path file) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterBurst;
 
 /**
  * The settings of one controller process.
@@ -22,7 +23,8 @@ public record ControllerConfig(
     String bindAddress,
     @Nullable Credentials credentials,
     @Nullable Integer toleratedRollbacks,
-    int writeBudgetMillis) {
+    int writeBudgetMillis,
+    MeterBurst meterBurst) {
   /**
    * PEM files for mutual TLS, and the file of API tokens.
    *

@@ -198,7 +198,9 @@ public final class Controller {
             network.openChannel(switchThread, HOP_TOPIC),
             reservations.getInstallListener(),
             ownership,
-            view.getObserver());
+            view.getObserver(),
+            view.getSwitchStates()::getConditions,
+            config.meterBurst());
     policy =
         new PolicyRunner(
             config,

@@ -19,9 +19,9 @@ import org.netquorum.southbound.openflow.SwitchMessage;
  * xid came before the reply. The number of unanswered commands adapts so that the switch answers
  * well within the age bound of the view, also if it changes rules slowly.
  *
- * <p>The first timeout of a barrier sends another one. A reply that overtakes an earlier barrier
- * shows that the switch lost messages, so its tables are read again. The second timeout reports the
- * switch, which makes paths avoid it, and the third closes the connection.
+ * <p>Each timeout of a barrier sends another one. A reply that overtakes an earlier barrier shows
+ * that the switch lost messages, so its tables are read again. The second timeout reports the
+ * switch, which makes paths avoid it, and the sixth closes the connection.
  */
 final class CommandWriter {
   private static final int MIN_WINDOW = 16;
@@ -31,7 +31,9 @@ final class CommandWriter {
   private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The time for a barrier reply, before the extension for the commands of its batch. */
-  private static final int BARRIER_TIMEOUT_TICKS = 100;
+  private static final int BARRIER_TIMEOUT_TICKS = 50;
+
+  private static final int MAX_TIMEOUT_COUNT = 6;
 
   /**
    * How long an unused rule or meter stays. Open vSwitch applies cached actions for up to 270 ms
@@ -176,13 +178,14 @@ final class CommandWriter {
       return;
     }
     unansweredTicks = 0;
-    switch (++timeoutCount) {
-      case 1 -> sendBarrier(List.of(), false);
-      case 2 ->
-          owned.raiseCondition(
-              SwitchCondition.UNANSWERED_BARRIER, "does not answer barrier requests");
-      default -> session.close("the switch does not answer barrier requests");
+    if (++timeoutCount == MAX_TIMEOUT_COUNT) {
+      session.close("the switch does not answer barrier requests");
+      return;
     }
+    if (timeoutCount > 1) {
+      owned.raiseCondition(SwitchCondition.UNANSWERED_BARRIER, "does not answer barrier requests");
+    }
+    sendBarrier(List.of(), false);
   }
 
   private void sendBarrier(List<SentCommand> commands, boolean backlog) {

@@ -69,6 +69,11 @@ final class DuplicateDetector {
         : duplicate.detail();
   }
 
+  /** Starts or extends the hold-down of the switch. */
+  void addDuplicate(int switchIndex, String detail) {
+    duplicates.put(switchIndex, new Duplicate(detail, scheduler.getNanos()));
+  }
+
   /** Runs {@code equalAction} once all local connections have proved to lead to one switch. */
   void compareLocalConnections(int switchIndex, Runnable equalAction) {
     List<SwitchSession> unverified = new ArrayList<>(sessionsBySwitch.apply(switchIndex));
@@ -190,7 +195,7 @@ final class DuplicateDetector {
             findDuplicate(switchIndex),
             "is not programmed, because two switches connect with its dpid: from %s, and from %s"
                 .formatted(check.getOwnerConnection(), check.getOtherConnection()));
-    duplicates.put(switchIndex, new Duplicate(detail, scheduler.getNanos()));
+    addDuplicate(switchIndex, detail);
     duplicateListener.accept(switchIndex);
   }
 

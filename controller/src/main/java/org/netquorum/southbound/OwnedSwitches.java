@@ -1,11 +1,14 @@
 package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.wire.HopQuery;
 
 /** The switches that this controller owns, and the session through which it programs each. */
@@ -16,12 +19,15 @@ final class OwnedSwitches {
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   private final SwitchContext context;
+  private final IntFunction<Map<SwitchCondition, String>> publishedConditions;
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<SwitchSession> sessions = new Int2ObjectOpenHashMap<>();
   private volatile int reconciledCount;
 
-  OwnedSwitches(SwitchContext context) {
+  OwnedSwitches(
+      SwitchContext context, IntFunction<Map<SwitchCondition, String>> publishedConditions) {
     this.context = context;
+    this.publishedConditions = publishedConditions;
   }
 
   void start() {
@@ -42,8 +48,24 @@ final class OwnedSwitches {
       if (previous.getEpoch() == epoch) {
         owned.getRules().copyPredictions(previous.getRules());
       }
+    } else {
+      inheritConditions(owned);
     }
     owned.setSession(sessions.get(switchIndex));
+  }
+
+  /** Keeps those conditions of the previous owner that fencing does not detect, until disproved. */
+  private void inheritConditions(OwnedSwitch owned) {
+    publishedConditions
+        .apply(owned.getIndex())
+        .forEach((condition, detail) -> {
+          switch (condition) {
+            case REFUSED_RULE, REFUSED_METER, UNANSWERED_BARRIER ->
+                owned.raiseCondition(condition, detail);
+            case DUPLICATE_DPID -> context.duplicates().addDuplicate(owned.getIndex(), detail);
+            default -> {}
+          }
+        });
   }
 
   void trackTakeover(int switchIndex, Takeover takeover, int previousOwnerId) {

@@ -5,8 +5,10 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
@@ -17,6 +19,7 @@ import org.netquorum.model.PathForecast;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
@@ -41,7 +44,9 @@ public final class Southbound {
       PeerChannel hopChannel,
       InstallListener installListener,
       ConnectionListener connectionListener,
-      SwitchObserver observer) {
+      SwitchObserver observer,
+      IntFunction<Map<SwitchCondition, String>> publishedConditions,
+      MeterBurst meterBurst) {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
     this.log = log;
@@ -54,7 +59,7 @@ public final class Southbound {
             switchScheduler,
             reservations::getInventory,
             owners::getFirstMeterId,
-            MeterBurst.DEFAULT,
+            meterBurst,
             new FencingReads(log, owners, logScheduler, toLogThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,
@@ -62,7 +67,7 @@ public final class Southbound {
                 toLogThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
             observer,
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()));
-    ownedSwitches = new OwnedSwitches(context);
+    ownedSwitches = new OwnedSwitches(context, publishedConditions);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toLogThread);
     SwitchSelection owned = new SwitchSelection();
     log.addListener(

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterBurst;
 
 class ConfigFileTest {
   @TempDir Path directory;
@@ -42,7 +43,8 @@ class ConfigFileTest {
             "127.0.0.1",
             null,
             null,
-            100),
+            100,
+            MeterBurst.DEFAULT),
         ConfigFile.read(writeConfig("")));
   }
 

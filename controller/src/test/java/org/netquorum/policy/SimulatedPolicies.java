@@ -13,6 +13,7 @@ import org.netquorum.api.Quorum;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.QuorumSize;
@@ -172,7 +173,15 @@ final class SimulatedPolicies {
       counter = new CountingLog(log.createReplica(id));
       ControllerConfig config =
           new ControllerConfig(
-              "test", id, Path.of(""), configuredMembers, "", null, null, writeBudgetMillis);
+              "test",
+              id,
+              Path.of(""),
+              configuredMembers,
+              "",
+              null,
+              null,
+              writeBudgetMillis,
+              MeterBurst.DEFAULT);
       runner =
           new PolicyRunner(
               config,

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
 import org.netquorum.model.PathForecast;
@@ -37,6 +38,7 @@ final class DataPlaneFixture {
 
   final EventQueue events = new EventQueue();
   final SeededBug bug;
+  final MeterBurst meterBurst;
   final Inventory inventory = createInventory();
   final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
   final List<FakeSwitch> switches = new ArrayList<>();
@@ -59,8 +61,9 @@ final class DataPlaneFixture {
 
   private long term;
 
-  DataPlaneFixture(SeededBug bug) {
+  DataPlaneFixture(SeededBug bug, MeterBurst meterBurst) {
     this.bug = bug;
+    this.meterBurst = meterBurst;
     Arrays.setAll(nextLabelByLink, DataPlaneFixture::getFirstLabel);
     for (int id = 1; id <= CONTROLLER_COUNT; id++) {
       controllers.add(new FakeController(this, id));
@@ -77,11 +80,11 @@ final class DataPlaneFixture {
 
   /** Returns a reconciled network in which controller {@code n % 3 + 1} owns switch n. */
   static DataPlaneFixture start(SeededBug bug) {
-    return start(bug, MeterIds.DEFAULT_FIRST_ID);
+    return start(bug, MeterIds.DEFAULT_FIRST_ID, MeterBurst.DEFAULT);
   }
 
-  static DataPlaneFixture start(SeededBug bug, int firstMeterId) {
-    DataPlaneFixture fixture = new DataPlaneFixture(bug);
+  static DataPlaneFixture start(SeededBug bug, int firstMeterId, MeterBurst meterBurst) {
+    DataPlaneFixture fixture = new DataPlaneFixture(bug, meterBurst);
     fixture.firstMeterId = firstMeterId;
     fixture.commitInventory();
     fixture.connectAll();

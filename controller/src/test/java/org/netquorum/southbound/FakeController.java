@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -108,9 +109,22 @@ final class FakeController
             this,
             fixture::retire,
             connectionListener,
-            this);
+            this,
+            this::findPublishedConditions,
+            fixture.meterBurst);
     southbound.start();
     scheduler.repeat((2 + id) * MILLISECOND, this::catchUp);
+  }
+
+  private Map<SwitchCondition, String> findPublishedConditions(int switchIndex) {
+    Map<SwitchCondition, String> published = new EnumMap<>(SwitchCondition.class);
+    for (int peerId = 1; peerId <= DataPlaneFixture.CONTROLLER_COUNT; peerId++) {
+      Map<String, String> raised = fixture.getController(peerId).conditions;
+      for (SwitchCondition condition : SwitchCondition.values()) {
+        published.computeIfAbsent(condition, _ -> raised.get("s" + switchIndex + " " + condition));
+      }
+    }
+    return published;
   }
 
   /** Replaces the records as a snapshot does, without per-record notifications. */

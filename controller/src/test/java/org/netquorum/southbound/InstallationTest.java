@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -228,7 +229,7 @@ class InstallationTest {
 
   @Test
   void clusterWhoseFirstMeterIdIsOneDeletesUnusedLowMetersAndReusesTheirIds() {
-    DataPlaneFixture upgraded = DataPlaneFixture.start(SeededBug.NONE, 1);
+    DataPlaneFixture upgraded = DataPlaneFixture.start(SeededBug.NONE, 1, MeterBurst.DEFAULT);
     FakeSwitch ingress = upgraded.getSwitch(0);
     ingress.meterRates.putAll(Map.of(1, 7000L, 2, 1500L, 3, 7000L, 100, 7000L, 101, 7000L));
     ingress.foreignMeterIds.add(3);
@@ -325,5 +326,15 @@ class InstallationTest {
     assertEquals(2, source.meterRates.size());
     fixture.events.runFor(500);
     fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void meterHasTheConfiguredBurst() {
+    DataPlaneFixture configured =
+        DataPlaneFixture.start(SeededBug.NONE, 1, new MeterBurst(20, 100));
+    configured.reserve(null, 1, 0, 1);
+    configured.reserve(null, 1000, 0, 1);
+    configured.events.runFor(100);
+    assertEquals(Map.of(1, 100L, 2, 20_000L), configured.getSwitch(0).meterBursts);
   }
 }

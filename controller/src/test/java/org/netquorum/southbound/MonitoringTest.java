@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 
@@ -229,7 +230,7 @@ class MonitoringTest {
 
   @Test
   void unknownSwitchIsReportedAndAdoptedWhenTheInventoryListsIt() {
-    DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE);
+    DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT);
     FakeController controller = empty.getController(1);
     controller.partitioned = true;
     empty.getSwitch(4).connect(controller);

@@ -151,4 +151,18 @@ class SwitchConditionTest {
     assertConditionsAfter(1000);
     assertEquals(Set.of("s2 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
   }
+
+  @Test
+  void nextOwnerKeepsARefusalUntilItsOwnProbeSucceeds() {
+    faulty.refusal = command -> command instanceof AddRule;
+    int slot = fixture.reserve(null, 100, 0, 2, 1);
+    fixture.reroute(slot, 100, 0, 1);
+    assertConditionsAfter(1000, "s2 REFUSED_RULE");
+    fixture.assignOwner(2, 1);
+    assertConditionsAfter(10_000);
+    assertEquals(Set.of("s2 REFUSED_RULE"), fixture.getController(1).conditions.keySet());
+    faulty.refusal = _ -> false;
+    fixture.events.runFor(3500);
+    assertEquals(Set.of(), fixture.getController(1).conditions.keySet());
+  }
 }

@@ -15,6 +15,7 @@ import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.model.Member;
+import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.security.PrivateFiles;
 
@@ -117,7 +118,8 @@ public final class ClusterInitializer {
             selectBindAddress(member.host()),
             secure ? ClusterCredentials.createForController(directory, member, output) : null,
             null,
-            ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS);
+            ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
+            MeterBurst.DEFAULT);
     if (state == null) {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {
