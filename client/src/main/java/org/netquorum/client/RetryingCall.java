@@ -48,6 +48,7 @@ final class RetryingCall<Q, R> {
   private final long deadlineNanos;
   private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
   private int attemptCount;
+  private long attemptStartNanos;
   private boolean outcomeUnknown;
   private @Nullable NetquorumException lastRefusal;
 
@@ -74,6 +75,7 @@ final class RetryingCall<Q, R> {
 
   private void startAttempt(@Nullable Endpoint previous) {
     attemptCount++;
+    attemptStartNanos = System.nanoTime();
     Endpoint endpoint;
     try {
       endpoint = settings.selector().selectEndpoint(previous);
@@ -109,13 +111,18 @@ final class RetryingCall<Q, R> {
     long backoffNanos =
         TimeUnit.MILLISECONDS.toNanos(
             ThreadLocalRandom.current().nextLong(maxBackoffMillis / 2, maxBackoffMillis));
+    // An attempt that the deadline cuts off would turn a definite refusal into an unknown outcome.
+    long requiredNanos =
+        failure.equals(lastRefusal) && kind != Kind.READ && !outcomeUnknown
+            ? backoffNanos + (System.nanoTime() - attemptStartNanos)
+            : backoffNanos;
     boolean retry =
         isTransient(reason)
             && !settings.singleAttempt()
             && !(outcomeUnknown && kind == Kind.WRITE)
             && !settings.pool().isClosed()
             && !result.isDone()
-            && deadlineNanos - System.nanoTime() > 2 * backoffNanos
+            && deadlineNanos - System.nanoTime() > 2 * requiredNanos
             // Only a retry can settle an unknown outcome, so the budget delays it instead.
             && (!exceedsBudget || outcomeUnknown);
     if (retry) {

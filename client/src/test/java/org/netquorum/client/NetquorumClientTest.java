@@ -19,6 +19,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,19 @@ class NetquorumClientTest {
     assertReason(
         Reason.OUTCOME_UNKNOWN, () -> client.withTimeout(Duration.ofSeconds(2)).reserve(REQUEST));
     assertFalse(second.requests.isEmpty());
+  }
+
+  @Test
+  void slowRefusalIsNotRetriedIntoTheDeadline() {
+    reserveAndGetUrl();
+    first.setHandler(
+        RESERVE,
+        (request, observer) ->
+            CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)
+                .execute(() -> sendError(observer, Reason.STALE_VIEW)));
+    assertReason(
+        Reason.STALE_VIEW,
+        () -> client.withController(first.url).withTimeout(Duration.ofSeconds(6)).reserve(REQUEST));
   }
 
   @Test
