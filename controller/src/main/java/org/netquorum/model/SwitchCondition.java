@@ -14,7 +14,5 @@ public enum SwitchCondition {
   /** The switch refused a request other than a role, rule or meter change. */
   REFUSED_REQUEST,
   /** The switch lacks ports that the inventory lists. */
-  MISSING_PORTS,
-  /** The switch has ports that no link and no reservation uses. */
-  UNKNOWN_PORTS
+  MISSING_PORTS
 }
