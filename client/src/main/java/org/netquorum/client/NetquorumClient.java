@@ -18,6 +18,8 @@ import java.util.function.Function;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.CreateTokenRequest;
+import org.netquorum.api.CreateTokenResponse;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetOwnerRequest;
@@ -30,6 +32,8 @@ import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.ListTokensRequest;
+import org.netquorum.api.ListTokensResponse;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.OwnerEvents;
@@ -47,8 +51,11 @@ import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.RevokeTokenRequest;
+import org.netquorum.api.RevokeTokenResponse;
 import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.SwitchOwner;
+import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
@@ -257,6 +264,23 @@ public final class NetquorumClient implements AutoCloseable {
 
   public Quorum setQuorum(SetQuorumRequest request) {
     return await(setQuorumAsync(request));
+  }
+
+  /** Creates a token. Only this response contains its secret. */
+  public CreateTokenResponse createToken(CreateTokenRequest request) {
+    return await(callForValue(TokenServiceGrpc.getCreateTokenMethod(), request));
+  }
+
+  /** Reads the names and roles of all tokens, linearizably. */
+  public ListTokensResponse listTokens() {
+    return await(
+        callForValue(
+            TokenServiceGrpc.getListTokensMethod(), ListTokensRequest.getDefaultInstance()));
+  }
+
+  /** Revokes a token, and ends its streams. */
+  public RevokeTokenResponse revokeToken(RevokeTokenRequest request) {
+    return await(callForValue(TokenServiceGrpc.getRevokeTokenMethod(), request));
   }
 
   /** Reads one controller's knowledge of the cluster. */

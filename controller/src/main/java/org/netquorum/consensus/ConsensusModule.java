@@ -94,6 +94,13 @@ public final class ConsensusModule implements ReplicatedLog {
     return members;
   }
 
+  /** Returns the members of the newest configuration in the local log. */
+  public List<Integer> getVoterIds() {
+    return replica.configurations().getNewest().stored().getMembersList().stream()
+        .map(member -> member.getId())
+        .toList();
+  }
+
   @Override
   public int getLeaderId() {
     return roles.getRole().getLeaderId();

@@ -20,10 +20,15 @@ import org.netquorum.ownership.wire.Assignment;
 import org.netquorum.ownership.wire.OwnerRecord;
 import org.netquorum.ownership.wire.OwnershipCommand;
 import org.netquorum.ownership.wire.OwnershipSnapshot;
+import org.netquorum.token.TokenStateMachine;
+import org.netquorum.token.wire.TokenState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The ownership class. Every change of a switch's owner raises its epoch. */
+/**
+ * The ownership class, which also holds the API tokens. Every change of a switch's owner raises its
+ * epoch.
+ */
 public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   /** JSON numbers are exact up to this value. */
   public static final long MAX_EPOCH = (1L << 53) - 1;
@@ -32,6 +37,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   private static final int MAX_SWITCH_COUNT = 1 << 24;
 
   private final List<Consumer<int[]>> listeners = new ArrayList<>();
+  private final TokenStateMachine tokens = new TokenStateMachine();
   private volatile AtomicReferenceArray<Owner> owners = new AtomicReferenceArray<>(0);
   private long epochFloor;
   private volatile int firstMeterId = MeterIds.MIN_FIRST_ID;
@@ -43,7 +49,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       throw new IllegalArgumentException(
           "epoch floor " + epochFloor + " must be in the range 0 to " + (MAX_EPOCH - 1));
     }
-    return createSnapshot(epochFloor, firstMeterId, new Owner[0]);
+    return createSnapshot(epochFloor, firstMeterId, new Owner[0], TokenState.getDefaultInstance());
   }
 
   /** Returns the log key of a switch. */
@@ -54,6 +60,10 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   /** Returns a bound on every epoch that this cluster, or the one it was restored from, used. */
   public long getMaxEpoch() {
     return Arrays.stream(copyOwners(0)).mapToLong(Owner::epoch).reduce(epochFloor, Math::max);
+  }
+
+  public TokenStateMachine getTokens() {
+    return tokens;
   }
 
   @Override
@@ -81,6 +91,9 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       LOGGER.error("ignoring the malformed ownership command at index {}", index, e);
       return;
     }
+    if (command.hasTokenCommand()) {
+      tokens.applyCommand(index, command.getTokenCommand());
+    }
     long basisIndex = Math.min(command.getBasisIndex(), index - 1);
     var changed = new IntArrayList();
     for (Assignment assignment : command.getAssignmentsList()) {
@@ -95,7 +108,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   @Override
   public Snapshot captureSnapshot() {
-    return createSnapshot(epochFloor, firstMeterId, copyOwners(0));
+    return createSnapshot(epochFloor, firstMeterId, copyOwners(0), tokens.getTable().getState());
   }
 
   @Override
@@ -115,6 +128,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       epochFloor = snapshot.getEpochFloor();
       firstMeterId = snapshot.getFirstMeterId();
       owners = new AtomicReferenceArray<>(loaded);
+      tokens.restoreState(snapshot.getTokens());
       notifyListeners(
           IntStream.range(0, previous.length)
               .filter(switchIndex -> !previous[switchIndex].equals(getOwner(switchIndex)))
@@ -122,10 +136,14 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     };
   }
 
-  private static Snapshot createSnapshot(long epochFloor, int firstMeterId, Owner[] owners) {
+  private static Snapshot createSnapshot(
+      long epochFloor, int firstMeterId, Owner[] owners, TokenState tokens) {
     return output -> {
       OwnershipSnapshot.Builder snapshot =
-          OwnershipSnapshot.newBuilder().setEpochFloor(epochFloor).setFirstMeterId(firstMeterId);
+          OwnershipSnapshot.newBuilder()
+              .setEpochFloor(epochFloor)
+              .setFirstMeterId(firstMeterId)
+              .setTokens(tokens);
       for (Owner owner : owners) {
         snapshot.addOwners(
             OwnerRecord.newBuilder()

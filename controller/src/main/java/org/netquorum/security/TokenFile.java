@@ -3,31 +3,35 @@ package org.netquorum.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.netquorum.config.JsonFiles.requireField;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.config.InvalidFileException;
 import org.netquorum.config.JsonFiles;
 
 /**
- * The API tokens that a controller accepts, as SHA-256 hashes. Tokens are 256 random bits, so the
- * hash needs no salt or key stretching.
+ * The content of {@code tokens.json}: the first API tokens of a cluster, as SHA-256 hashes. Tokens
+ * are 256 random bits, so the hash needs no salt or key stretching.
  */
-public final class TokenFile {
+public record TokenFile(List<Entry> tokens) {
+  /** That many tokens fit in one log entry, whatever their names. */
+  public static final int MAX_TOKEN_COUNT = 5_000;
+
   private static final int TOKEN_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private record TokenJson(@Nullable String name, Role role, String sha256) {
-    TokenJson {
+  /** One token. */
+  public record Entry(@Nullable String name, Role role, String sha256) {
+    public Entry {
       requireField("role", role);
       // The message omits the value, which might be a token entered by mistake.
       if (!requireField("sha256", sha256).matches("[0-9a-fA-F]{64}")) {
@@ -36,35 +40,32 @@ public final class TokenFile {
     }
   }
 
-  private record FileJson(List<TokenJson> tokens) {
-    FileJson {
-      requireField("tokens", tokens)
-          .forEach(token -> requireField("each element of tokens", token));
+  public TokenFile {
+    Set<String> hashes = new HashSet<>();
+    for (Entry token : requireField("tokens", tokens)) {
+      String hash = requireField("each element of tokens", token).sha256();
+      if (!hashes.add(hash.toLowerCase(Locale.ROOT))) {
+        throw new IllegalArgumentException("sha256 " + hash + " is repeated");
+      }
     }
-  }
-
-  private final Map<String, Role> roleByHash;
-
-  private TokenFile(Map<String, Role> roleByHash) {
-    this.roleByHash = roleByHash;
+    if (tokens.size() > MAX_TOKEN_COUNT) {
+      throw new IllegalArgumentException(
+          "tokens has " + tokens.size() + " elements; the limit is " + MAX_TOKEN_COUNT);
+    }
   }
 
   public static TokenFile read(Path file) throws IOException {
-    Map<String, Role> roleByHash = new HashMap<>();
-    for (TokenJson token : JsonFiles.read(file, FileJson.class).tokens()) {
-      if (roleByHash.put(token.sha256().toLowerCase(Locale.ROOT), token.role()) != null) {
-        throw new InvalidFileException(file, "sha256 " + token.sha256() + " is repeated");
-      }
-    }
-    return new TokenFile(roleByHash);
+    return JsonFiles.read(file, TokenFile.class);
   }
 
   /** Returns the content of a token file that accepts the given tokens. */
   public static String format(Map<Role, String> tokenByRole) throws IOException {
-    List<TokenJson> tokens = new ArrayList<>();
-    tokenByRole.forEach(
-        (role, token) -> tokens.add(new TokenJson(role.getName(), role, computeHash(token))));
-    return JsonFiles.format(new FileJson(tokens));
+    List<Entry> tokens = new ArrayList<>();
+    tokenByRole.forEach((role, token) ->
+        tokens.add(
+            new Entry(
+                role.getName(), role, HexFormat.of().formatHex(computeHash(token).toByteArray()))));
+    return JsonFiles.format(new TokenFile(tokens));
   }
 
   public static String generateToken() {
@@ -73,17 +74,7 @@ public final class TokenFile {
     return "nq_" + HexFormat.of().formatHex(bytes);
   }
 
-  /** Returns the role of {@code token}, or null if it is unknown. Callable from any thread. */
-  public @Nullable Role findRole(String token) {
-    return roleByHash.get(computeHash(token));
-  }
-
-  private static String computeHash(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("SHA-256 is unavailable", e);
-    }
+  public static ByteString computeHash(String token) {
+    return ByteString.copyFrom(Hashing.sha256().hashString(token, UTF_8).asBytes());
   }
 }

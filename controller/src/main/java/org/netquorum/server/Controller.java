@@ -70,6 +70,7 @@ public final class Controller {
   private static final int VIEW_TOPIC = 5;
   private static final int POLICY_TOPIC = 6;
   private static final int HEAP_TOPIC = 7;
+  private static final int TOKEN_TOPIC = 8;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -88,6 +89,7 @@ public final class Controller {
   private final OwnershipManager ownership;
   private final Southbound southbound;
   private final PolicyRunner policy;
+  private final TokenModule tokens;
   private final Readiness readiness;
   private final NetworkMonitor networkMonitor;
   private final StatusReporter status;
@@ -212,6 +214,15 @@ public final class Controller {
             view,
             ownership::isDraining,
             InstantSource.system());
+    tokens =
+        TokenModule.start(
+            config,
+            logThread,
+            log,
+            ownershipState.getTokens(),
+            network.openChannel(logThread, TOKEN_TOPIC),
+            health,
+            random.split());
     networkMonitor =
         new NetworkMonitor(
             reservationState::getInventory,
@@ -284,6 +295,7 @@ public final class Controller {
             new OwnerFeed(logThread, log, ownershipState, reservationState)),
         new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, logThread::getNanos),
         new QuorumGrpcService(logThread, policy),
+        tokens.service(),
         new ClusterGrpcService(
             logThread,
             status,
@@ -321,6 +333,7 @@ public final class Controller {
             config.bindAddress(),
             local.apiPort(),
             credentials,
+            tokens.source(),
             services,
             registry,
             readiness::isReady)

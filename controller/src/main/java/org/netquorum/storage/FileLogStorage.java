@@ -110,6 +110,10 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
     return new FileLogStorage(directory, clusterId, controllerId, logThread, segmentBytes);
   }
 
+  public static boolean containsLog(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(DataDirectory.MANIFEST_NAME));
+  }
+
   /**
    * Stores the first state of a founding member, and returns once {@code bootstrap} has called its
    * second argument.

@@ -51,6 +51,7 @@ public final class Main {
           TopologyCommand.class,
           LoadCommand.class,
           QuorumCommand.class,
+          TokenCommand.class,
           StatusCommand.class);
 
   private Main() {}

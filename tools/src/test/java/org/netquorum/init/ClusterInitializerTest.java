@@ -28,6 +28,8 @@ import org.netquorum.model.Member;
 import org.netquorum.security.Role;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.security.TokenFile;
+import org.netquorum.token.TokenSource;
+import org.netquorum.token.TokenTable;
 
 class ClusterInitializerTest {
   private static final ClusterDescription ONE_HOST =
@@ -100,15 +102,15 @@ class ClusterInitializerTest {
   @Test
   void controllersRecognizeEachTokenWithoutStoringIt() throws IOException {
     Path tokenFile = createCluster("a").getFirst().tokens();
-    TokenFile tokens = TokenFile.read(tokenFile);
+    TokenTable tokens = TokenSource.readFile(tokenFile).getTable(true);
 
     for (Role role : Role.values()) {
       String token =
           Files.readString(directory.resolve("a/client/" + role.getName() + ".token")).strip();
-      assertEquals(role, tokens.findRole(token));
+      assertEquals(role, TokenTable.getRole(tokens.findToken(TokenFile.computeHash(token))));
       assertFalse(Files.readString(tokenFile).contains(token));
     }
-    assertNull(tokens.findRole(TokenFile.generateToken()));
+    assertNull(tokens.findToken(TokenFile.computeHash(TokenFile.generateToken())));
   }
 
   @Test

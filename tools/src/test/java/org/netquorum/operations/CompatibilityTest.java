@@ -199,11 +199,18 @@ class CompatibilityTest {
   private void assertTokensMatch(String id) throws Exception {
     Map<String, String> expectedReasons =
         Map.of(
-            "application", "NOT_FOUND",
-            "billing", "NOT_FOUND",
-            "same-name", "PERMISSION_DENIED",
-            "unnamed", "PERMISSION_DENIED",
-            "reader", "UNAUTHENTICATED");
+            "application",
+            "NOT_FOUND",
+            "billing",
+            "NOT_FOUND",
+            "same-name",
+            "PERMISSION_DENIED",
+            "unnamed",
+            "PERMISSION_DENIED",
+            "reader",
+            "UNAUTHENTICATED",
+            "contractor",
+            "UNAUTHENTICATED");
     for (Map.Entry<String, String> expected : expectedReasons.entrySet()) {
       String secret = readFixture("secrets.json").get(expected.getKey()).asText();
       JsonNode reply = sendRequest(id, secret, "DELETE", "reservations/absent", "");

@@ -68,7 +68,10 @@ final class SecuredCluster implements AutoCloseable {
     return URI.create("https://" + config.bindAddress() + ":" + config.getLocalMember().apiPort());
   }
 
-  /** Starts controllers that resolve {@code localhost} to their {@code bind_address}. */
+  /**
+   * Starts controllers as after a reboot. They resolve {@code localhost} to their {@code
+   * bind_address}.
+   */
   void startControllers(List<String> ids) throws IOException {
     for (String id : ids) {
       Path hostsFile =
@@ -77,7 +80,10 @@ final class SecuredCluster implements AutoCloseable {
               ConfigFile.read(getConfigFile(id)).bindAddress() + " localhost\n");
       startProcess(
           id,
-          List.of("env", "JDK_JAVA_OPTIONS=\"-Djdk.net.hosts.file=" + hostsFile + "\""),
+          List.of(
+              "env",
+              "NETQUORUM_RUNTIME_DIRECTORY=" + Files.createTempDirectory(directory, "runtime-"),
+              "JDK_JAVA_OPTIONS=\"-Djdk.net.hosts.file=" + hostsFile + "\""),
           "controller",
           "--config",
           getConfigFile(id));
@@ -90,7 +96,10 @@ final class SecuredCluster implements AutoCloseable {
   }
 
   void killProcesses(List<String> names) {
-    names.stream().map(processesByName::remove).map(Process::destroyForcibly).toList().stream()
+    names.stream()
+        .map(processesByName::remove)
+        .map(Process::destroyForcibly)
+        .toList()
         .forEach(process -> process.onExit().join());
   }
 

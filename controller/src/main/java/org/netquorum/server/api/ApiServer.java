@@ -43,7 +43,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.Role;
 import org.netquorum.security.TlsContexts;
-import org.netquorum.security.TokenFile;
+import org.netquorum.token.TokenSource;
 
 /**
  * Serves gRPC, HTTP/JSON, metrics, health checks and the web page on one port.
@@ -68,12 +68,7 @@ public final class ApiServer implements AutoCloseable {
   private final int port;
   private final Server server;
 
-  /**
-   * Creates a server that is not yet listening.
-   *
-   * @param port the port, or 0 for any free one
-   * @param credentials null for neither TLS nor tokens
-   */
+  /** Creates a server outside a cluster, with the fixed tokens of {@code credentials}. */
   public ApiServer(
       String address,
       int port,
@@ -82,10 +77,35 @@ public final class ApiServer implements AutoCloseable {
       PrometheusMeterRegistry registry,
       BooleanSupplier ready)
       throws IOException {
+    this(
+        address,
+        port,
+        credentials,
+        credentials == null ? null : TokenSource.readFile(credentials.tokens()),
+        services,
+        registry,
+        ready);
+  }
+
+  /**
+   * Creates a server that is not yet listening.
+   *
+   * @param port the port, or 0 for any free one
+   * @param credentials null for no TLS
+   * @param tokens null to admit every request
+   */
+  public ApiServer(
+      String address,
+      int port,
+      @Nullable Credentials credentials,
+      @Nullable TokenSource tokens,
+      List<? extends BindableService> services,
+      PrometheusMeterRegistry registry,
+      BooleanSupplier ready)
+      throws IOException {
     this.address = address;
     this.port = port;
-    Authorizer authorizer =
-        new Authorizer(credentials == null ? null : TokenFile.read(credentials.tokens()));
+    Authorizer authorizer = new Authorizer(tokens);
     ServerBuilder builder =
         Server.builder()
             .port(
@@ -221,7 +241,9 @@ public final class ApiServer implements AutoCloseable {
     builder.service(
         "/metrics",
         (context, request) -> {
-          authorizer.requireRole(Role.READER, request.headers().get(HttpHeaderNames.AUTHORIZATION));
+          authorizer
+              .getCaller(request.headers().get(HttpHeaderNames.AUTHORIZATION))
+              .requireRole(Role.READER, false);
           return HttpResponse.of(
               () -> HttpResponse.of(HttpStatus.OK, textFormat, registry.scrape()),
               context.blockingTaskExecutor());

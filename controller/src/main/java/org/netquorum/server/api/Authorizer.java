@@ -1,12 +1,19 @@
 package org.netquorum.server.api;
 
+import com.google.protobuf.ByteString;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
@@ -19,8 +26,14 @@ import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
+import org.netquorum.token.TokenSource;
+import org.netquorum.token.TokenTable;
+import org.netquorum.token.wire.TokenRecord;
 
-/** Checks bearer tokens against the role that a request needs, before its body is parsed. */
+/**
+ * Checks bearer tokens against the role that a request needs: before its body is parsed, again
+ * before it runs, and for as long as a stream is open.
+ */
 final class Authorizer implements ServerInterceptor {
   private static final String SCHEME = "Bearer ";
   private static final Metadata.Key<String> AUTHORIZATION =
@@ -45,10 +58,26 @@ final class Authorizer implements ServerInterceptor {
           // Each call of the stream also needs the role of its own method.
           assignRole(CallServiceGrpc.getMultiplexCallsMethod(), Role.READER));
 
-  private final @Nullable TokenFile tokens;
+  /** The methods that a controller also serves while it is cut off from the others. */
+  private static final Set<String> METHODS_WITHOUT_QUORUM =
+      Stream.of(
+              ClusterServiceGrpc.getGetStatusMethod(),
+              ClusterServiceGrpc.getAcceptDisksMethod(),
+              ClusterServiceGrpc.getDrainMethod(),
+              QuorumServiceGrpc.getGetQuorumsMethod(),
+              ViewServiceGrpc.getGetTopologyMethod(),
+              ViewServiceGrpc.getGetLoadMethod(),
+              ViewServiceGrpc.getWatchTopologyMethod(),
+              CallServiceGrpc.getMultiplexCallsMethod())
+          .map(MethodDescriptor::getFullMethodName)
+          .collect(Collectors.toUnmodifiableSet());
+
+  private static final long STREAM_CHECK_INTERVAL_MILLIS = 250;
+
+  private final @Nullable TokenSource tokens;
 
   /** Creates an authorizer that admits every request if {@code tokens} is null. */
-  Authorizer(@Nullable TokenFile tokens) {
+  Authorizer(@Nullable TokenSource tokens) {
     this.tokens = tokens;
   }
 
@@ -60,55 +89,108 @@ final class Authorizer implements ServerInterceptor {
     return ROLES.getOrDefault(method.getFullMethodName(), Role.OPERATOR);
   }
 
-  /**
-   * Throws {@link NetquorumException} unless {@code authorization} has the role {@code required}.
-   */
-  void requireRole(Role required, @Nullable String authorization) {
-    checkRole(required, authenticate(authorization));
-  }
-
-  /** Returns the role of an authenticated gRPC call. */
-  Role getRole(Metadata headers) {
-    return authenticate(headers.get(AUTHORIZATION));
-  }
-
-  private Role authenticate(@Nullable String authorization) {
+  /** Returns the sender of a request with that {@code Authorization} header. */
+  Caller getCaller(@Nullable String authorization) {
     if (tokens == null) {
-      return Role.OPERATOR;
+      return new Caller(ByteString.EMPTY);
     }
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new NetquorumException(
           Reason.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
-    Role role = tokens.findRole(authorization.substring(SCHEME.length()).strip());
-    if (role == null) {
-      throw new NetquorumException(
-          Reason.UNAUTHENTICATED, "the bearer token is not valid for this cluster");
-    }
-    return role;
+    return new Caller(TokenFile.computeHash(authorization.substring(SCHEME.length()).strip()));
   }
 
-  /** Throws {@link NetquorumException} unless {@code role} includes {@code required}. */
-  static void checkRole(Role required, Role role) {
-    if (!role.includes(required)) {
-      throw new NetquorumException(
-          Reason.PERMISSION_DENIED,
-          "the request needs the role %s, but the token has the role %s"
-              .formatted(required, role)
-              .toLowerCase(Locale.ROOT));
-    }
+  Caller getCaller(Metadata headers) {
+    return getCaller(headers.get(AUTHORIZATION));
   }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+    Caller caller;
     try {
-      requireRole(getRequiredRole(call.getMethodDescriptor()), headers.get(AUTHORIZATION));
+      caller = getCaller(headers);
+      caller.authorizeMethod(method);
     } catch (NetquorumException refusal) {
       CallTracker.closeCall(call, refusal);
       return new ServerCall.Listener<>() {};
     }
-    return next.startCall(call, headers);
+    if (!method.getType().serverSendsOneMessage()) {
+      cancelOnRevocation(caller, ServiceRequestContext.current());
+    }
+    if (!method.getType().clientSendsOneMessage()) {
+      return next.startCall(call, headers); // CallStream authorizes each of its calls.
+    }
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+      // Starts the method, for which the client may have waited until after a revocation.
+      @Override
+      public void onHalfClose() {
+        try {
+          caller.authorizeMethod(method);
+        } catch (NetquorumException refusal) {
+          CallTracker.closeCall(call, refusal);
+          return;
+        }
+        super.onHalfClose();
+      }
+    };
+  }
+
+  private static void cancelOnRevocation(Caller caller, ServiceRequestContext context) {
+    Runnable checkToken =
+        () -> {
+          try {
+            caller.requireRole(Role.READER, false);
+          } catch (NetquorumException refusal) {
+            context.cancel(refusal.toStatusException());
+          }
+        };
+    Future<?> timer =
+        context
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                checkToken,
+                STREAM_CHECK_INTERVAL_MILLIS,
+                STREAM_CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    context.log().whenComplete().thenRun(() -> timer.cancel(false));
+  }
+
+  /**
+   * The holder of a token. Each check uses the newest tokens, and throws {@link
+   * NetquorumException}.
+   */
+  final class Caller {
+    private final ByteString tokenHash;
+
+    private Caller(ByteString tokenHash) {
+      this.tokenHash = tokenHash;
+    }
+
+    void authorizeMethod(MethodDescriptor<?, ?> method) {
+      requireRole(
+          getRequiredRole(method), !METHODS_WITHOUT_QUORUM.contains(method.getFullMethodName()));
+    }
+
+    void requireRole(Role required, boolean needsQuorum) {
+      if (tokens == null) {
+        return;
+      }
+      TokenRecord token = tokens.getTable(needsQuorum).findToken(tokenHash);
+      if (token == null) {
+        throw new NetquorumException(
+            Reason.UNAUTHENTICATED, "the bearer token is not valid for this cluster");
+      }
+      Role role = TokenTable.getRole(token);
+      if (!role.includes(required)) {
+        throw new NetquorumException(
+            Reason.PERMISSION_DENIED,
+            "the request needs the role %s, but the token has the role %s"
+                .formatted(required.getName(), role.getName()));
+      }
+    }
   }
 }

@@ -23,7 +23,6 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResultBatch;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.security.Role;
 
 /**
  * Serves one {@code MultiplexCalls} stream by calling the unary handlers in this process. Confined
@@ -34,7 +33,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
 
   private final ServerCall<CallBatch, ResultBatch> stream;
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
-  private final Role role;
+  private final Authorizer.Caller caller;
   private final Executor eventLoop;
   private final ApiCall apiCall = ApiCall.getCurrent();
   private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
@@ -51,11 +50,11 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   private CallStream(
       ServerCall<CallBatch, ResultBatch> stream,
       Map<String, ServerMethodDefinition<?, ?>> methodsByName,
-      Role role,
+      Authorizer.Caller caller,
       Executor eventLoop) {
     this.stream = stream;
     this.methodsByName = methodsByName;
-    this.role = role;
+    this.caller = caller;
     this.eventLoop = eventLoop;
   }
 
@@ -73,7 +72,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
           return new CallStream(
               stream,
               methodsByName,
-              authorizer.getRole(headers),
+              authorizer.getCaller(headers),
               ServiceRequestContext.current().eventLoop().withoutContext());
         });
   }
@@ -170,7 +169,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   @SuppressWarnings("unchecked") // The method of that name has the descriptor's types.
   private <Q extends Message, R> void startMethod(
       long callId, MethodDescriptor<Q, R> descriptor, Q request) {
-    Authorizer.checkRole(Authorizer.getRequiredRole(descriptor), role);
+    caller.authorizeMethod(descriptor);
     if (request.getSerializedSize() > ApiServer.MAX_REQUEST_BYTES) {
       throw HttpErrors.createSizeError(ApiServer.MAX_REQUEST_BYTES);
     }

@@ -59,10 +59,10 @@ final class HttpGateway implements HttpService {
         continue;
       }
       if (route.verb() == request.method()) {
-        authorizer.requireRole(
-            Authorizer.getRequiredRole(route.method()),
-            request.headers().get(HttpHeaderNames.AUTHORIZATION));
-        return serveMethod(context, request, method, getParameters(route, match, target));
+        Authorizer.Caller caller =
+            authorizer.getCaller(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        caller.authorizeMethod(route.method());
+        return serveMethod(context, request, caller, method, getParameters(route, match, target));
       }
       allowedVerbs.add(route.verb().name());
     }
@@ -119,6 +119,7 @@ final class HttpGateway implements HttpService {
   private static <Q, R> HttpResponse serveMethod(
       ServiceRequestContext context,
       HttpRequest request,
+      Authorizer.Caller caller,
       ServerMethodDefinition<Q, R> method,
       List<Map.Entry<String, String>> parameters) {
     MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
@@ -134,9 +135,12 @@ final class HttpGateway implements HttpService {
                     body.content().length(),
                     () -> parseRequest(prototype, body.content().array(), parameters)))
             .thenComposeAsync(
-                message ->
-                    SessionCookies.callInSession(
-                        context, descriptor, message, sent -> startCall(context, method, sent)),
+                message -> {
+                  // The token may have been revoked while the body arrived.
+                  caller.authorizeMethod(descriptor);
+                  return SessionCookies.callInSession(
+                      context, descriptor, message, sent -> startCall(context, method, sent));
+                },
                 context.eventLoop())
             .thenCompose(response -> convertResponse(context, response))
             .thenApply(HttpGateway::createResponse));

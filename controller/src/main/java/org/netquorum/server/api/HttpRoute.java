@@ -10,6 +10,7 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.ViewServiceGrpc;
 
 /**
@@ -51,6 +52,9 @@ record HttpRoute(
           create(HttpMethod.GET, "/v1/load", ViewServiceGrpc.getGetLoadMethod()),
           create(HttpMethod.GET, "/v1/quorums", QuorumServiceGrpc.getGetQuorumsMethod()),
           create(HttpMethod.PUT, "/v1/quorums/{class}", QuorumServiceGrpc.getSetQuorumMethod()),
+          create(HttpMethod.PUT, "/v1/tokens/{name}", TokenServiceGrpc.getCreateTokenMethod()),
+          create(HttpMethod.DELETE, "/v1/tokens/{name}", TokenServiceGrpc.getRevokeTokenMethod()),
+          create(HttpMethod.GET, "/v1/tokens", TokenServiceGrpc.getListTokensMethod()),
           create(HttpMethod.GET, "/v1/status", ClusterServiceGrpc.getGetStatusMethod()));
 
   private static HttpRoute create(HttpMethod verb, String template, MethodDescriptor<?, ?> method) {

@@ -1,0 +1,68 @@
+package org.netquorum.server;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.consensus.ConsensusModule;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.Scheduler;
+import org.netquorum.ownership.OwnershipTokenLog;
+import org.netquorum.server.service.TokenGrpcService;
+import org.netquorum.storage.FileLogStorage;
+import org.netquorum.token.FileTokenStore;
+import org.netquorum.token.TokenLog;
+import org.netquorum.token.TokenManager;
+import org.netquorum.token.TokenReplica;
+import org.netquorum.token.TokenSource;
+import org.netquorum.token.TokenStateMachine;
+import org.netquorum.token.TokenStore;
+
+/**
+ * Connects the parts of a controller that handle tokens.
+ *
+ * @param source null without credentials
+ */
+record TokenModule(@Nullable TokenSource source, TokenGrpcService service) {
+  /** Runs after the data directory is locked, and before the log starts to write there. */
+  static TokenModule start(
+      ControllerConfig config,
+      Scheduler logThread,
+      ConsensusModule log,
+      TokenStateMachine state,
+      PeerChannel channel,
+      PeerHealth health,
+      RandomGenerator random) {
+    Credentials credentials = config.credentials();
+    if (credentials == null) {
+      return new TokenModule(null, new TokenGrpcService(logThread, null));
+    }
+    Path directory = config.dataDirectory();
+    TokenStore store;
+    try {
+      store =
+          new FileTokenStore(
+              directory, FileLogStorage.containsLog(directory), credentials.tokens(), logThread);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    TokenLog tokenLog = new OwnershipTokenLog(log);
+    TokenReplica replica =
+        new TokenReplica(log.getLocalId(), logThread, tokenLog, state, channel, health, store);
+    replica.start();
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onProgress() {
+            replica.onLogProgress();
+          }
+        });
+    TokenManager manager = new TokenManager(logThread, tokenLog, state, replica, health, random);
+    return new TokenModule(replica, new TokenGrpcService(logThread, manager));
+  }
+}

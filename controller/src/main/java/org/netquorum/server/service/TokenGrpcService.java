@@ -1,0 +1,115 @@
+package org.netquorum.server.service;
+
+import io.grpc.stub.StreamObserver;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.CreateTokenRequest;
+import org.netquorum.api.CreateTokenResponse;
+import org.netquorum.api.ListTokensRequest;
+import org.netquorum.api.ListTokensResponse;
+import org.netquorum.api.RevokeTokenRequest;
+import org.netquorum.api.RevokeTokenResponse;
+import org.netquorum.api.Token;
+import org.netquorum.api.TokenServiceGrpc;
+import org.netquorum.model.Member;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.security.Role;
+import org.netquorum.security.TokenFile;
+import org.netquorum.token.TokenManager;
+import org.netquorum.token.TokenTable;
+
+/** Creates, lists and revokes tokens. A secret exists only in the reply to its creation. */
+public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBase {
+  private final Executor logThread;
+  private final @Nullable TokenManager manager;
+
+  /** {@code manager} is null in a cluster without credentials. */
+  public TokenGrpcService(Executor logThread, @Nullable TokenManager manager) {
+    this.logThread = logThread;
+    this.manager = manager;
+  }
+
+  @Override
+  public void createToken(
+      CreateTokenRequest request, StreamObserver<CreateTokenResponse> observer) {
+    runOperation(
+        observer,
+        tokens -> {
+          String name = Arguments.checkName("name", request.getName());
+          Role role = parseRole(Arguments.checkName("role", request.getRole()));
+          String secret = TokenFile.generateToken();
+          return tokens
+              .createToken(TokenTable.createRecord(name, role, TokenFile.computeHash(secret)))
+              .thenApply(unconfirmedIds ->
+                  CreateTokenResponse.newBuilder()
+                      .setName(name)
+                      .setRole(role.getName())
+                      .setSecret(secret)
+                      .addAllUnconfirmedControllers(formatIds(unconfirmedIds))
+                      .build());
+        });
+  }
+
+  @Override
+  public void listTokens(ListTokensRequest request, StreamObserver<ListTokensResponse> observer) {
+    runOperation(observer, tokens -> tokens.readTokens().thenApply(TokenGrpcService::encodeTable));
+  }
+
+  @Override
+  public void revokeToken(
+      RevokeTokenRequest request, StreamObserver<RevokeTokenResponse> observer) {
+    runOperation(
+        observer,
+        tokens ->
+            tokens
+                .revokeToken(Arguments.checkName("name", request.getName()))
+                .thenApply(unconfirmedIds ->
+                    RevokeTokenResponse.newBuilder()
+                        .setName(request.getName())
+                        .addAllUnconfirmedControllers(formatIds(unconfirmedIds))
+                        .build()));
+  }
+
+  private <R> void runOperation(
+      StreamObserver<R> observer, Function<TokenManager, CompletableFuture<R>> operation) {
+    Replies.reply(
+        observer,
+        () -> {
+          if (manager == null) {
+            throw Arguments.createError("this cluster has no credentials, so it uses no tokens");
+          }
+          return CompletableFuture.completedFuture(manager).thenComposeAsync(operation, logThread);
+        });
+  }
+
+  private static Role parseRole(String name) {
+    return Arrays.stream(Role.values())
+        .filter(role -> role.getName().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(() ->
+            Arguments.createError("role \"" + name + "\" must be reader, application or operator"));
+  }
+
+  private static ListTokensResponse encodeTable(TokenTable table) {
+    return ListTokensResponse.newBuilder()
+        .addAllTokens(
+            table.getState().getTokensList().stream()
+                .map(token ->
+                    Token.newBuilder()
+                        .setName(token.getName())
+                        .setRole(TokenTable.getRole(token).getName())
+                        .build())
+                .sorted(Comparator.comparing(Token::getName))
+                .toList())
+        .build();
+  }
+
+  private static List<String> formatIds(List<Integer> ids) {
+    return ids.stream().map(Member::formatId).toList();
+  }
+}

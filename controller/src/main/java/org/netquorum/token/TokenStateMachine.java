@@ -1,0 +1,47 @@
+package org.netquorum.token;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.token.wire.TokenCommand;
+import org.netquorum.token.wire.TokenState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tokens as of the applied log index. Every command is a compare-and-set on the revision, so a
+ * duplicated or delayed creation cannot undo a revocation. Log thread only.
+ */
+public final class TokenStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TokenStateMachine.class);
+
+  private final List<Runnable> listeners = new ArrayList<>();
+  private TokenTable table = TokenTable.EMPTY;
+
+  public TokenTable getTable() {
+    return table;
+  }
+
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public void applyCommand(long index, TokenCommand command) {
+    if (command.getBaseRevision() != table.getRevision()) {
+      return;
+    }
+    table = table.applyCommand(index, command);
+    LOGGER.info(
+        "token revision {}: removed {}, added {}",
+        table.getRevision(),
+        command.getRemovedNamesList(),
+        command.getAddedTokensList().stream()
+            .map(token -> token.getName() + " (" + TokenTable.getRole(token).getName() + ")")
+            .toList());
+    listeners.forEach(Runnable::run);
+  }
+
+  public void restoreState(TokenState state) {
+    table = new TokenTable(state);
+    listeners.forEach(Runnable::run);
+  }
+}

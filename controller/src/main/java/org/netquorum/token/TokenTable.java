@@ -1,0 +1,185 @@
+package org.netquorum.token;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.security.Role;
+import org.netquorum.security.TokenFile;
+import org.netquorum.token.wire.TokenCommand;
+import org.netquorum.token.wire.TokenRecord;
+import org.netquorum.token.wire.TokenState;
+
+/** One immutable revision of the tokens, and the rules for changing it. */
+public final class TokenTable {
+  static final TokenTable EMPTY = new TokenTable(TokenState.getDefaultInstance());
+
+  private static final int MAX_NAME_BYTES = 128;
+
+  private final TokenState state;
+  private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
+  private final Map<String, TokenRecord> tokensByName = new HashMap<>();
+
+  TokenTable(TokenState state) {
+    this.state = state;
+    for (TokenRecord token : state.getTokensList()) {
+      tokensByHash.put(token.getSha256(), token);
+      tokensByName.put(token.getName(), token);
+    }
+  }
+
+  /** Returns revision 0. A token without a valid and unique name is named after its hash. */
+  static TokenTable convertFile(TokenFile file) {
+    TokenState.Builder state = TokenState.newBuilder();
+    Set<String> names = new HashSet<>();
+    for (TokenFile.Entry entry : file.tokens()) {
+      String name = entry.name();
+      String prefix = isValidName(name) && isValidName(name + "-00000000") ? name : "token";
+      for (int attemptCount = 0; !isValidName(name) || !names.add(name); attemptCount++) {
+        name =
+            (attemptCount == 0 ? prefix : "token" + attemptCount)
+                + "-"
+                + entry.sha256().substring(0, 8);
+      }
+      ByteString hash = ByteString.copyFrom(HexFormat.of().parseHex(entry.sha256()));
+      state.addTokens(
+          createRecord(String.valueOf(name), entry.role(), hash).toBuilder().setImported(true));
+    }
+    return new TokenTable(state.build());
+  }
+
+  private static boolean isValidName(@Nullable String name) {
+    return name != null
+        && name.matches("\\P{Cc}+")
+        && name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES;
+  }
+
+  public static TokenRecord createRecord(String name, Role role, ByteString hash) {
+    return TokenRecord.newBuilder()
+        .setName(name)
+        .setRole(TokenRecord.Role.valueOf(role.name()))
+        .setSha256(hash)
+        .build();
+  }
+
+  public static Role getRole(TokenRecord token) {
+    return Role.valueOf(token.getRole().name());
+  }
+
+  public TokenState getState() {
+    return state;
+  }
+
+  long getRevision() {
+    return state.getRevision();
+  }
+
+  public @Nullable TokenRecord findToken(ByteString hash) {
+    return tokensByHash.get(hash);
+  }
+
+  /** Returns the command that adds {@code token}, or throws {@link NetquorumException}. */
+  TokenCommand planCreation(TokenRecord token) {
+    if (tokensByName.containsKey(token.getName())) {
+      throw new NetquorumException(
+          Reason.ALREADY_EXISTS, "a token with name \"" + token.getName() + "\" already exists");
+    }
+    if (state.getTokensCount() >= TokenFile.MAX_TOKEN_COUNT) {
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT,
+          "the cluster has reached its limit of %d tokens; revoke one first"
+              .formatted(TokenFile.MAX_TOKEN_COUNT));
+    }
+    return createCommand().addAddedTokens(token).build();
+  }
+
+  /** Returns the command that removes a token, or throws {@link NetquorumException}. */
+  TokenCommand planRevocation(String name) {
+    TokenRecord token = tokensByName.get(name);
+    if (token == null) {
+      // The message omits the name, which might be a secret entered by mistake.
+      throw new NetquorumException(
+          Reason.NOT_FOUND, "no token has that name; \"netquorum token list\" shows the names");
+    }
+    if (isOperator(token)
+        && state.getTokensList().stream().filter(TokenTable::isOperator).count() == 1) {
+      throw new NetquorumException(
+          Reason.INVALID_ARGUMENT,
+          "name \"" + name + "\" is the last operator token; create another one first");
+    }
+    return createCommand().addRemovedNames(name).build();
+  }
+
+  private static boolean isOperator(TokenRecord token) {
+    return token.getRole() == TokenRecord.Role.OPERATOR;
+  }
+
+  /** Returns the command after which this table has the tokens of {@code target}. */
+  TokenCommand planImport(TokenTable target, List<Integer> pendingImportIds) {
+    TokenCommand.Builder command =
+        createCommand().clearPendingImportIds().addAllPendingImportIds(pendingImportIds);
+    listTokensNotIn(target).forEach(token -> command.addRemovedNames(token.getName()));
+    return command.addAllAddedTokens(target.listTokensNotIn(this)).build();
+  }
+
+  private List<TokenRecord> listTokensNotIn(TokenTable other) {
+    return state.getTokensList().stream()
+        .filter(token -> !token.equals(other.findToken(token.getSha256())))
+        .toList();
+  }
+
+  private TokenCommand.Builder createCommand() {
+    return TokenCommand.newBuilder()
+        .setBaseRevision(getRevision())
+        .addAllPendingImportIds(state.getPendingImportIdsList());
+  }
+
+  /** Returns the next revision. */
+  TokenTable applyCommand(long index, TokenCommand command) {
+    Set<String> removedNames = Set.copyOf(command.getRemovedNamesList());
+    List<TokenRecord> tokens = new ArrayList<>(state.getTokensList());
+    tokens.removeIf(token -> removedNames.contains(token.getName()));
+    return new TokenTable(
+        TokenState.newBuilder()
+            .setRevision(getRevision() + 1)
+            .setIndex(index)
+            .setCommandId(command.getCommandId())
+            .addAllTokens(tokens)
+            .addAllTokens(command.getAddedTokensList())
+            .addAllPendingImportIds(command.getPendingImportIdsList())
+            .build());
+  }
+
+  /** Returns whether the {@code tokens.json} of {@code controllerId} has yet to be imported. */
+  boolean awaitsImport(int controllerId) {
+    return getRevision() == 0 || state.getPendingImportIdsList().contains(controllerId);
+  }
+
+  /**
+   * Keeps only those imported tokens that {@code other} also has, each with the lower role. An
+   * operator revoked a token by deleting it from files, so one file that lacks it is the evidence.
+   */
+  TokenTable intersectImports(TokenTable other) {
+    TokenState.Builder merged = state.toBuilder().clearTokens();
+    for (TokenRecord token : state.getTokensList()) {
+      TokenRecord otherToken = other.findToken(token.getSha256());
+      if (!token.getImported()) {
+        merged.addTokens(token);
+      } else if (otherToken != null) {
+        merged.addTokens(
+            token.toBuilder()
+                .setRole(Collections.min(List.of(token.getRole(), otherToken.getRole()))));
+      }
+    }
+    return new TokenTable(merged.build());
+  }
+}

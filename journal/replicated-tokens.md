@@ -1,0 +1,48 @@
+# Tokens as replicated state
+
+**Problem.** Each controller read its own `tokens.json` at its start. The manual's procedure for replacing a disk installs
+the directory from `init` again, with the original file, so that controller accepted a token that had been revoked.
+
+The options below were compared by reasoning, not by measurement. `TokenReplicationTest` has the scenarios.
+
+## Where the state lives
+
+A third class on the log would change every per-class array, quorum record and snapshot header. The tokens are instead one key
+of the ownership class, whose commands already pass reservations in an overload. A command is a decided difference with a
+base revision. A plain "add this hash" was rejected: the log may apply a proposal twice, and a late copy would undo a
+revocation. The same compare-and-set keeps two concurrent revocations from removing the last two operator tokens.
+
+## Without a leader
+
+After a restart the log's tail is applied only under a leader, yet `accept-disks` needs authentication exactly when there is none.
+
+| Option | Result |
+|---|---|
+| Use the snapshot, or `tokens.json` | Accepts revoked tokens, and locks out a rotated operator token |
+| Trust a local copy of the newest table | An old disk accepts revoked tokens, for `accept-disks` too |
+| A separate credential for such controllers | Breaks every script that runs `status`, and cannot be revoked |
+| A local copy, verified against a majority (chosen) | Needs no election, and `accept-disks` needs a running majority anyway |
+
+The cost is that a restarted controller in a minority gives no status. Its error names the missing controllers instead.
+The majority is that of the log's newest configuration. The list of peers to dial was the first guess, but it includes removed
+members from `config.json`: with c1, c2 and c4 as members and c3 removed, it would have demanded 3 of 4.
+
+A linearizable read per request would add a round trip to each. One every 250 ms would add up to 9,000 requests per second at
+48 controllers. A controller instead counts as current while its log stays ready, and needs one read after a gap of a second.
+
+## Files that differ at the upgrade
+
+| Rule | Failure |
+|---|---|
+| The leader's file, or the union | One replaced disk revives a token on all controllers |
+| The majority of files | Two replaced disks of three do |
+| The intersection (chosen) | Drops a token that some file lacks, which that controller already refused |
+
+Waiting for every file would block a cluster with a lost member, so the import records the absent ones, and each may narrow it
+once. A controller on an empty disk has no say, since its file is the original and lacks the added tokens. New clusters take the
+same path, so there is one way to get the first tokens.
+
+## Backups
+
+Tokens in a backup would spare clients a new secret, but a restore would revive every token revoked since. Clients need the new
+authority's certificate after a restore in any case.
