@@ -51,20 +51,25 @@ public record Backup(
   /** Reads and verifies the whole file. */
   public static Backup read(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      try (DataInputStream data = new DataInputStream(new GZIPInputStream(input, 1 << 16))) {
-        int version = data.readInt() == MAGIC ? data.readInt() : 0;
-        if (version != VERSION_WITHOUT_METER_ID && version != VERSION) {
-          throw new IOException(
-              "it does not have format version " + VERSION_WITHOUT_METER_ID + " or " + VERSION);
-        }
-        long index = data.readLong();
-        long maxEpoch = data.readLong();
-        int firstMeterId = version == VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
-        return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
-      } catch (IOException | IllegalArgumentException e) {
-        String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();
-        throw new IOException(file + " is not a complete netquorum backup: " + cause, e);
+      return read(file.toString(), input);
+    }
+  }
+
+  /** Reads and verifies all of {@code input}, which errors call {@code sourceName}. */
+  public static Backup read(String sourceName, InputStream input) throws IOException {
+    try (DataInputStream data = new DataInputStream(new GZIPInputStream(input, 1 << 16))) {
+      int version = data.readInt() == MAGIC ? data.readInt() : 0;
+      if (version != VERSION_WITHOUT_METER_ID && version != VERSION) {
+        throw new IOException(
+            "it does not have format version " + VERSION_WITHOUT_METER_ID + " or " + VERSION);
       }
+      long index = data.readLong();
+      long maxEpoch = data.readLong();
+      int firstMeterId = version == VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
+      return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
+    } catch (IOException | IllegalArgumentException e) {
+      String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();
+      throw new IOException(sourceName + " is not a complete netquorum backup: " + cause, e);
     }
   }
 

@@ -18,7 +18,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ public final class JsonFiles {
   }
 
   public static void write(Object value, Path file) throws IOException {
-    Files.writeString(file, format(value));
+    OutputFiles.write(file, output -> output.write(format(value).getBytes(StandardCharsets.UTF_8)));
   }
 
   public static String format(Object value) throws IOException {

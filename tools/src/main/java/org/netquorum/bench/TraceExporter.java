@@ -2,8 +2,10 @@ package org.netquorum.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
+import org.netquorum.config.OutputFiles;
 import org.netquorum.history.NetworkIndex;
 
 /** Writes a generated workload as a trace, without a cluster. */
@@ -41,7 +44,11 @@ public final class TraceExporter {
    * Writes the trace; with {@code includePaths}, admitted writes also list their link directions.
    */
   public void writeTrace(Path file, boolean includePaths) throws IOException {
-    try (Writer writer = Files.newBufferedWriter(file)) {
+    OutputFiles.write(file, output -> writeLines(output, includePaths));
+  }
+
+  private void writeLines(OutputStream output, boolean includePaths) throws IOException {
+    try (Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8)) {
       for (Operation operation; (operation = generator.pollPreload()) != null; ) {
         writeLine(writer, operation, includePaths);
       }

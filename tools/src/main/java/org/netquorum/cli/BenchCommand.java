@@ -12,6 +12,7 @@ import org.netquorum.bench.BenchOptions;
 import org.netquorum.bench.BenchRun;
 import org.netquorum.bench.ReportSummary;
 import org.netquorum.bench.WorkloadOptions;
+import org.netquorum.config.OutputFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,7 +56,8 @@ public final class BenchCommand implements Callable<Integer> {
     ObjectMapper mapper = new ObjectMapper();
     JsonNode report =
         mapper.valueToTree(BenchRun.execute(directory, options, workload, errors::println));
-    mapper.writerWithDefaultPrettyPrinter().writeValue(reportFile.toFile(), report);
+    OutputFiles.write(
+        reportFile, output -> mapper.writerWithDefaultPrettyPrinter().writeValue(output, report));
     spec.commandLine().getOut().println(ReportSummary.formatReport(report).stripTrailing());
     if (report.has("error")) {
       throw new IOException(report.get("error").asText());

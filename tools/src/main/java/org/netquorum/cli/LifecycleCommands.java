@@ -1,17 +1,10 @@
 package org.netquorum.cli;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
@@ -27,6 +20,7 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.OutputFiles;
 import org.netquorum.model.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -206,46 +200,15 @@ final class LifecycleCommands {
 
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
-      try {
-        saveBackup(client);
-      } catch (IOException failure) {
-        throw new IOException(file + ": " + describeCause(failure), failure);
-      }
+      OutputFiles.writePrivate(
+          file,
+          output -> {
+            ByteString.Output export = ByteString.newOutput();
+            client.exportBackup(export);
+            Backup.read("the export", export.toByteString().newInput());
+            export.writeTo(output);
+          });
       return Done.getDefaultInstance();
-    }
-
-    /** Omits the path in {@code failure}, which is that of the temporary file. */
-    private static String describeCause(IOException failure) {
-      String cause =
-          switch (failure) {
-            case NoSuchFileException _ -> "no such file or directory";
-            case AccessDeniedException _ -> "permission denied";
-            case FileSystemException error -> error.getReason();
-            default -> failure.getMessage();
-          };
-      return Objects.requireNonNullElse(cause, failure.getClass().getSimpleName());
-    }
-
-    private void saveBackup(NetquorumClient client) throws IOException {
-      if (Files.isDirectory(file)) {
-        throw new IOException("is a directory");
-      }
-      Path temporary =
-          Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", ".tmp");
-      try {
-        try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.SYNC)) {
-          client.exportBackup(output);
-        }
-        try {
-          Backup.read(temporary);
-        } catch (IOException failure) {
-          throw new IOException(
-              describeCause(failure).replace(temporary.toString(), "the export"), failure);
-        }
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(temporary);
-      }
     }
 
     @Override

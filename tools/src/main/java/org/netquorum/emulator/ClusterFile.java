@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.ClientBuilder;
@@ -102,9 +101,7 @@ public record ClusterFile(
 
   /** Replaces {@code directory/cluster.json} atomically. */
   public void write(Path directory) throws IOException {
-    Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
-    JsonFiles.write(this, temporaryFile);
-    Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    JsonFiles.write(this, directory.resolve(FILE_NAME));
   }
 
   public ClusterFile withControllers(List<ControllerEntry> newControllers) {

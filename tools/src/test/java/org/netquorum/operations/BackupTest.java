@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.SwitchOwner;
+import org.netquorum.backup.Backup;
 import org.netquorum.client.Watch;
 
 class BackupTest extends ClusterUnderLoad {
@@ -54,6 +55,15 @@ class BackupTest extends ClusterUnderLoad {
       assertTrue(firstEvents.get().getReset());
     }
     assertRecovered("c2");
+  }
+
+  @Test
+  void backupToASymbolicLinkReplacesItsTarget() throws Exception {
+    Path target = Files.writeString(directory.resolve("target.backup"), "an older backup");
+    Path link = Files.createSymbolicLink(directory.resolve("latest.backup"), target.getFileName());
+    cluster.runCommand("backup", link).assertSuccess();
+    assertTrue(Files.isSymbolicLink(link));
+    assertTrue(Backup.read(target).index() > 1);
   }
 
   @Test
