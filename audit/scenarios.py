@@ -12,7 +12,7 @@ from client import get_time, wait_until
 
 SCENARIOS = ("kill_minority", "pause_minority", "partition_minority", "drain_on_minority", "wipe_disks",
              "restore_old_disks", "corrupt_disks", "wipe_newest_copy", "corrupt_newest_copy", "slow_disks",
-             "step_clocks", "change_members", "fail_network", "restart_all")
+             "step_clocks", "change_members", "fail_network", "restart_all", "reboot_all")
 
 
 def flip_byte(file, offset):
@@ -131,10 +131,10 @@ class FaultScenarios:
         self.recorder.record_event("minority", start=start, urls=self.cluster.get_urls(ids))
         self.inject_fault("heal")
 
-    def restart_with_rollback(self, ids):
+    def restart_with_rollback(self, ids, fault="reboot"):
         for url in self.cluster.get_urls(ids):
             self.recorder.record_event("rollback", url=url)
-        self.inject_fault("restart", ids)
+        self.inject_fault(fault, ids)
 
     def wipe_disks(self):
         ids = self.pick_minority()
@@ -142,6 +142,12 @@ class FaultScenarios:
         self.restart_with_rollback(ids)
 
     def restore_old_disks(self):
+        for fault in ("reboot", "restart"):
+            self.recorder.record_expectation(
+                "all controllers are ready before a rollback", self.cluster.wait_until_ready(self.recorder), True)
+            self.roll_back_minority(fault)
+
+    def roll_back_minority(self, fault):
         ids = self.pick_minority()
         directories = [self.cluster.controllers[each]["data_directory"] for each in ids]
         self.inject_fault("pause", ids)
@@ -152,7 +158,7 @@ class FaultScenarios:
         for directory in directories:
             shutil.rmtree(directory)
             shutil.move(directory + ".old", directory)
-        self.restart_with_rollback(ids)
+        self.restart_with_rollback(ids, fault)
 
     def damage_disk(self, controller_id):
         """Kills the controller, and damages its manifest, or all of its segments and snapshots."""
@@ -234,6 +240,9 @@ class FaultScenarios:
     def restart_all(self):
         self.inject_fault("kill", self.ids)
         self.inject_fault("restart", self.ids)
+
+    def reboot_all(self):
+        self.inject_fault("reboot", self.ids)
 
     def fail_link(self):
         link = self.generator.choice(self.cluster.topology["links"])

@@ -15,6 +15,7 @@ import org.netquorum.model.MeterBurst;
 public final class ConfigFile {
   public static final String DEFAULT_BIND_ADDRESS = "127.0.0.1";
   public static final int DEFAULT_WRITE_BUDGET_MILLIS = 100;
+  public static final String DEFAULT_MEMBERSHIP_FILE = "membership.json";
 
   private record MemberJson(
       String id,
@@ -84,6 +85,7 @@ public final class ConfigFile {
       String clusterId,
       String id,
       String dataDirectory,
+      @Nullable String membershipFile,
       @Nullable String bindAddress,
       @Nullable CredentialsJson credentials,
       @Nullable Boolean insecure,
@@ -96,6 +98,9 @@ public final class ConfigFile {
       requireField("cluster_id", clusterId);
       int localId = Member.parseId(requireField("id", id));
       requireField("data_directory", dataDirectory);
+      if (membershipFile != null) {
+        requireField("membership_file", membershipFile);
+      }
       List<Member> parsedMembers =
           requireField("members", members).stream()
               .map(member -> requireField("each element of members", member).toMember())
@@ -136,10 +141,21 @@ public final class ConfigFile {
   public static ControllerConfig read(Path file) throws IOException {
     ConfigJson json = JsonFiles.read(file, ConfigJson.class);
     Path directory = getDirectory(file);
+    Path dataDirectory = directory.resolve(json.dataDirectory());
+    Path membershipFile =
+        directory.resolve(
+            Objects.requireNonNullElse(json.membershipFile(), DEFAULT_MEMBERSHIP_FILE));
+    if (membershipFile.normalize().startsWith(dataDirectory.normalize())) {
+      throw new InvalidFileException(
+          file,
+          "membership_file %s must be outside data_directory %s"
+              .formatted(membershipFile, dataDirectory));
+    }
     return new ControllerConfig(
         json.clusterId(),
         Member.parseId(json.id()),
-        directory.resolve(json.dataDirectory()),
+        dataDirectory,
+        membershipFile,
         json.members().stream().map(MemberJson::toMember).toList(),
         Objects.requireNonNullElse(json.bindAddress(), DEFAULT_BIND_ADDRESS),
         json.credentials() == null ? null : json.credentials().toCredentials(directory),
@@ -157,6 +173,7 @@ public final class ConfigFile {
             config.clusterId(),
             Member.formatId(config.id()),
             formatPath(directory, config.dataDirectory()),
+            formatPath(directory, config.membershipFile()),
             config.bindAddress(),
             credentials == null ? null : CredentialsJson.from(credentials, directory),
             (credentials == null && !Addresses.isLoopback(config.bindAddress())) ? true : null,

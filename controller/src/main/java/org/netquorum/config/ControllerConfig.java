@@ -9,6 +9,8 @@ import org.netquorum.model.MeterBurst;
 /**
  * The settings of one controller process.
  *
+ * @param membershipFile the membership record, which a restore of the data directory must not
+ *     affect
  * @param members the members to contact until the log provides the current ones
  * @param bindAddress the address of all three listeners
  * @param credentials null if TLS and tokens are off
@@ -19,6 +21,7 @@ public record ControllerConfig(
     String clusterId,
     int id,
     Path dataDirectory,
+    Path membershipFile,
     List<Member> members,
     String bindAddress,
     @Nullable Credentials credentials,

@@ -2,6 +2,7 @@ package org.netquorum.consensus;
 
 import java.util.Arrays;
 import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.model.Member;
 import org.netquorum.quorum.Participation;
 import org.netquorum.quorum.QuorumRules;
@@ -36,8 +37,10 @@ final class AckTable {
     return true;
   }
 
+  /** A relay may record an acknowledgement before it gets the entry that replaces its sender. */
   boolean isConfirmed(int controllerId) {
-    return acksById[controllerId].getStatus().getConfirmed();
+    ReplicaStatus status = acksById[controllerId].getStatus();
+    return status.getConfirmed() && !replica.incarnations().isReplaced(controllerId, status);
   }
 
   /** Returns the newest round in which a confirmed majority was still in this term. */

@@ -47,6 +47,7 @@ final class Administration implements LogAdministration {
   private final Replica replica;
   private final RoleManager roles;
   private final SnapshotManager snapshots;
+  private final PeerRegistry peers;
   private final Supplier<List<Member>> members;
   private final Map<Long, PendingCall> callsByNonce = new LinkedHashMap<>();
 
@@ -54,10 +55,12 @@ final class Administration implements LogAdministration {
       Replica replica,
       RoleManager roles,
       SnapshotManager snapshots,
+      PeerRegistry peers,
       Supplier<List<Member>> members) {
     this.replica = replica;
     this.roles = roles;
     this.snapshots = snapshots;
+    this.peers = peers;
     this.members = members;
   }
 
@@ -75,9 +78,9 @@ final class Administration implements LogAdministration {
         snapshots.getSnapshotIndex(),
         replica.confirmation().isConfirmed(),
         confirmedIds.stream().boxed().toList(),
-        getMemberIds().stream()
-            .filter(id -> role.getLeaderId() == 0 && !replica.health().isAlive(id))
-            .toList(),
+        role.getLeaderId() == 0 ? new ElectionDiagnosis(replica, peers).describeCause() : "",
+        peers.collectForkedIds(),
+        peers.collectDuplicateIds(),
         role.getQueuedBytes() + log.getCache().getBytesAfter(commitIndex));
   }
 
@@ -145,6 +148,11 @@ final class Administration implements LogAdministration {
       return CompletableFuture.failedFuture(
           new NetquorumException(
               Reason.INVALID_ARGUMENT, "the cluster has a leader, so no disk needs accepting"));
+    }
+    var diagnosis = new ElectionDiagnosis(replica, peers);
+    if (diagnosis.areAllLogsBelowFloor()) {
+      return CompletableFuture.failedFuture(
+          new NetquorumException(Reason.INVALID_ARGUMENT, diagnosis.describeCause()));
     }
     replica.confirmation().acceptDisks();
     replica.sendToAll(

@@ -215,6 +215,8 @@ final class CandidateRole implements Role {
         membershipIndex > replica.frontiers().getCommitIndex()
             && configurations.getAt(membershipIndex - 1).voters().contains(replica.getLocalId());
     return !installingSnapshot.getAsBoolean()
+        && replica.containsFloor()
+        && replica.canVoteFor(replica.log().getLastPosition())
         && (getVoters().contains(replica.getLocalId()) || removalPending);
   }
 

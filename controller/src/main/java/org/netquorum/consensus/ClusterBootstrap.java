@@ -1,6 +1,7 @@
 package org.netquorum.consensus;
 
 import java.util.List;
+import org.netquorum.consensus.wire.SnapshotHeader;
 import org.netquorum.model.Member;
 
 /** Creates the first state of a cluster. Only an explicit {@code init} may use it. */
@@ -23,11 +24,13 @@ public final class ClusterBootstrap {
     if (recovery.condition() != LogStorage.Condition.EMPTY || recovery.vote().term() != 0) {
       throw new IllegalStateException("the data directory already holds a log");
     }
+    SnapshotHeader header =
+        SnapshotHeader.newBuilder().setConfiguration(Configuration.createRecord(members)).build();
     storage.saveVote(new Vote(1, 0, 0));
     storage.writeSnapshot(
         index,
         1,
-        output -> SnapshotCodec.write(Configuration.createRecord(members).build(), states, output),
+        output -> SnapshotCodec.write(header, states, output),
         _ -> {
           storage.resetTo(index + 1);
           storage.markRepaired();

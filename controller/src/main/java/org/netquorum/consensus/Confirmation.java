@@ -1,30 +1,54 @@
 package org.netquorum.consensus;
 
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.ReplicaStatus;
+import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.quorum.Participation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Whether this boot's disk can be trusted. A restored backup looks like a clean restart, so every
- * boot is unconfirmed until it durably holds a committed entry that names its incarnation. That
- * entry follows everything that an earlier incarnation can have acknowledged.
+ * Whether this boot's disk can be trusted. A boot is confirmed at once if the runtime record shows
+ * that its predecessor was confirmed and that the disk holds everything that it promised.
+ *
+ * <p>Without that record, a restored backup looks like a clean restart. The boot is then
+ * unconfirmed until it durably holds a committed entry that names its incarnation. That entry
+ * follows everything that an earlier incarnation can have acknowledged.
  */
 final class Confirmation implements EntryObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Confirmation.class);
   private static final long ACCEPTANCE_NANOS = 10_000 * Timing.MILLISECOND;
 
   private final int localId;
   private final Scheduler scheduler;
   private final LogStorage storage;
+  private final HostRecords records;
+  private final IncarnationTable incarnations;
+  private final RuntimeRecord.Builder record = RuntimeRecord.newBuilder();
   private ReplicaStatus status;
   private long entryIndex;
+  private LogPosition entryPosition = LogPosition.getDefaultInstance();
+  private boolean entryCommitted;
   private boolean confirming;
+  private long tickCount;
+  private long leaseExpiryTick;
   private long acceptedUntilNanos;
 
-  Confirmation(int localId, long incarnation, Scheduler scheduler, LogStorage storage) {
+  /** This observer must see each entry before {@code incarnations} does. */
+  Confirmation(
+      int localId,
+      long incarnation,
+      Scheduler scheduler,
+      LogStorage storage,
+      HostRecords records,
+      IncarnationTable incarnations) {
     this.localId = localId;
     this.scheduler = scheduler;
     this.storage = storage;
+    this.records = records;
+    this.incarnations = incarnations;
     status = ReplicaStatus.newBuilder().setIncarnation(incarnation).build();
     acceptedUntilNanos = scheduler.getNanos();
   }
@@ -53,19 +77,78 @@ final class Confirmation implements EntryObserver {
     return entryIndex;
   }
 
-  void markDamaged() {
-    status = status.toBuilder().setDamaged(true).build();
+  /** Returns whether running peers may not yet have announced themselves to this boot. */
+  boolean isDiscovering() {
+    return tickCount < Timing.DISCOVERY_TICKS;
   }
 
-  /** Confirms this incarnation if its entry is within the durable committed prefix. */
+  void onTick() {
+    tickCount++;
+  }
+
+  /**
+   * Compares the recovered {@code log} with the runtime record, and takes the record over. Returns
+   * the last entry that the predecessor knew to be committed.
+   */
+  LogPosition resumeRecord(LocalLog log, LogStorage.Condition condition) {
+    RuntimeRecord previous = records.getRuntimeRecord();
+    ReplicaStatus.Builder resumed = status.toBuilder();
+    if (condition != LogStorage.Condition.CLEAN) {
+      LOGGER.warn("The stored log is {}; it will be copied from the peers", condition);
+      resumed.setDamaged(true);
+    } else if (previous.getStatus().getDamaged()
+        || hasLostVote(log.getVote(), previous)
+        || LogPositions.isAfter(previous.getDurable(), log.getLastPosition())) {
+      LOGGER.warn(
+          "The data directory lacks state that an earlier process on this host had stored; it will be copied from the peers");
+      resumed.setDamaged(true);
+    } else if (previous.getStatus().getConfirmed()
+        && !incarnations.isReplaced(localId, previous.getStatus())) {
+      resumed.setConfirmed(true).setConfirmation(previous.getStatus().getConfirmation());
+      confirming = true;
+    }
+    status = resumed.build();
+    if (log.containsEntry(previous.getCommitted())) {
+      record.setCommitted(previous.getCommitted());
+    }
+    log.setPromiseRecorder(this::recordPromises);
+    return record.getCommitted();
+  }
+
+  /** Lets a later process on this host recognize a fork, instead of truncating its log. */
+  void recordCommit(LogPosition committed) {
+    if (committed.getIndex() > record.getCommitted().getIndex()) {
+      record.setCommitted(committed);
+      writeRecord();
+    }
+  }
+
+  /** Ends the confirmation of a process that was replaced, for its successors on this host too. */
+  void revoke() {
+    status = status.toBuilder().clearConfirmed().clearConfirmation().build();
+    writeRecord();
+  }
+
+  /**
+   * Confirms this incarnation if its entry is within the durable committed prefix, and any lease of
+   * its predecessor has expired. That process may still run and answer reads, and would miss a
+   * write that counts this one toward W.
+   */
   void confirmThrough(long index, Runnable onConfirmed) {
-    if (confirming || entryIndex == 0 || entryIndex > index) {
+    entryCommitted |= entryIndex > 0 && entryIndex <= index;
+    if (confirming || !entryCommitted || tickCount < leaseExpiryTick) {
       return;
     }
     confirming = true;
     Runnable confirm =
         () -> {
-          status = status.toBuilder().setConfirmed(true).setDamaged(false).build();
+          status =
+              status.toBuilder()
+                  .setConfirmed(true)
+                  .setDamaged(false)
+                  .setConfirmation(entryPosition)
+                  .build();
+          writeRecord();
           onConfirmed.run();
         };
     if (status.getDamaged()) {
@@ -95,13 +178,39 @@ final class Confirmation implements EntryObserver {
         && payload.getConfirmation().getControllerId() == localId
         && payload.getConfirmation().getIncarnation() == getIncarnation()) {
       entryIndex = index;
+      entryPosition = payload.getConfirmation().getPosition();
+      // The predecessor requested its last lease before the leader created this entry.
+      boolean hasPredecessor = incarnations.getReplacement(localId).getIndex() > 0;
+      leaseExpiryTick = hasPredecessor ? tickCount + Timing.LEASE_TICKS : 0;
     }
   }
 
   @Override
   public void onTruncated(long index) {
-    if (!confirming && entryIndex >= index) {
+    if (!entryCommitted && entryIndex >= index) {
       entryIndex = 0;
     }
+  }
+
+  private static boolean hasLostVote(Vote stored, RuntimeRecord previous) {
+    Vote recorded =
+        new Vote(previous.getTerm(), previous.getVotedId(), previous.getVotedIncarnation());
+    return stored.term() < recorded.term()
+        || (stored.term() == recorded.term()
+            && recorded.candidateId() != 0
+            && !stored.equals(recorded));
+  }
+
+  private void recordPromises(Vote vote, LogPosition durable) {
+    record
+        .setTerm(vote.term())
+        .setVotedId(vote.candidateId())
+        .setVotedIncarnation(vote.candidateIncarnation())
+        .setDurable(durable);
+    writeRecord();
+  }
+
+  private void writeRecord() {
+    records.writeRuntimeRecord(record.setStatus(status).build());
   }
 }

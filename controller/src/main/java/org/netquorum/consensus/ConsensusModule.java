@@ -5,28 +5,28 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The replicated log of one controller. It may be constructed on any thread; everything else runs
  * on the thread of its scheduler, beginning with {@link #start}.
  */
 public final class ConsensusModule implements ReplicatedLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConsensusModule.class);
 
   private final Replica replica;
   private final LogStorage storage;
   private final SnapshotManager snapshots;
   private final SnapshotReceiver snapshotReceiver;
   private final RoleManager roles;
+  private final PeerRegistry peers;
   private final QuorumReader reader;
   private final Administration administration;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -35,6 +35,11 @@ public final class ConsensusModule implements ReplicatedLog {
   private boolean tickSkipped;
   private boolean restored;
 
+  /** Set once this process must exit; it processes no message from then on. */
+  private @Nullable String stopReason;
+
+  private long stoppedTickCount;
+
   /** {@code random} must differ between boots, since it provides the incarnation. */
   public ConsensusModule(
       ConsensusOptions options,
@@ -42,24 +47,23 @@ public final class ConsensusModule implements ReplicatedLog {
       PeerChannel channel,
       PeerHealth health,
       LogStorage storage,
+      HostRecords records,
       RandomGenerator random) {
     this.storage = storage;
-    replica = Replica.create(options, scheduler, channel, health, storage, random);
+    replica = Replica.create(options, scheduler, channel, health, storage, records, random);
+    peers = new PeerRegistry(replica);
     members = MemberCodec.mergeMembers(List.of(options.members()));
     snapshots = new SnapshotManager(replica, storage);
     snapshotReceiver = new SnapshotReceiver(replica, storage, snapshots);
     roles = new RoleManager(replica, snapshots, snapshotReceiver, this::notifyLeaderChanged);
     reader = new QuorumReader(replica, () -> roles.getRole().getConfirmedIds());
-    administration = new Administration(replica, roles, snapshots, this::getMembers);
+    administration = new Administration(replica, roles, snapshots, peers, this::getMembers);
   }
 
   /** Recovers the stored state, which blocks, and joins the cluster once its snapshot is loaded. */
   public void start(StateMachine reservations, StateMachine ownership) {
     LogStorage.Recovery recovery = storage.recover();
-    if (recovery.condition() != LogStorage.Condition.CLEAN) {
-      LOGGER.warn("The stored log is {}; it will be copied from the peers", recovery.condition());
-      replica.confirmation().markDamaged();
-    }
+
     replica.frontiers().start(List.of(reservations, ownership), this::handleProgress);
     replica.log().setDurabilityListener(this::handleDurability);
     replica.log().setCommandListener(this::notifyAppended);
@@ -70,8 +74,11 @@ public final class ConsensusModule implements ReplicatedLog {
         recovery,
         () -> {
           restored = true;
+          resumeCommit(replica.confirmation().resumeRecord(replica.log(), recovery.condition()));
+          resumeCommit(replica.floor().getPosition());
           updateMembers();
           roles.becomeCandidate(members.size() == 1 ? 0 : CandidateRole.RETRY_NANOS);
+          enterFloorTerm();
         });
   }
 
@@ -108,7 +115,7 @@ public final class ConsensusModule implements ReplicatedLog {
 
   @Override
   public boolean isReady() {
-    return hasCaughtUp() && getLeaderId() != 0 && !isDiskStalled();
+    return replica.hasCaughtUp() && getLeaderId() != 0 && !isDiskStalled();
   }
 
   @Override
@@ -158,15 +165,21 @@ public final class ConsensusModule implements ReplicatedLog {
 
   private void receive(int senderId, byte[] encoded) throws IOException {
     PeerMessage message = WireCodec.parseMessage(encoded);
-    if (!restored) {
+    if (!restored || stopReason != null || !peers.admitMessage(message)) {
       return;
     }
     switch (message.getBodyCase()) {
+      case ANNOUNCEMENT -> {
+        replica.floor().raiseTo(message.getAnnouncement().getMembership());
+        enterFloorTerm();
+        stopIfReplacedBy(message.getAnnouncement().getReplacement());
+      }
       case READ_REQUEST ->
           replica.send(
               senderId,
               PeerMessage.newBuilder().setReadReply(reader.createReply(message.getReadRequest())));
-      case READ_REPLY -> reader.receiveReply(senderId, message.getReadReply());
+      case READ_REPLY ->
+          reader.receiveReply(senderId, message.getOrigin().getStatus(), message.getReadReply());
       case CHUNK_REQUEST -> snapshots.serveChunk(senderId, message.getChunkRequest());
       case CHUNK_REPLY -> snapshotReceiver.receiveChunk(senderId, message.getChunkReply());
       case ADMIN_REQUEST ->
@@ -179,6 +192,32 @@ public final class ConsensusModule implements ReplicatedLog {
       }
       default -> roles.receive(senderId, message, encoded);
     }
+    stopIfReplacedBy(replica.incarnations().getReplacement(getLocalId()));
+  }
+
+  private void resumeCommit(LogPosition committed) {
+    if (replica.log().containsEntry(committed)) {
+      replica.frontiers().advanceCommitIndex(committed.getIndex());
+    }
+  }
+
+  /** A leader of an earlier term may still use earlier members, so it must not be followed. */
+  private void enterFloorTerm() {
+    roles.advanceTerm(replica.floor().getPosition().getTerm());
+  }
+
+  private void stopIfReplacedBy(LogPosition replacement) {
+    if (IncarnationTable.isReplacedBy(replica.confirmation().getStatus(), replacement)) {
+      replica.confirmation().revoke();
+      stopProcess(
+          "another process has joined the cluster as %s at log index %d and replaces this one; run each controller on one host only"
+              .formatted(Member.formatId(getLocalId()), replacement.getIndex()));
+    }
+  }
+
+  private void stopProcess(String reason) {
+    stopReason = reason;
+    roles.becomeCandidate(2 * Timing.DISCOVERY_TICKS * Timing.TICK_NANOS);
   }
 
   private void handleTick() {
@@ -186,10 +225,29 @@ public final class ConsensusModule implements ReplicatedLog {
     long nowNanos = replica.getNanos();
     tickSkipped = !tickSkipped && nowNanos - lastTickNanos > 3 * Timing.TICK_NANOS;
     lastTickNanos = nowNanos;
-    if (restored) {
-      replica.log().onTick();
+    if (stopReason != null) {
+      // The last announcements have left by now. A hung disk delays the exit, but cannot prevent
+      // it.
+      if (replica.floor().isDurable() || ++stoppedTickCount >= Timing.DISCOVERY_TICKS) {
+        throw new ControllerStoppedException(stopReason);
+      }
+    } else if (restored) {
+      LocalLog log = replica.log();
+      log.onTick();
+      replica.confirmation().onTick();
+      replica.frontiers().updateConfirmation();
+      replica
+          .confirmation()
+          .recordCommit(
+              log.getPosition(
+                  Math.min(replica.frontiers().getCommitIndex(), log.getDurableIndex())));
       roles.getRole().onTick(!tickSkipped);
       updateMembers();
+      if (roles.getRole() instanceof FollowerRole follower && follower.hasForkedLeader()) {
+        peers.reportFork(follower.getLeaderId());
+      }
+      peers.onTick(members);
+      ForkResolver.resolveFork(replica, peers).ifPresent(this::stopProcess);
     }
     reader.completeWaitingReads();
     administration.completeCalls();
@@ -201,6 +259,12 @@ public final class ConsensusModule implements ReplicatedLog {
   }
 
   private void handleProgress() {
+    // A floor that contradicts the log must remain, so that the next tick reports the fork.
+    if (!replica.contradictsFloor()) {
+      Configuration committed =
+          replica.configurations().getAt(replica.frontiers().getCommitIndex());
+      replica.floor().raiseTo(committed.stored(), replica.log());
+    }
     roles.getRole().onProgress();
     reader.completeWaitingReads();
     administration.completeCalls();
@@ -226,15 +290,13 @@ public final class ConsensusModule implements ReplicatedLog {
         && (roles.getRole().getStalledIds().get(getLocalId()) || !replica.log().isVoteDurable());
   }
 
-  private boolean hasCaughtUp() {
-    Confirmation confirmation = replica.confirmation();
-    return confirmation.isConfirmed() && getAppliedIndex() >= confirmation.getEntryIndex();
-  }
-
   /** Until it has caught up, the log may hold members so old that they exclude the leader. */
   private void updateMembers() {
     List<Member> current = replica.configurations().getReplicas(getAppliedIndex());
-    if (!hasCaughtUp()) {
+    if (!replica.containsFloor()) {
+      current = MemberCodec.mergeMembers(List.of(replica.floor().getMembers(), current));
+    }
+    if (!replica.hasCaughtUp()) {
       current = MemberCodec.mergeMembers(List.of(replica.options().members(), current));
     }
     if (!current.equals(members)) {

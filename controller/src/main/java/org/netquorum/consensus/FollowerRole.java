@@ -15,13 +15,9 @@ import org.netquorum.consensus.wire.Proposals;
 import org.netquorum.consensus.wire.Rejection;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.RelayPlan;
-import org.netquorum.model.Member;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A controller that follows a leader, and is its region's relay when the leader says so. */
 final class FollowerRole implements Role {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FollowerRole.class);
 
   private final Replica replica;
   private final Transitions transitions;
@@ -38,7 +34,10 @@ final class FollowerRole implements Role {
   /** Whether the failure detector reported the leader as alive when the last append arrived. */
   private boolean leaderWasAlive;
 
-  private boolean divergenceReported;
+  /** Whether the leader's log differs from an entry that is committed here. */
+  private boolean diverged;
+
+  private long divergedTickCount;
 
   /** The controller that takes this one's acknowledgements; the local id for a relay. */
   private int ackTargetId;
@@ -81,7 +80,8 @@ final class FollowerRole implements Role {
       sendAck();
       return;
     }
-    if (log.getTermAt(append.getPreviousIndex()) == append.getPreviousTerm()) {
+    if (log.matchesTerm(
+        append.getPreviousIndex(), append.getPreviousTerm(), append.getPreviousTermId())) {
       storeEntries(append, payloads);
     } else if (append.hasSnapshot()
         && append.getPreviousIndex() > replica.frontiers().getCommitIndex()) {
@@ -99,6 +99,14 @@ final class FollowerRole implements Role {
     }
   }
 
+  /**
+   * Returns whether the leader belongs to another history, although it may have committed none of
+   * it. A deposed leader can also contradict a committed entry, but it steps down sooner.
+   */
+  boolean hasForkedLeader() {
+    return divergedTickCount >= Timing.DISCOVERY_TICKS;
+  }
+
   @Override
   public void receive(int senderId, PeerMessage message) {
     switch (message.getBodyCase()) {
@@ -110,7 +118,12 @@ final class FollowerRole implements Role {
         }
         advanceFrontiers();
       }
-      case NOTICE -> learnFrontiers(message.getNotice());
+      case NOTICE -> {
+        // Until an append has matched, the leader may belong to another history.
+        if (verifiedIndex > 0) {
+          learnFrontiers(message.getNotice());
+        }
+      }
       case TIMEOUT_NOW -> transitions.becomeCandidate(CandidateRole.RETRY_NANOS).startElection();
       default -> {}
     }
@@ -153,6 +166,7 @@ final class FollowerRole implements Role {
 
   @Override
   public void onTick(boolean timeoutsEnabled) {
+    divergedTickCount += diverged ? 1 : 0;
     if (timeoutsEnabled && replica.getNanos() - lastContactNanos >= getTimeoutNanos()) {
       transitions.becomeCandidate(0);
     }
@@ -209,14 +223,18 @@ final class FollowerRole implements Role {
     long firstIndex = append.getPreviousIndex() + 1;
     int count = payloads.size();
     int heldCount = 0;
-    while (heldCount < count
-        && log.getTermAt(firstIndex + heldCount) == append.getTerms(heldCount)) {
-      heldCount++;
+    for (long termId = append.getPreviousTermId(); heldCount < count; heldCount++) {
+      if (payloads.get(heldCount).hasTermId()) {
+        termId = payloads.get(heldCount).getTermId();
+      }
+      if (!log.matchesTerm(firstIndex + heldCount, append.getTerms(heldCount), termId)) {
+        break;
+      }
     }
     long newIndex = firstIndex + heldCount;
     if (heldCount < count) {
       if (newIndex <= replica.frontiers().getCommitIndex()) {
-        reportDivergence(newIndex);
+        diverged = true;
         return;
       }
       if (newIndex <= log.getLastIndex()) {
@@ -235,13 +253,14 @@ final class FollowerRole implements Role {
 
   private void rejectAppend(Append append) {
     LocalLog log = replica.log();
-    if (append.getPreviousIndex() == log.getBaseIndex()) {
-      reportDivergence(log.getBaseIndex());
+    diverged |= append.getPreviousIndex() == log.getBaseIndex();
+    long term = append.getPreviousTerm();
+    long index = log.findLastIndex(append.getPreviousIndex(), term);
+    if (!log.matchesTerm(index, term, append.getPreviousTermId())) {
+      // This also skips a local term that has the same number but another id.
+      index = log.findLastIndex(index, term - 1);
     }
-    long hintIndex =
-        Math.max(
-            log.getBaseIndex(),
-            log.findLastIndex(append.getPreviousIndex(), append.getPreviousTerm()));
+    long hintIndex = Math.max(log.getBaseIndex(), index);
     Ack.Builder ack =
         replica
             .createAck(verifiedIndex)
@@ -251,18 +270,6 @@ final class FollowerRole implements Role {
                     .setHintIndex(hintIndex)
                     .setHintTerm(log.getTermAt(hintIndex)));
     replica.send(leaderId, replica.createMessage().setAcks(AckBatch.newBuilder().addAcks(ack)));
-  }
-
-  private void reportDivergence(long index) {
-    if (!divergenceReported) {
-      divergenceReported = true;
-      LOGGER.error(
-          "Leader {} contradicts committed entry {}: it is deposed, or disks that lacked the entry"
-              + " were accepted. In the second case, restart this controller with an empty data"
-              + " directory.",
-          Member.formatId(leaderId),
-          index);
-    }
   }
 
   private void learnFrontiers(FrontierNotice notice) {

@@ -67,8 +67,8 @@ final class LeaderRole implements Role {
   }
 
   void start() {
-    appendEntry(EntryPayload.newBuilder());
-    if (!replica.confirmation().isConfirmed() && replica.confirmation().getEntryIndex() == 0) {
+    appendEntry(EntryPayload.newBuilder().setTermId(replica.random().nextLong()));
+    if (replica.confirmation().getEntryIndex() == 0) {
       appendConfirmation(replica.getLocalId(), replica.confirmation().getStatus());
     }
     updateReplicas();
@@ -209,9 +209,12 @@ final class LeaderRole implements Role {
       relay.addAck(ack);
     }
     // The follower needs another entry if it skipped the previous one by installing a snapshot.
-    if (!ack.getStatus().getConfirmed()
-        && ack.getConfirmationIndex() == 0
-        && ack.getVerifiedIndex() >= peer.confirmationIndex) {
+    // A delayed acknowledgement of a dead boot must not replace its successor, so the sender must
+    // have seen the last replacement.
+    long replacementIndex = replica.incarnations().getReplacement(ack.getControllerId()).getIndex();
+    if (ack.getNeedsEntry()
+        && ack.getVerifiedIndex() >= peer.confirmationIndex
+        && ack.getVerifiedIndex() >= replacementIndex) {
       peer.confirmationIndex = appendConfirmation(ack.getControllerId(), ack.getStatus());
     }
   }
@@ -319,12 +322,15 @@ final class LeaderRole implements Role {
   }
 
   private long appendConfirmation(int controllerId, ReplicaStatus status) {
-    return appendEntry(
-        EntryPayload.newBuilder()
-            .setConfirmation(
-                Incarnation.newBuilder()
-                    .setControllerId(controllerId)
-                    .setIncarnation(status.getIncarnation())));
+    Incarnation.Builder entry =
+        Incarnation.newBuilder()
+            .setControllerId(controllerId)
+            .setIncarnation(status.getIncarnation());
+    if (!status.getConfirmed()) {
+      LocalLog log = replica.log();
+      entry.setPosition(LogPositions.createPosition(log.getCurrentTerm(), log.getLastIndex() + 1));
+    }
+    return appendEntry(EntryPayload.newBuilder().setConfirmation(entry));
   }
 
   private void appendConfiguration(ConfigurationRecord.Builder configuration) {

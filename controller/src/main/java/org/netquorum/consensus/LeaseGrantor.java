@@ -100,8 +100,7 @@ final class LeaseGrantor {
     Configuration configuration = replica.configurations().getNewest();
     QuorumSize size = configuration.getSize(stateClass);
     long raiseIndex = configuration.stored().getQuorums(stateClass).getIndex();
-    boolean needed =
-        size.read() < QuorumRules.getFallbackReadQuorum(configuration.getMemberCount());
+    boolean needed = size.read() < QuorumRules.getMajority(configuration.getMemberCount());
     boolean visible = replica.frontiers().getKnownVisibleIndex(stateClass) >= raiseIndex;
     return needed && visible && replica.hasCommittedInTerm() ? size.write() : 0;
   }

@@ -2,14 +2,11 @@ package org.netquorum.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.LogPosition;
 
 /**
  * This controller's vote and entries, and how much of them is durable. One sync is in progress at a
@@ -19,7 +16,8 @@ final class LocalLog {
   private final LogStorage storage;
   private final List<EntryObserver> observers;
   private final EntryCache cache = new EntryCache();
-  private final NavigableMap<Long, Long> termByFirstIndex = new TreeMap<>(Map.of(0L, 0L));
+  private final TermHistory terms = new TermHistory();
+  private BiConsumer<Vote, LogPosition> promiseRecorder = (_, _) -> {};
   private Runnable durabilityListener = () -> {};
   private BiConsumer<LogEntry, Command> commandListener = (_, _) -> {};
   private Vote vote = Vote.NONE;
@@ -39,6 +37,15 @@ final class LocalLog {
 
   void setDurabilityListener(Runnable listener) {
     durabilityListener = listener;
+  }
+
+  /**
+   * {@code recorder} gets the durable vote and the last durable entry now and at each change: after
+   * the sync and before any message that depends on it, and before a truncation reaches the disk.
+   */
+  void setPromiseRecorder(BiConsumer<Vote, LogPosition> recorder) {
+    promiseRecorder = recorder;
+    recordPromises();
   }
 
   /** {@code listener} is called for each appended command, but not for recovered ones. */
@@ -107,7 +114,36 @@ final class LocalLog {
     if (index < baseIndex || index > getLastIndex()) {
       return -1;
     }
-    return Objects.requireNonNull(termByFirstIndex.floorEntry(index)).getValue();
+    return terms.getTermStart(index).getTerm();
+  }
+
+  TermHistory getTerms() {
+    return terms;
+  }
+
+  /** Returns the position of an entry that the term history covers, compacted or not. */
+  LogPosition getPosition(long index) {
+    return terms.getTermStart(index).toBuilder().setIndex(index).build();
+  }
+
+  LogPosition getLastPosition() {
+    return getPosition(getLastIndex());
+  }
+
+  /**
+   * Returns whether the log or its snapshot has the entry; true if it precedes the term history.
+   */
+  boolean containsEntry(LogPosition position) {
+    long index = position.getIndex();
+    return index < terms.getFirstIndex()
+        || (index <= getLastIndex() && getPosition(index).equals(position));
+  }
+
+  /**
+   * Returns whether {@code index} is between the base and last indexes, and is of the given term.
+   */
+  boolean matchesTerm(long index, long term, long termId) {
+    return getTermAt(index) == term && terms.getTermStart(index).getTermId() == termId;
   }
 
   /**
@@ -117,7 +153,7 @@ final class LocalLog {
   long findLastIndex(long maxIndex, long maxTerm) {
     long index = Math.min(maxIndex, getLastIndex());
     while (index >= baseIndex && getTermAt(index) > maxTerm) {
-      index = Objects.requireNonNull(termByFirstIndex.floorKey(index)) - 1;
+      index = terms.getTermStart(index).getIndex() - 1;
     }
     return index;
   }
@@ -130,7 +166,12 @@ final class LocalLog {
 
   /** Runs {@code action} once everything saved so far is durable. */
   void runWhenDurable(Runnable action) {
-    storage.sync(action);
+    Vote syncingVote = vote;
+    storage.sync(() -> {
+      durableVote = syncingVote;
+      recordPromises();
+      action.run();
+    });
   }
 
   /** Appends {@code entries}; {@code payloads} holds their parsed payloads. */
@@ -160,30 +201,29 @@ final class LocalLog {
 
   void truncateFrom(long index) {
     cache.truncateFrom(index);
-    termByFirstIndex.tailMap(index, true).clear();
+    terms.truncateFrom(index);
     lastTerm = getTermAt(index - 1);
     durableIndex = Math.min(durableIndex, index - 1);
     syncingIndex = Math.min(syncingIndex, index - 1);
     observers.forEach(observer -> observer.onTruncated(index));
+    recordPromises();
     storage.truncateFrom(index);
   }
 
-  /** Makes the log continue a durable snapshot; entries that follow it are kept. */
-  void installSnapshot(SnapshotInfo snapshot) {
-    if (getTermAt(snapshot.index()) == snapshot.term()) {
-      compactThrough(snapshot.index());
-    } else {
-      startAfter(snapshot);
-      storage.resetTo(snapshot.index() + 1);
-    }
+  /**
+   * Replaces the log, which ends before a durable received {@code snapshot}, with that snapshot.
+   */
+  void installSnapshot(SnapshotInfo snapshot, List<LogPosition> termStarts) {
+    startAfter(snapshot, termStarts);
+    recordPromises();
+    storage.resetTo(snapshot.index() + 1);
   }
 
   /** Empties the log in memory, so that its next entry follows {@code snapshot}. */
-  void startAfter(SnapshotInfo snapshot) {
+  void startAfter(SnapshotInfo snapshot, List<LogPosition> termStarts) {
     observers.forEach(observer -> observer.onTruncated(1));
     cache.resetTo(snapshot.index() + 1);
-    termByFirstIndex.clear();
-    termByFirstIndex.put(snapshot.index(), snapshot.term());
+    terms.restore(snapshot, termStarts);
     baseIndex = snapshot.index();
     lastTerm = snapshot.term();
     durableIndex = baseIndex;
@@ -196,7 +236,8 @@ final class LocalLog {
       baseIndex = index;
       durableIndex = Math.max(durableIndex, index);
       cache.evict(index, 0);
-      termByFirstIndex.headMap(Objects.requireNonNull(termByFirstIndex.floorKey(index))).clear();
+      terms.compactThrough(index);
+      recordPromises();
       storage.compactThrough(index);
     }
   }
@@ -210,11 +251,20 @@ final class LocalLog {
     cache.append(entry);
     if (entry.term() != lastTerm) {
       lastTerm = entry.term();
-      termByFirstIndex.put(entry.index(), lastTerm);
+      terms.addTerm(
+          LogPosition.newBuilder()
+              .setTerm(lastTerm)
+              .setIndex(entry.index())
+              .setTermId(payload.getTermId())
+              .build());
     }
     for (EntryObserver observer : observers) {
       observer.onAppended(entry.index(), payload);
     }
+  }
+
+  private void recordPromises() {
+    promiseRecorder.accept(durableVote, getPosition(durableIndex));
   }
 
   private void requestSync() {
@@ -230,6 +280,7 @@ final class LocalLog {
       syncing = false;
       durableVote = syncingVote;
       durableIndex = Math.max(durableIndex, syncingIndex);
+      recordPromises();
       requestSync();
       durabilityListener.run();
     });

@@ -27,7 +27,9 @@ public interface LogAdministration {
    * This controller's knowledge of the log.
    *
    * @param confirmedIds the members whose newest known incarnation is confirmed
-   * @param awaitedIds without a leader, the members that are unreachable
+   * @param noLeaderReason why there is no leader, with the remedy; empty while there is one
+   * @param forkedIds the controllers that committed other entries and have not rejoined since
+   * @param duplicateIds the members of which a replaced process sent a message in the last minute
    * @param queuedBytes proposals that wait here, plus the entries that are not committed yet
    */
   record LogStatus(
@@ -37,7 +39,9 @@ public interface LogAdministration {
       long snapshotIndex,
       boolean confirmed,
       List<Integer> confirmedIds,
-      List<Integer> awaitedIds,
+      String noLeaderReason,
+      List<Integer> forkedIds,
+      List<Integer> duplicateIds,
       long queuedBytes) {}
 
   LogStatus getStatus();
@@ -79,7 +83,8 @@ public interface LogAdministration {
   /**
    * Declares that no disk of a running controller was rolled back, so that a majority of them can
    * elect a leader after a full restart. Acknowledged writes are lost if that is untrue. Needs no
-   * leader, and lapses once one is elected or after 10 seconds.
+   * leader, and lapses once one is elected or after 10 seconds. It is refused if a membership
+   * record shows that all their logs are outdated.
    */
   CompletableFuture<Void> acceptDisks();
 }

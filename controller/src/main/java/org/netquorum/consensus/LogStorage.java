@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * leave an appended entry without the vote, truncation or reset that was requested before it. A
  * failed write or fsync stops the process, so no callback reports one.
  *
- * <p>A founding member starts with the snapshot of {@link ClusterBootstrap}, or, in a cluster that
- * release 0.1.0 created, with a configuration entry at index 1. A joining controller starts empty.
+ * <p>A founding member starts with the snapshot of {@link ClusterBootstrap}. A joining controller
+ * starts empty.
  */
 public interface LogStorage {
   /** What {@link #recover} found. */

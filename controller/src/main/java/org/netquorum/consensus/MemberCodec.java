@@ -8,10 +8,10 @@ import org.netquorum.consensus.wire.MemberRecord;
 import org.netquorum.model.Member;
 
 /** Converts members to and from their stored form, in id order. */
-final class MemberCodec {
+public final class MemberCodec {
   private MemberCodec() {}
 
-  static List<Member> decodeMembers(List<MemberRecord> records) {
+  public static List<Member> decodeMembers(List<MemberRecord> records) {
     return records.stream()
         .map(member ->
             new Member(
@@ -24,7 +24,7 @@ final class MemberCodec {
         .toList();
   }
 
-  static List<MemberRecord> encodeMembers(List<Member> members) {
+  public static List<MemberRecord> encodeMembers(List<Member> members) {
     return members.stream()
         .sorted(Comparator.comparingInt(Member::id))
         .map(member ->
@@ -37,6 +37,10 @@ final class MemberCodec {
                 .setOpenflowPort(member.openflowPort())
                 .build())
         .toList();
+  }
+
+  static String formatIds(List<Integer> ids) {
+    return String.join(", ", ids.stream().map(Member::formatId).toList());
   }
 
   /** Returns the union in id order; for a repeated id, the earliest list wins. */

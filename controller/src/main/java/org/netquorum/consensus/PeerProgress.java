@@ -2,7 +2,6 @@ package org.netquorum.consensus;
 
 import java.util.ArrayDeque;
 import org.netquorum.consensus.wire.Ack;
-import org.netquorum.consensus.wire.Rejection;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
 
@@ -100,11 +99,12 @@ final class PeerProgress {
   }
 
   /**
-   * Returns whether {@code rejection} concerns a message sent after the last rewind. The first of
-   * those share the round of the rewind; their rejection shows in a hint before its index.
+   * Returns whether a rejection in {@code round}, which leads back to {@code nextIndex}, concerns a
+   * message sent after the last rewind. The first of those share the round of the rewind; their
+   * rejection leads further back than it did.
    */
-  boolean isCurrent(Rejection rejection) {
-    return rejection.getRound() > rewindRound || rejection.getHintIndex() + 1 < rewindIndex;
+  boolean isCurrent(long round, long nextIndex) {
+    return round > rewindRound || nextIndex < rewindIndex;
   }
 
   /** Continues at {@code index}; messages through {@code round} are presumed lost. */

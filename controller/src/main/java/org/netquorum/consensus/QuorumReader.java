@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.ReadReply;
 import org.netquorum.consensus.wire.ReadRequest;
+import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.StateClass;
@@ -85,17 +86,18 @@ final class QuorumReader {
     Configuration newest = replica.configurations().getNewest();
     return reply
         .setConfirmed(true)
+        .addAllIncarnations(replica.incarnations().getEntriesAfter(request.getAppliedIndex()))
         .setMembershipIndex(newest.stored().getMembershipIndex())
         .setLeasedWriteQuorum(replica.lease().getWriteQuorum(request.getStateClass(), newest))
         .build();
   }
 
-  void receiveReply(int senderId, ReadReply reply) {
+  void receiveReply(int senderId, ReplicaStatus status, ReadReply reply) {
     ReadRound round = roundsByNonce.get(reply.getNonce());
     if (round == null) {
       return;
     }
-    boolean counted = round.addReply(senderId, reply);
+    boolean counted = round.addReply(senderId, status, reply);
     if (!completeRound(round) && !counted && !round.widened) {
       widenRound(round);
     }
@@ -137,6 +139,7 @@ final class QuorumReader {
             stateClass,
             reads,
             configuration,
+            replica.frontiers().getAppliedIndex(),
             replica.lease().getWriteQuorum(stateClass, configuration));
     roundsByNonce.put(round.request.getNonce(), round);
     PeerHealth health = replica.health();
@@ -183,9 +186,7 @@ final class QuorumReader {
     boolean cutOff =
         round.widened
             && applied.getMemberCount() > 0
-            && !applied
-                .voters()
-                .hasCount(replica.health()::isAlive, QuorumRules::getFallbackReadQuorum);
+            && !applied.voters().hasCount(replica.health()::isAlive, QuorumRules::getMajority);
     if (expired || cutOff) {
       roundsByNonce.remove(nonce);
       round.reads.forEach(read -> finishRead(read, false));
@@ -212,7 +213,8 @@ final class QuorumReader {
   private void askReplicas(ReadRound round, List<Integer> controllerIds) {
     replica.sendToAll(controllerIds, PeerMessage.newBuilder().setReadRequest(round.request));
     if (controllerIds.contains(replica.getLocalId())) {
-      receiveReply(replica.getLocalId(), createReply(round.request));
+      receiveReply(
+          replica.getLocalId(), replica.confirmation().getStatus(), createReply(round.request));
     }
   }
 

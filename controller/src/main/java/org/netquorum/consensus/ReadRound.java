@@ -1,10 +1,14 @@
 package org.netquorum.consensus;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.netquorum.consensus.wire.Incarnation;
 import org.netquorum.consensus.wire.ReadReply;
 import org.netquorum.consensus.wire.ReadRequest;
+import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.quorum.QuorumRules;
 import org.netquorum.quorum.VoterSet;
 
@@ -26,27 +30,41 @@ final class ReadRound {
   boolean widened;
 
   private final Map<Integer, ReadReply> repliesById = new TreeMap<>();
+  private final Map<Integer, ReplicaStatus> statusesById = new TreeMap<>();
+
+  /** The replacements that responders have logged and the reader had not applied. */
+  private final Set<Incarnation> replacements = new HashSet<>();
 
   ReadRound(
       long nonce,
       int stateClass,
       List<Read> reads,
       Configuration configuration,
+      long appliedIndex,
       int leasedWriteQuorum) {
     this.reads = reads;
     this.configuration = configuration;
     this.leasedWriteQuorum = leasedWriteQuorum;
     ReadRequest.Builder builder =
-        ReadRequest.newBuilder().setNonce(nonce).setStateClass(stateClass);
+        ReadRequest.newBuilder()
+            .setNonce(nonce)
+            .setStateClass(stateClass)
+            .setAppliedIndex(appliedIndex);
     reads.forEach(read -> builder.addKeys(read.key()));
     request = builder.build();
   }
 
-  /** Returns R: the configured size, or more if the lease does not cover that. */
+  /**
+   * Returns R: the configured size, or more if the lease does not cover that. Without a lease it is
+   * a majority, since only that is sure to learn that one of its members was replaced.
+   */
   static int getReadQuorum(Configuration configuration, int stateClass, int leasedWriteQuorum) {
     int memberCount = configuration.getMemberCount();
-    int writeQuorum = Math.max(leasedWriteQuorum, QuorumRules.getMajority(memberCount));
-    return Math.max(configuration.getSize(stateClass).read(), memberCount - writeQuorum + 1);
+    int requiredCount =
+        leasedWriteQuorum == 0
+            ? QuorumRules.getMajority(memberCount)
+            : memberCount - leasedWriteQuorum + 1;
+    return Math.max(configuration.getSize(stateClass).read(), requiredCount);
   }
 
   int getReadQuorum() {
@@ -61,7 +79,7 @@ final class ReadRound {
    * Records {@code reply}, and returns whether it counts toward R. A reply from a newer membership
    * counts for nothing, since writes may have moved to other replicas.
    */
-  boolean addReply(int senderId, ReadReply reply) {
+  boolean addReply(int senderId, ReplicaStatus status, ReadReply reply) {
     if (!reply.getConfirmed()
         || reply.getMembershipIndex() > configuration.stored().getMembershipIndex()
         || reply.getIndexesCount() != reads.size()
@@ -69,6 +87,9 @@ final class ReadRound {
       return false;
     }
     repliesById.put(senderId, reply);
+    statusesById.put(senderId, status);
+    replacements.addAll(reply.getIncarnationsList());
+    replacements.forEach(this::discardReplacedReply);
     return isLeased(senderId);
   }
 
@@ -80,7 +101,7 @@ final class ReadRound {
         && voters.hasCount(this::isLeased, _ -> getReadQuorum())) {
       return true;
     }
-    return widened && voters.hasCount(this::hasReply, QuorumRules::getFallbackReadQuorum);
+    return widened && voters.hasCount(this::hasReply, QuorumRules::getMajority);
   }
 
   /**
@@ -94,6 +115,13 @@ final class ReadRound {
       }
     }
     return indexByTerm;
+  }
+
+  private void discardReplacedReply(Incarnation replacement) {
+    ReplicaStatus status = statusesById.get(replacement.getControllerId());
+    if (status != null && IncarnationTable.isReplacedBy(status, replacement.getPosition())) {
+      repliesById.remove(replacement.getControllerId());
+    }
   }
 
   private boolean isLeased(int controllerId) {

@@ -3,6 +3,8 @@ package org.netquorum.consensus;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.LogPosition;
+import org.netquorum.consensus.wire.Origin;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
@@ -18,6 +20,8 @@ record Replica(
     LocalLog log,
     ConfigurationHistory configurations,
     KeyIndex keys,
+    IncarnationTable incarnations,
+    MembershipFloor floor,
     Confirmation confirmation,
     Frontiers frontiers,
     ReadLease lease) {
@@ -27,12 +31,15 @@ record Replica(
       PeerChannel channel,
       PeerHealth health,
       LogStorage storage,
+      HostRecords records,
       RandomGenerator random) {
     long incarnation = random.nextLong(1, Long.MAX_VALUE);
     var configurations = new ConfigurationHistory();
     var keys = new KeyIndex(options.limits().keyBucketCount());
-    var confirmation = new Confirmation(options.localId(), incarnation, scheduler, storage);
-    var log = new LocalLog(storage, List.of(configurations, keys, confirmation));
+    var incarnations = new IncarnationTable();
+    var confirmation =
+        new Confirmation(options.localId(), incarnation, scheduler, storage, records, incarnations);
+    var log = new LocalLog(storage, List.of(configurations, keys, confirmation, incarnations));
     return new Replica(
         options,
         scheduler,
@@ -42,6 +49,8 @@ record Replica(
         log,
         configurations,
         keys,
+        incarnations,
+        new MembershipFloor(records),
         confirmation,
         new Frontiers(scheduler, log, confirmation, options.limits().cacheBytes()),
         new ReadLease(options.localId(), incarnation, scheduler));
@@ -75,6 +84,45 @@ record Replica(
     return log.getTermAt(frontiers.getCommitIndex()) == log.getCurrentTerm();
   }
 
+  /**
+   * Returns whether this boot is confirmed and has applied everything committed before it began.
+   */
+  boolean hasCaughtUp() {
+    long entryIndex = confirmation.getEntryIndex();
+    return confirmation.isConfirmed()
+        && entryIndex > 0
+        && frontiers.getAppliedIndex() >= entryIndex;
+  }
+
+  /** Returns whether the local log has the newest membership that is known to be committed. */
+  boolean containsFloor() {
+    return log.containsEntry(floor.getPosition());
+  }
+
+  /**
+   * Returns whether a candidate, this controller included, whose log ends at {@code lastEntry} may
+   * get a vote. An unconfirmed boot first lets its peers announce a newer membership.
+   */
+  boolean canVoteFor(LogPosition lastEntry) {
+    return floor.isReachedBy(lastEntry)
+        && (confirmation.isConfirmed() || !confirmation.isDiscovering());
+  }
+
+  /** Returns whether no log can contain both {@code committed} and the local committed entries. */
+  boolean contradictsHistory(LogPosition committed) {
+    long commitIndex = frontiers.getCommitIndex();
+    if (committed.getIndex() <= commitIndex) {
+      return !log.containsEntry(committed);
+    }
+    LogPosition local = log.getTerms().getTermStart(commitIndex);
+    return committed.getTerm() < local.getTerm()
+        || (committed.getTerm() == local.getTerm() && committed.getTermId() != local.getTermId());
+  }
+
+  boolean contradictsFloor() {
+    return contradictsHistory(floor.getPosition());
+  }
+
   /** Starts a message of the current term. */
   PeerMessage.Builder createMessage() {
     return PeerMessage.newBuilder().setTerm(log.getCurrentTerm());
@@ -93,17 +141,18 @@ record Replica(
         .setRound(lease.getRound())
         .setVerifiedIndex(verifiedIndex)
         .setMatchIndex(durable ? Math.min(verifiedIndex, log.getDurableIndex()) : 0)
+        .setNeedsEntry(confirmation.getEntryIndex() == 0)
         .setConfirmationIndex(confirmation.isConfirmed() ? 0 : confirmation.getEntryIndex());
   }
 
   void send(int controllerId, PeerMessage.Builder message) {
-    channel.send(controllerId, message.build().toByteArray());
+    channel.send(controllerId, encodeMessage(message));
   }
 
   /** Serializes {@code message} once and sends it to each id except the local one. */
   void sendToAll(List<Integer> controllerIds, PeerMessage.Builder message) {
     if (!controllerIds.isEmpty()) {
-      forwardToAll(controllerIds, message.build().toByteArray());
+      forwardToAll(controllerIds, encodeMessage(message));
     }
   }
 
@@ -113,5 +162,16 @@ record Replica(
         channel.send(controllerId, message);
       }
     }
+  }
+
+  private byte[] encodeMessage(PeerMessage.Builder message) {
+    return message
+        .setOrigin(
+            Origin.newBuilder()
+                .setControllerId(getLocalId())
+                .setStatus(confirmation.getStatus())
+                .setCommitted(log.getPosition(frontiers.getCommitIndex())))
+        .build()
+        .toByteArray();
   }
 }

@@ -90,10 +90,13 @@ final class Replicator {
   void receiveAck(PeerProgress peer, Ack ack) {
     peer.recordAck(ack, replica.getNanos());
     Rejection rejection = ack.getRejection();
-    if (ack.hasRejection() && peer.isCurrent(rejection)) {
+    if (ack.hasRejection()) {
       long hintIndex = Math.min(rejection.getHintIndex(), broadcastIndex);
       long index = replica.log().findLastIndex(hintIndex, rejection.getHintTerm());
-      peer.rewindTo(Math.max(index, 0) + 1, header.getRound());
+      long nextIndex = Math.max(index, 0) + 1;
+      if (peer.isCurrent(rejection.getRound(), nextIndex)) {
+        peer.rewindTo(nextIndex, header.getRound());
+      }
     }
     peer.nextIndex = Math.max(peer.nextIndex, Math.min(ack.getVerifiedIndex(), broadcastIndex) + 1);
     sendCatchUpBatches(peer);
@@ -182,7 +185,8 @@ final class Replicator {
     Append.Builder append =
         header.toBuilder()
             .setPreviousIndex(previousIndex)
-            .setPreviousTerm(replica.log().getTermAt(previousIndex));
+            .setPreviousTerm(replica.log().getTermAt(previousIndex))
+            .setPreviousTermId(replica.log().getTerms().getTermStart(previousIndex).getTermId());
     for (LogEntry entry : entries) {
       append.addTerms(entry.term()).addPayloads(entry.payload());
     }

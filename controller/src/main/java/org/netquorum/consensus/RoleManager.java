@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.VoteReply;
 import org.netquorum.consensus.wire.VoteRequest;
@@ -47,10 +48,7 @@ final class RoleManager implements Role.Transitions {
       return;
     }
     LocalLog log = replica.log();
-    if (message.getTerm() > log.getCurrentTerm()) {
-      becomeCandidate(2 * CandidateRole.RETRY_NANOS);
-      log.saveVote(new Vote(message.getTerm(), 0, 0));
-    }
+    advanceTerm(message.getTerm());
     if (message.hasVoteReply() && role instanceof CandidateRole candidate) {
       candidate.countReply(senderId, message.getVoteReply());
     } else if (message.getTerm() < log.getCurrentTerm()) {
@@ -64,6 +62,14 @@ final class RoleManager implements Role.Transitions {
       receiveAppend(message.getAppend(), payloads, encoded);
     } else {
       role.receive(senderId, message);
+    }
+  }
+
+  /** Enters {@code term} without a leader, if it is higher than the current one. */
+  void advanceTerm(long term) {
+    if (term > replica.log().getCurrentTerm()) {
+      becomeCandidate(2 * CandidateRole.RETRY_NANOS);
+      replica.log().saveVote(new Vote(term, 0, 0));
     }
   }
 
@@ -132,11 +138,13 @@ final class RoleManager implements Role.Transitions {
     }
   }
 
+  /** Returns a negative value for a candidate that must get no vote, and 0 for an equal log. */
   private int compareWithLocalLog(VoteRequest request) {
-    int termOrder = Long.compare(request.getLastTerm(), replica.log().getLastTerm());
-    return termOrder != 0
-        ? termOrder
-        : Long.compare(request.getLastIndex(), replica.log().getLastIndex());
+    LogPosition lastEntry =
+        LogPositions.createPosition(request.getLastTerm(), request.getLastIndex());
+    return replica.canVoteFor(lastEntry)
+        ? LogPositions.comparePositions(lastEntry, replica.log().getLastPosition())
+        : -1;
   }
 
   private PeerMessage.Builder createVoteReply(VoteRequest request, boolean granted) {

@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.netquorum.consensus.wire.ConfigurationRecord;
 import org.netquorum.consensus.wire.SnapshotHeader;
 
 /**
@@ -21,18 +20,14 @@ final class SnapshotCodec {
   private static final int BLOCK_BYTES = 8192;
 
   /** A parsed snapshot; {@code restorers} replace the state of each class on the log thread. */
-  record Content(ConfigurationRecord configuration, List<Runnable> restorers) {}
+  record Content(SnapshotHeader header, List<Runnable> restorers) {}
 
   private SnapshotCodec() {}
 
-  static void write(
-      ConfigurationRecord configuration, List<StateMachine.Snapshot> states, OutputStream output)
+  static void write(SnapshotHeader header, List<StateMachine.Snapshot> states, OutputStream output)
       throws IOException {
-    SnapshotHeader.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
-        .setConfiguration(configuration)
-        .build()
-        .writeDelimitedTo(output);
+    header.toBuilder().setFormatVersion(FORMAT_VERSION).build().writeDelimitedTo(output);
+
     DataOutputStream blocks = new DataOutputStream(output);
     for (StateMachine.Snapshot state : states) {
       try (OutputStream section =
@@ -56,7 +51,7 @@ final class SnapshotCodec {
       restorers.add(machine.readSnapshot(new BufferedInputStream(section, BLOCK_BYTES)));
       section.transferTo(OutputStream.nullOutputStream());
     }
-    return new Content(header.getConfiguration(), restorers);
+    return new Content(header, restorers);
   }
 
   private static final class SectionOutput extends OutputStream {

@@ -1,12 +1,14 @@
 package org.netquorum.consensus;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.wire.ChunkReply;
 import org.netquorum.consensus.wire.ChunkRequest;
-import org.netquorum.consensus.wire.ConfigurationRecord;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.SnapshotHeader;
 
 /** Takes, loads and serves this controller's snapshots, and compacts the log behind them. */
 final class SnapshotManager {
@@ -51,6 +53,7 @@ final class SnapshotManager {
   void installReceived(SnapshotInfo snapshot, Consumer<Boolean> callback) {
     busy = true;
     replica.frontiers().suspend();
+    truncateConflictingEntries(snapshot);
     storage.finishReceivedSnapshot(
         snapshot,
         valid -> {
@@ -114,6 +117,21 @@ final class SnapshotManager {
                             .setContent(content))));
   }
 
+  /**
+   * Removes the entries that are ordered after {@code snapshot} but do not continue it. Recovery
+   * would discard them too, but the runtime record would then report their loss as a rollback.
+   */
+  private void truncateConflictingEntries(SnapshotInfo snapshot) {
+    LocalLog log = replica.log();
+    long keptIndex =
+        Math.max(
+            replica.frontiers().getCommitIndex(),
+            log.findLastIndex(snapshot.index() - 1, snapshot.term()));
+    if (keptIndex < log.getLastIndex()) {
+      log.truncateFrom(keptIndex + 1);
+    }
+  }
+
   private void takeSnapshot() {
     if (busy) {
       return;
@@ -122,31 +140,41 @@ final class SnapshotManager {
     Frontiers frontiers = replica.frontiers();
     appliedBytesAtSnapshot = frontiers.getAppliedBytes();
     long index = frontiers.getAppliedIndex();
-    ConfigurationRecord configuration = replica.getAppliedConfiguration().stored();
+    SnapshotHeader header =
+        SnapshotHeader.newBuilder()
+            .setConfiguration(replica.getAppliedConfiguration().stored())
+            .addAllTermStarts(replica.log().getTerms().listStartsThrough(index))
+            .addAllIncarnations(replica.incarnations().listNewestThrough(index))
+            .build();
     List<StateMachine.Snapshot> states =
         frontiers.getMachines().stream().map(StateMachine::captureSnapshot).toList();
     storage.writeSnapshot(
         index,
         replica.log().getTermAt(index),
-        output -> SnapshotCodec.write(configuration, states, output),
+        output -> SnapshotCodec.write(header, states, output),
         snapshot -> {
           // The entries since the previous snapshot stay, for followers that lag or installed it.
           replica.log().compactThrough(getSnapshotIndex());
           replica.configurations().compactThrough(getSnapshotIndex());
+          replica.incarnations().compactThrough(getSnapshotIndex());
           newest = snapshot;
           busy = false;
         });
   }
 
   private void loadSnapshot(
-      SnapshotInfo snapshot, Consumer<SnapshotInfo> logUpdate, Runnable onLoaded) {
+      SnapshotInfo snapshot,
+      BiConsumer<SnapshotInfo, List<LogPosition>> logUpdate,
+      Runnable onLoaded) {
     busy = true;
     List<StateMachine> machines = replica.frontiers().getMachines();
     storage.loadSnapshot(input -> {
       SnapshotCodec.Content content = SnapshotCodec.read(input, machines);
       return () -> {
-        logUpdate.accept(snapshot);
-        replica.configurations().restore(snapshot.index(), content.configuration());
+        SnapshotHeader header = content.header();
+        logUpdate.accept(snapshot, header.getTermStartsList());
+        replica.configurations().restore(snapshot.index(), header.getConfiguration());
+        replica.incarnations().restore(snapshot.index(), header.getIncarnationsList());
         replica.frontiers().resumeAfter(snapshot.index());
         content.restorers().forEach(Runnable::run);
         appliedBytesAtSnapshot = replica.frontiers().getAppliedBytes();

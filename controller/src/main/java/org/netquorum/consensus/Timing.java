@@ -32,6 +32,14 @@ final class Timing {
    */
   static final long LEASE_TICKS = Math.ceilDiv(LEASE_NANOS * 11 / 10, TICK_NANOS) + 1;
 
+  /** The interval between announcements to one peer. */
+  static final long ANNOUNCEMENT_TICKS = ELECTION_TIMEOUT_NANOS / TICK_NANOS;
+
+  /**
+   * Within this time a running peer has redialed, which takes up to 1.25 s, and announced itself.
+   */
+  static final long DISCOVERY_TICKS = 4 * ANNOUNCEMENT_TICKS;
+
   private Timing() {}
 
   /**

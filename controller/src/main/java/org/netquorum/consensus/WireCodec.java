@@ -12,6 +12,7 @@ import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.ChunkRequest;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.MemberRecord;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.SnapshotRecord;
@@ -27,7 +28,13 @@ final class WireCodec {
     PeerMessage message =
         PeerMessage.parseFrom(openAliased(UnsafeByteOperations.unsafeWrap(bytes)));
     require(message.getTerm() >= 0, "term", message.getTerm());
+    validateId(message.getOrigin().getControllerId());
     switch (message.getBodyCase()) {
+      case ANNOUNCEMENT -> {
+        for (MemberRecord member : message.getAnnouncement().getMembership().getMembersList()) {
+          validateId(member.getId());
+        }
+      }
       case APPEND -> validateAppend(message.getTerm(), message.getAppend());
       case ACKS -> {
         for (Ack ack : message.getAcks().getAcksList()) {
@@ -95,6 +102,8 @@ final class WireCodec {
     EntryPayload payload = EntryPayload.parseFrom(openAliased(bytes));
     if (payload.hasCommand()) {
       validateClass(payload.getCommand().getStateClass());
+    } else if (payload.hasConfirmation()) {
+      validateId(payload.getConfirmation().getControllerId());
     } else if (payload.hasConfiguration()) {
       validateClassCount(payload.getConfiguration().getQuorumsCount());
       for (Member member : Configuration.decode(0, payload.getConfiguration()).replicas()) {

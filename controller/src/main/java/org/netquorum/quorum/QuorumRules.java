@@ -19,13 +19,13 @@ public final class QuorumRules {
   }
 
   /** Returns N - M + 1, the smallest size that intersects every majority. */
-  public static int getFallbackReadQuorum(int memberCount) {
+  private static int getIntersectingCount(int memberCount) {
     return memberCount - getMajority(memberCount) + 1;
   }
 
-  /** Returns (M, N - M + 1), which needs no lease. */
+  /** Returns (M, N - M + 1). With an even N, its R is below M and so needs a lease. */
   public static QuorumSize getMajoritySize(int memberCount) {
-    return new QuorumSize(getMajority(memberCount), getFallbackReadQuorum(memberCount));
+    return new QuorumSize(getMajority(memberCount), getIntersectingCount(memberCount));
   }
 
   /** Returns the inequality that {@code size} violates for a weak class, if any. */
@@ -73,7 +73,7 @@ public final class QuorumRules {
       int damagedCount,
       int toleratedRollbacks) {
     int majority = getMajority(memberCount);
-    int intersecting = getFallbackReadQuorum(memberCount);
+    int intersecting = getIntersectingCount(memberCount);
     int rollbackCount =
         toleratedRollbacks == TRUST_ALL_DISKS
             ? 0

@@ -16,6 +16,7 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.HostRecords;
 import org.netquorum.consensus.LogStorage;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
@@ -47,7 +48,9 @@ import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.southbound.IsolationDetector;
 import org.netquorum.southbound.Southbound;
+import org.netquorum.storage.FileHostRecords;
 import org.netquorum.storage.FileLogStorage;
+import org.netquorum.storage.RuntimeRecordFile;
 import org.netquorum.transport.EventLoopScheduler;
 import org.netquorum.transport.LinkConditions;
 import org.netquorum.transport.PeerNetwork;
@@ -114,8 +117,16 @@ public final class Controller {
             conditions);
     LogStorage storage =
         FileLogStorage.open(config.dataDirectory(), config.clusterId(), config.id(), logThread);
+    HostRecords records =
+        new FileHostRecords(
+            RuntimeRecordFile.open(
+                RuntimeRecordFile.getRuntimeDirectory(), config.clusterId(), config.id()),
+            config.membershipFile(),
+            config.clusterId(),
+            logThread);
     CompletableFuture.supplyAsync(
-            () -> new Controller(config, logThread, switchThread, network, storage), logThread)
+            () -> new Controller(config, logThread, switchThread, network, storage, records),
+            logThread)
         .join()
         .listen();
   }
@@ -126,7 +137,8 @@ public final class Controller {
       EventLoopScheduler logThread,
       EventLoopScheduler switchThread,
       PeerNetwork network,
-      LogStorage storage) {
+      LogStorage storage,
+      HostRecords records) {
     this.config = config;
     this.logThread = logThread;
     this.switchThread = switchThread;
@@ -140,6 +152,7 @@ public final class Controller {
             network.openChannel(logThread, CONSENSUS_TOPIC),
             health,
             storage,
+            records,
             random.split());
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);

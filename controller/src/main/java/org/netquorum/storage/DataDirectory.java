@@ -26,7 +26,9 @@ import org.netquorum.storage.wire.Manifest;
 
 /** An exclusively locked data directory: its file names, its manifest and its quarantine. */
 final class DataDirectory implements AutoCloseable {
-  static final int FORMAT_VERSION = 1;
+  /** Version 2 has the layout of version 1, but entries that release 0.1.0 would misread. */
+  static final int FORMAT_VERSION = 2;
+
   static final String MANIFEST_NAME = "manifest";
   static final String LOCK_NAME = "lock";
 
@@ -92,6 +94,17 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Replaces the content of {@code file} atomically and durably. */
+  static void replaceFile(Path file, ByteBuffer content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      writeFully(channel, content, 0);
+      channel.force(true);
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(file.resolveSibling("."));
+  }
+
   /** Returns fewer than {@code byteCount} bytes only at the end of the file. */
   static ByteBuffer readRange(Path file, long offset, int byteCount) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
@@ -154,9 +167,13 @@ final class DataDirectory implements AutoCloseable {
       throw new CorruptFileException(file, "checksum mismatch");
     }
     int version = bytes.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          file + ": format version is " + version + ", and this release reads " + FORMAT_VERSION);
+          file
+              + ": format version is "
+              + version
+              + ", and this release reads 1 to "
+              + FORMAT_VERSION);
     }
     return Manifest.parseFrom(bytes.limit(checksumOffset));
   }
@@ -167,13 +184,7 @@ final class DataDirectory implements AutoCloseable {
     ByteBuffer bytes = ByteBuffer.allocate(MANIFEST_HEADER_BYTES + payload.length + Integer.BYTES);
     bytes.putInt(MANIFEST_MAGIC).putInt(FORMAT_VERSION).put(payload);
     bytes.putInt(computeChecksum(bytes, 0, bytes.position()));
-    Path temporaryFile = path.resolve("manifest.tmp");
-    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      writeFully(channel, bytes.flip(), 0);
-      channel.force(true);
-    }
-    Files.move(temporaryFile, getManifestFile(), StandardCopyOption.ATOMIC_MOVE);
-    syncPath(path);
+    replaceFile(getManifestFile(), bytes.flip());
   }
 
   /** Makes a new file's content and name durable. */

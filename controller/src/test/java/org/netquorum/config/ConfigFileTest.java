@@ -39,6 +39,7 @@ class ConfigFileTest {
             "x",
             1,
             directory.resolve("data"),
+            directory.resolve("membership.json"),
             List.of(new Member(1, "r", "localhost", 1, 2, 3)),
             "127.0.0.1",
             null,

@@ -10,9 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.api.Reason;
-import org.netquorum.consensus.simulation.BootstrapMode;
 import org.netquorum.consensus.simulation.MutantLoader;
 import org.netquorum.consensus.simulation.Simulation;
 
@@ -23,24 +21,14 @@ import org.netquorum.consensus.simulation.Simulation;
 class ReservationSimulationTest {
   @Test
   void fixedSeedsKeepEveryInvariantAndRecover() {
-    runFixedSeeds(BootstrapMode.LOG_ENTRY);
-  }
-
-  @Test
-  void fixedSeedsKeepEveryInvariantAndRecoverFromAFirstSnapshot() {
-    runFixedSeeds(BootstrapMode.SNAPSHOT);
-  }
-
-  private static void runFixedSeeds(BootstrapMode mode) {
     int acknowledgedCount = 0;
     int refusedCount = 0;
     int unknownCount = 0;
-    for (int seed = 0; seed < Integer.getInteger("netquorum.seedCount", 40); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("netquorum.seedCount", 80); seed++) {
       int currentSeed = seed;
       ReservationWorkload workload = new ReservationWorkload();
       assertDoesNotThrow(
-          () -> Simulation.runSeed(currentSeed, 3 + currentSeed % 3, mode, workload),
-          "seed " + seed);
+          () -> Simulation.runSeed(currentSeed, 3 + currentSeed % 3, workload), "seed " + seed);
       acknowledgedCount += workload.getAcknowledgedCount();
       refusedCount += workload.getErrorCount(Reason.NO_CAPACITY);
       unknownCount += workload.getErrorCount(Reason.OUTCOME_UNKNOWN);
@@ -51,12 +39,11 @@ class ReservationSimulationTest {
             .formatted(acknowledgedCount, refusedCount, unknownCount));
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void seedReplaysExactly(BootstrapMode mode) {
+  @Test
+  void seedReplaysExactly() {
     assertEquals(
-        Simulation.runSeed(7, 3, mode, new ReservationWorkload()),
-        Simulation.runSeed(7, 3, mode, new ReservationWorkload()));
+        Simulation.runSeed(7, 3, new ReservationWorkload()),
+        Simulation.runSeed(7, 3, new ReservationWorkload()));
   }
 
   @ParameterizedTest(name = "{0}")

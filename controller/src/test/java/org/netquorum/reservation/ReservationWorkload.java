@@ -50,7 +50,7 @@ final class ReservationWorkload implements Workload {
   private final EqualReplicas equalReplicas = new EqualReplicas();
   private final TruthfulReplies replies = new TruthfulReplies();
   private final ScriptedLinks links = new ScriptedLinks();
-  private final Map<Integer, ReservationManager> managersById = new HashMap<>();
+  private final Map<SimulatedController, ReservationManager> managers = new HashMap<>();
   private final Set<Write> startedWrites = new HashSet<>();
   private final List<String> unreleasedIds = new ArrayList<>();
   private final List<WriteRequest> unknownRequests = new ArrayList<>();
@@ -83,7 +83,7 @@ final class ReservationWorkload implements Workload {
             () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
             pool,
             new SplittableRandom(log.getIncarnation()));
-    managersById.put(controller.getId(), manager);
+    managers.put(controller, manager);
     thread.repeat(150_000_000, () -> confirmIngresses(log, state, manager));
     return List.of(addChecks(state), ownershipWorkload.createStateMachines(controller).getLast());
   }
@@ -132,7 +132,7 @@ final class ReservationWorkload implements Workload {
 
   @Override
   public void startOperation(SimulatedController controller, RandomGenerator random) {
-    ReservationManager manager = managersById.get(controller.getId());
+    ReservationManager manager = managers.get(controller);
     int percentile = random.nextInt(100);
     if (percentile < (hasInventory ? 2 : 50)) {
       loadTopology(manager, random);
@@ -163,7 +163,7 @@ final class ReservationWorkload implements Workload {
 
   @Override
   public BooleanSupplier startFinalOperations(SimulatedController controller) {
-    ReservationManager manager = managersById.get(controller.getId());
+    ReservationManager manager = managers.get(controller);
     List<BooleanSupplier> results = new ArrayList<>();
     replies.listAcknowledgedIds().forEach(id -> results.add(startRead(manager, id)));
     CompletableFuture<InventoryUpdate> load = loadTopology(manager, new SplittableRandom(0));

@@ -6,6 +6,7 @@ import static org.netquorum.storage.StorageHarness.createEntries;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,6 +89,8 @@ class FileLogStorageTest {
       assertEquals(new Vote(3, 2, 77), harness.recovery.vote());
       assertEquals(createEntries(11, 30, 3), harness.recovery.entries());
       assertArrayEquals(new byte[] {1, 2, 3}, harness.loadSnapshot());
+      // Release 0.1.0 must refuse the directory before it can contain an entry of this version.
+      assertEquals(2, ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest"))).getInt(4));
     }
   }
 

@@ -1,5 +1,8 @@
 package org.netquorum.local;
 
+import org.netquorum.storage.RuntimeRecordFile;
+import org.netquorum.model.Member;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +21,8 @@ public final class FaultInjector {
     KILL,
     /** Kills the controller if it is running, and starts it. */
     RESTART,
-    PAUSE,
+    /** As RESTART, but the controller loses its runtime record, as in a reboot of its host. */
+    REBOOT, PAUSE,
     RESUME,
     /** Kills the controller and empties its data directory. */
     WIPE_DISK,
@@ -36,7 +40,7 @@ public final class FaultInjector {
   }
 
   /**
-   * Returns once the fault is in effect; RESTART does not wait for readiness. Without ids, HEAL and
+   * Returns once the fault is in effect; RESTART and REBOOT do not wait for readiness. Without ids, HEAL and
    * RESUME apply to all controllers.
    */
   public synchronized void injectFault(Fault fault, List<String> controllerIds) throws IOException {
@@ -51,6 +55,11 @@ public final class FaultInjector {
     switch (fault) {
       case KILL -> processes.killProcesses(ids);
       case RESTART -> restartControllers(cluster, ids);
+      case REBOOT -> {
+        processes.killProcesses(ids);
+        deleteRuntimeRecords(directory, ids.stream().mapToInt(Member::parseId));
+        restartControllers(cluster, ids);
+      }
       case PAUSE -> processes.signalProcesses("STOP", ids);
       case RESUME -> processes.signalProcesses("CONT", ids);
       case WIPE_DISK -> {
@@ -62,6 +71,14 @@ public final class FaultInjector {
       }
       case PARTITION -> new PartitionFile(directory).isolateControllers(ids);
       case HEAL -> new PartitionFile(directory).rejoinControllers(ids);
+    }
+  }
+
+  /** Deletes the runtime records of those of the controllers that are not running. */
+  static void deleteRuntimeRecords(Path directory, IntStream controllerIds) throws IOException {
+    String clusterId = ConfigFile.read(LocalController.getConfigFile(directory, "c1")).clusterId();
+    for (int id : controllerIds.toArray()) {
+      RuntimeRecordFile.deleteIfUnused(RuntimeRecordFile.getRuntimeDirectory(), clusterId, id);
     }
   }
 

@@ -110,11 +110,14 @@ public final class LocalCluster {
     return new LocalCluster(directory, options, progress).startCluster(true);
   }
 
-  /** Kills the processes of the cluster, keeps its files, and returns how many were running. */
+  /** Kills the processes of the cluster, deletes their runtime records, keeps its files, and returns how many were running. */
   public static int stop(Path directory) throws IOException {
     ProcessTable processes = new ProcessTable(directory);
     List<String> ids = processes.listRunningIds();
     processes.killProcesses(ids);
+    if (Files.exists(LocalController.getConfigFile(directory, "c1"))) {
+      FaultInjector.deleteRuntimeRecords(directory, IntStream.rangeClosed(1, Member.MAX_ID));
+    }
     return ids.size();
   }
 

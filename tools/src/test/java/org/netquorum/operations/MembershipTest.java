@@ -1,5 +1,11 @@
 package org.netquorum.operations;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import java.util.stream.Stream;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
@@ -75,15 +81,56 @@ class MembershipTest extends ClusterUnderLoad {
     assertRecovered("c3");
   }
 
-  private void addController(String id) throws Exception {
+  @Test
+  void oldDisksDoNotReviveAnEarlierMembership() throws Exception {
+    cluster.injectFault(Fault.KILL, "c1", "c2", "c3");
+    for (String id : TestCluster.CONTROLLERS) {
+      copyTree(cluster.directory.resolve(id), directory.resolve(id));
+    }
+    cluster.injectFault(Fault.RESTART, "c1", "c2", "c3");
+    cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+    List<Process> addedProcesses = List.of(addController("c4"), addController("c5"));
+    assertMembers("c1", "c2", "c3", "c4", "c5");
+    waitUntil(() -> Files.readString(cluster.getConfigFile("c1").resolveSibling("membership.json")), json -> json.contains("\"id\" : 5"));
+
+    Path copyLogFile = directory.resolve("copy.log");
+    assertEquals(1, TestCluster.startProcess(copyLogFile, List.of(), "controller", "--config", directory.resolve("c2/config.json")).waitFor());
+    assertTrue(Files.readString(copyLogFile).contains("already runs on this host"));
+
+    addedProcesses.forEach(process -> process.destroyForcibly().onExit().join());
+    cluster.injectFault(Fault.WIPE_DISK, "c1", "c2", "c3");
+    for (String id : TestCluster.CONTROLLERS) {
+      Files.move(directory.resolve(id).resolve("data"), cluster.getDataDirectory(id), StandardCopyOption.REPLACE_EXISTING);
+    }
+    cluster.injectFault(Fault.REBOOT, "c1", "c2", "c3");
+    for (String id : TestCluster.CONTROLLERS) {
+      waitUntil(
+          () -> cluster.connect(id).getStatus().getProblemsList().toString(),
+          problems -> problems.matches(".*older than the membership.*reconnect c4, c5.*"));
+    }
+    cluster.runCommand("accept-disks").assertFailure("older than the membership");
+    cluster.startController("c4", List.of());
+    cluster.startController("c5", List.of());
+    assertRecovered("c1");
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  private Process addController(String id) throws Exception {
     cluster.runCommand("init", "--add", TestCluster.writeDescription(directory)).assertSuccess();
     cluster
         .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 2)
         .assertFailure("start " + id + " before adding it");
-    cluster.startController(id, List.of());
+    Process process = cluster.startController(id, List.of());
     cluster
-        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60)
-        .assertSuccess();
+        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60).assertSuccess();
+ return process;
   }
 
   private void assertMembers(String... expectedIds) throws Exception {

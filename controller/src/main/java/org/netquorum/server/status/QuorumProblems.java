@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.model.Member;
@@ -37,6 +36,19 @@ public final class QuorumProblems {
       return List.of("this controller is not a member; if it was removed, stop its process");
     }
     List<String> problems = new ArrayList<>();
+    LogAdministration.LogStatus status = log.getAdministration().getStatus();
+    if (!status.forkedIds().isEmpty()) {
+      problems.add(
+          "the log has forked: "
+              + formatIds(status.forkedIds())
+              + " committed other entries, so acknowledged writes may be missing here; keep copies of their data directories, then replace their disks");
+    }
+    if (!status.duplicateIds().isEmpty()) {
+      problems.add(
+          "two processes ran as "
+              + formatIds(status.duplicateIds())
+              + " in the last minute, and the older was told to exit; run each controller on one host only");
+    }
     List<Integer> silentIds = selectIds(id -> !health.isAlive(id));
     if (!silentIds.isEmpty()) {
       problems.add("no answer from " + formatIds(silentIds));
@@ -57,9 +69,8 @@ public final class QuorumProblems {
               .formatted(liveCount, memberCount, memberCount / 2 + 1));
       return problems;
     }
-    String leaderProblem = describeLeaderProblem();
-    if (leaderProblem != null) {
-      problems.add(leaderProblem);
+    if (log.getLeaderId() == 0) {
+      problems.add("no leader: " + status.noLeaderReason());
       return problems;
     }
     if (!log.isReady() && !stalledIds.contains(log.getLocalId())) {
@@ -84,18 +95,6 @@ public final class QuorumProblems {
       }
     }
     return problems;
-  }
-
-  private @Nullable String describeLeaderProblem() {
-    if (log.getLeaderId() != 0) {
-      return null;
-    }
-    LogAdministration.LogStatus status = log.getAdministration().getStatus();
-    return status.confirmed() || status.awaitedIds().isEmpty()
-        ? "no leader: an election is in progress"
-        : "no leader: after a restart the election waits for "
-            + formatIds(status.awaitedIds())
-            + "; if they are lost and no disk was rolled back, run \"netquorum accept-disks\"";
   }
 
   /** Returns the number of members that count toward a write quorum. */

@@ -9,10 +9,7 @@ import org.junit.jupiter.api.Test;
 class BootstrapScenarioTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          ClusterSettings.create(5),
-          BootstrapMode.SNAPSHOT,
-          new RegisterWorkload(),
-          new SplittableRandom(1));
+          ClusterSettings.create(5), new RegisterWorkload(), new SplittableRandom(1));
 
   @Test
   void minorityWithoutTheFirstSnapshotGetsItFromItsPeers() {

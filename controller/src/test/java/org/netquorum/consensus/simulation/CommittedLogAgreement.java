@@ -1,5 +1,6 @@
 package org.netquorum.consensus.simulation;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -10,20 +11,29 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.netquorum.consensus.LogEntry;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.ConfigurationRecord;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.MemberRecord;
 
 /** Every boot of every controller applies the same entry at an index. */
 final class CommittedLogAgreement implements Invariant {
-  private final List<LogEntry> entries = new ArrayList<>();
-  private final NavigableMap<Long, List<Integer>> memberIdsByIndex =
-      new TreeMap<>(Map.of(0L, List.of()));
-  private final Map<Long, Long> checkedIndexByIncarnation = new HashMap<>();
-  private final LogEntry firstEntry;
+  /** Members that formed quorums until the entry at {@code endIndex} replaced them. */
+  record Membership(List<Integer> ids, long endIndex) {}
 
-  /** {@code firstEntry} has the founding members, and represents a snapshot at index 1. */
-  CommittedLogAgreement(LogEntry firstEntry) {
-    this.firstEntry = firstEntry;
+  private final List<Membership> memberships = new ArrayList<>();
+  private final List<LogEntry> entries = new ArrayList<>();
+  private final NavigableMap<Long, List<Integer>> memberIdsByIndex = new TreeMap<>();
+  private final Map<Long, Long> checkedIndexByIncarnation = new HashMap<>();
+
+  /** The first snapshot covers index 1, and has the members {@code founderIds}. */
+  CommittedLogAgreement(List<Integer> founderIds) {
+    entries.add(new LogEntry(1, 1, ByteString.EMPTY));
+    memberIdsByIndex.put(1L, founderIds);
+    memberships.add(new Membership(founderIds, Long.MAX_VALUE));
+  }
+
+  List<Membership> getMemberships() {
+    return memberships;
   }
 
   long getLastIndex() {
@@ -47,7 +57,7 @@ final class CommittedLogAgreement implements Invariant {
     for (long index = checkedIndex + 1; index <= log.getAppliedIndex(); index++) {
       LogEntry entry = controller.getWrittenEntry(index);
       if (index > entries.size()) {
-        addEntry(index == 1 && entry == null ? firstEntry : entry);
+        addEntry(entry);
       } else if (entry != null) {
         LogEntry expected = getEntry(index);
         InvariantViolation.check(
@@ -58,14 +68,27 @@ final class CommittedLogAgreement implements Invariant {
     }
   }
 
+  private void addConfiguration(long index, ConfigurationRecord configuration) {
+    List<Integer> ids = configuration.getMembersList().stream().map(MemberRecord::getId).toList();
+    memberIdsByIndex.put(index, ids);
+    if (configuration.getMembershipIndex() != index) {
+      return;
+    }
+    if (configuration.getOutgoingMembersCount() > 0) {
+      memberships.add(new Membership(ids, Long.MAX_VALUE));
+    } else {
+      int outgoingPosition = memberships.size() - 2;
+      memberships.set(
+          outgoingPosition, new Membership(memberships.get(outgoingPosition).ids(), index));
+    }
+  }
+
   private void addEntry(LogEntry entry) {
     entries.add(entry);
     try {
       EntryPayload payload = EntryPayload.parseFrom(entry.payload());
       if (payload.hasConfiguration()) {
-        memberIdsByIndex.put(
-            entry.index(),
-            payload.getConfiguration().getMembersList().stream().map(MemberRecord::getId).toList());
+        addConfiguration(entry.index(), payload.getConfiguration());
       }
     } catch (InvalidProtocolBufferException exception) {
       throw new UncheckedIOException(exception);

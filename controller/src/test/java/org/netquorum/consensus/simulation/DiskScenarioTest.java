@@ -31,7 +31,7 @@ class DiskScenarioTest {
     scenario.getController(2).start();
     scenario.runFor(5000);
     assertEquals(Optional.empty(), scenario.cluster.findLeader());
-    assertEquals(List.of(3), scenario.getStatus(2).awaitedIds());
+    assertTrue(scenario.getStatus(2).noLeaderReason().contains("the election waits for c3;"));
 
     scenario.await(scenario.getAdministration(2).acceptDisks());
     scenario.waitUntil(scenario.getController(2).getLog()::isReady);
@@ -90,6 +90,7 @@ class DiskScenarioTest {
       return (message.hasVoteRequest() && senderId != 4)
           || (vote && receiverId == 2 && heldRequests.add(message));
     });
+    scenario.getController(1).pause();
     scenario.network.partition(List.of(1));
     scenario.waitUntil(() -> !heldRequests.isEmpty());
     scenario.runFor(20);
@@ -98,6 +99,8 @@ class DiskScenarioTest {
     scenario.network.partition(List.of(4));
     scenario.getController(3).restoreBackup();
     scenario.getController(3).start();
+    scenario.runFor(20);
+    scenario.getController(1).start();
     scenario.waitUntil(scenario.getController(3).getLog()::isReady);
     scenario.write(1);
 
@@ -105,6 +108,7 @@ class DiskScenarioTest {
     scenario.getController(2).wipeDisk();
     scenario.network.partition(List.of(2, 4));
     scenario.getController(2).start();
+    scenario.runFor(2500);
     scenario.network.deliver(4, 2, heldRequests.getFirst());
     scenario.runFor(20);
     assertFalse(scenario.getController(4).isLeader());
@@ -120,6 +124,7 @@ class DiskScenarioTest {
     scenario.runFor(20);
 
     // Controller 2 forgets the entry, and elects a new leader with 3 and 4.
+    scenario.getController(1).pause();
     scenario.getController(2).restoreBackup();
     scenario.network.partition(List.of(1));
     scenario.getController(2).start();
@@ -130,6 +135,8 @@ class DiskScenarioTest {
     scenario.getController(3).restoreBackup();
     scenario.network.partition(List.of(1, 3));
     scenario.getController(3).start();
+    scenario.runFor(20);
+    scenario.getController(1).start();
     long commitIndex = scenario.getStatus(1).commitIndex();
     scenario.waitUntil(() -> scenario.getStatus(3).lastIndex() > commitIndex);
     scenario.runFor(50);
@@ -169,6 +176,6 @@ class DiskScenarioTest {
     scenario.getController(3).crash();
     scenario.runTraffic(1, 2, 1000);
     scenario.assertRecovers();
-    assertEquals(0, scenario.getStatus(3).snapshotIndex());
+    assertEquals(1, scenario.getStatus(3).snapshotIndex());
   }
 }

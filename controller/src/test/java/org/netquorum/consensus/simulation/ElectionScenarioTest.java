@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.wire.Origin;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.Signal;
 
@@ -171,6 +172,7 @@ class ElectionScenarioTest {
     PeerMessage timeoutNow =
         PeerMessage.newBuilder()
             .setTerm(scenario.getStatus(1).term())
+            .setOrigin(Origin.newBuilder().setControllerId(1))
             .setTimeoutNow(Signal.getDefaultInstance())
             .build();
     scenario.network.setDropFilter((senderId, receiverId, _) -> senderId != 1 && receiverId != 1);

@@ -17,11 +17,15 @@ import org.netquorum.model.StateClass;
  * Draws faults and adversarial administration requests. Each run enables a random subset of kinds.
  */
 final class FaultInjector {
-  private enum Fault {
+  enum Fault {
+    KILL_PROCESS,
     CRASH,
     CRASH_ALL,
+    CLONE_HOST,
+    ACCEPT_DISKS,
     PAUSE,
     ROLL_BACK_DISK,
+    ROLL_BACK_MEMBERSHIP,
     SLOW_DISK,
     PARTITION,
     ONE_WAY_PARTITION,
@@ -35,34 +39,45 @@ final class FaultInjector {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final List<Fault> enabledFaults = new ArrayList<>();
-  private final int minMemberCount;
-  private final int maxRolledBackCount;
+  private final RollbackBudget budget;
 
-  FaultInjector(SimulatedCluster cluster) {
+  FaultInjector(SimulatedCluster cluster, List<Fault> allowedFaults) {
     this.cluster = cluster;
     random = cluster.getRandom();
-    enabledFaults.addAll(List.of(Fault.values()));
+    enabledFaults.addAll(allowedFaults);
     Collections.shuffle(enabledFaults, random);
     enabledFaults
         .subList(random.nextInt(2, enabledFaults.size() + 1), enabledFaults.size())
         .clear();
-    ClusterSettings settings = cluster.getSettings();
-    minMemberCount = Math.max(3, settings.memberCount() - settings.spareCount());
-    maxRolledBackCount =
-        Math.min((minMemberCount - 1) / 2, cluster.createOptions(1).toleratedRollbacks());
+    budget = new RollbackBudget(cluster);
   }
 
   void injectFault() {
     SimulatedController target = drawTarget();
     SimulatedNetwork network = cluster.getNetwork();
     switch (enabledFaults.get(random.nextInt(enabledFaults.size()))) {
+      case KILL_PROCESS -> {
+        target.killProcess();
+        scheduleRecovery(target::start);
+      }
+      case CLONE_HOST -> cloneHost(target.getId());
+      case ACCEPT_DISKS -> {
+        if (cluster.findLeader().isEmpty() && budget.tryAcceptDisks()) {
+          administer(LogAdministration::acceptDisks);
+        }
+      }
       case CRASH -> {
         target.crash();
         scheduleRecovery(target::start);
       }
       case CRASH_ALL -> {
         if (random.nextInt(4) == 0) {
-          cluster.getControllers().forEach(SimulatedController::crash);
+          cluster
+              .getControllers()
+              .forEach(
+                  random.nextBoolean()
+                      ? SimulatedController::crash
+                      : SimulatedController::killProcess);
           cluster.getControllers().forEach(controller -> scheduleRecovery(controller::start));
         }
       }
@@ -71,6 +86,7 @@ final class FaultInjector {
         scheduleRecovery(target::start);
       }
       case ROLL_BACK_DISK -> rollBackDisk(target);
+      case ROLL_BACK_MEMBERSHIP -> rollBackMembership();
       case SLOW_DISK -> {
         target.degradeDisk(random.nextInt(10, 600), 0.2);
         scheduleRecovery(target::repairDisk);
@@ -102,7 +118,7 @@ final class FaultInjector {
       case CLOCK_STEP ->
           target.getThread().stepClock(random.nextLong(2000 * EventQueue.MILLISECOND));
       case TRANSFER_LEADERSHIP -> administer(log -> log.transferLeadership(drawTarget().getId()));
-      case CHANGE_MEMBERS -> administer(log -> log.changeMembers(drawMembers()));
+      case CHANGE_MEMBERS -> changeMembers();
     }
   }
 
@@ -127,6 +143,7 @@ final class FaultInjector {
   }
 
   void endFaults() {
+    cluster.findClone().ifPresent(_ -> cluster.removeDuplicate(random.nextBoolean()));
     cluster.getNetwork().heal();
     cluster.getNetwork().setDropFilter(null);
     cluster.getNetwork().setFaultProbability(0);
@@ -138,17 +155,74 @@ final class FaultInjector {
 
   private void rollBackDisk(SimulatedController target) {
     drawTarget().takeBackup();
-    long rolledBackCount =
-        cluster.getControllers().stream()
-            .filter(controller -> controller.isRolledBack() || controller.equals(target))
-            .count();
-    if (rolledBackCount <= maxRolledBackCount) {
+    if (budget.allowsRollback(target.getId(), false)) {
       switch (random.nextInt(3)) {
         case 0 -> target.wipeDisk();
-        case 1 -> target.restoreBackup();
-        default -> target.damageDisk(disk -> disk.corrupt(random));
+        case 1 -> restoreBackup(target);
+        default -> target.editDisk(disk -> disk.corrupt(random));
       }
       scheduleRecovery(target::start);
+    }
+  }
+
+  /** Restores any backup: of the whole host, or of the data directory with or without a reboot. */
+  private void restoreBackup(SimulatedController target) {
+    int backupIndex = random.nextInt(target.getBackupCount());
+    if (random.nextInt(3) == 0 && budget.allowsRollback(target.getId(), true)) {
+      target.restoreHost(backupIndex);
+      return;
+    }
+    if (random.nextInt(3) > 0) {
+      target.crash();
+    }
+    target.restoreDataDirectory(backupIndex);
+  }
+
+  /** Starts a second host of a member, separates its two hosts, or destroys one of them. */
+  private void cloneHost(int targetId) {
+    if (budget.allowsClone(targetId)) {
+      cluster.startClone(targetId);
+    } else if (cluster.findClone().isPresent() && random.nextInt(6) == 0) {
+      cluster.removeDuplicate(random.nextBoolean());
+    }
+    cluster
+        .findClone()
+        .ifPresent(clone -> {
+          SimulatedController original = cluster.getController(clone.getId());
+          // A supervisor restarts the process that exits.
+          scheduleRecovery(original::start);
+          scheduleRecovery(clone::start);
+          if (random.nextInt(4) > 0) {
+            cluster.getNetwork().partition(drawSide(original));
+            scheduleLateHealing();
+          }
+        });
+  }
+
+  /** The partition can outlast the wait of unconfirmed boots and the election that follows. */
+  private void scheduleLateHealing() {
+    cluster
+        .getEvents()
+        .schedule(random.nextLong(6000 * EventQueue.MILLISECOND), cluster.getNetwork()::heal);
+  }
+
+  /** Restores backups on the members of one past or present membership, and may isolate them. */
+  private void rollBackMembership() {
+    var memberships = cluster.getMemberships();
+    if (memberships.size() == 1 && random.nextInt(4) > 0) {
+      changeMembers();
+      return;
+    }
+    List<Integer> ids = memberships.get(random.nextInt(memberships.size())).ids();
+    for (int id : ids) {
+      if (budget.allowsRollback(id, false)) {
+        restoreBackup(cluster.getController(id));
+        cluster.getController(id).start();
+      }
+    }
+    if (random.nextInt(4) > 0) {
+      cluster.getNetwork().partition(ids);
+      scheduleLateHealing();
     }
   }
 
@@ -167,7 +241,7 @@ final class FaultInjector {
   }
 
   private SimulatedController drawTarget() {
-    List<SimulatedController> controllers = cluster.getControllers();
+    List<SimulatedController> controllers = cluster.getHosts();
     SimulatedController any = controllers.get(random.nextInt(controllers.size()));
     return random.nextInt(3) == 0 ? cluster.findLeader().orElse(any) : any;
   }
@@ -180,12 +254,16 @@ final class FaultInjector {
         .toList();
   }
 
-  private List<Member> drawMembers() {
+  private void changeMembers() {
     List<Integer> ids =
         new ArrayList<>(SimulatedCluster.listIds(1, cluster.getControllers().size()));
     Collections.shuffle(ids, random);
-    return cluster
-        .getSettings()
-        .createMembers(ids.subList(0, random.nextInt(minMemberCount, ids.size() + 1)));
+    // Large memberships are more likely, since they tolerate more faults.
+    int memberCount = 1 + (int) (ids.size() * Math.sqrt(random.nextDouble()));
+    List<Integer> memberIds = List.copyOf(ids.subList(0, memberCount));
+    if (budget.tryAddRequest(memberIds)) {
+      List<Member> members = cluster.getSettings().createMembers(memberIds);
+      administer(log -> log.changeMembers(members).thenRun(() -> budget.removeRequest(memberIds)));
+    }
   }
 }

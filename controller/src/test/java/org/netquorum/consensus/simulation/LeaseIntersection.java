@@ -27,7 +27,7 @@ final class LeaseIntersection implements Invariant {
   }
 
   @Override
-  public void onSend(int senderId, PeerMessage message) {
+  public void onSend(SimulatedController sender, PeerMessage message) {
     if (message.hasReadRequest()) {
       ReadRequest request = message.getReadRequest();
       stateClassByNonce.put(request.getNonce(), request.getStateClass());
@@ -43,7 +43,7 @@ final class LeaseIntersection implements Invariant {
           this,
           () ->
               "c%d holds a lease for W = %d, but visible entry %d is on %d disks"
-                  .formatted(senderId, leased, index, copyCount));
+                  .formatted(sender.getId(), leased, index, copyCount));
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.consensus.simulation;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ final class Liveness {
     // Like any client, a member retries what an election or a full queue has lost.
     Map<Integer, BooleanSupplier> resultsById = new HashMap<>();
     for (long elapsedMillis = 0; elapsedMillis < TIMEOUT_MILLIS; elapsedMillis += RETRY_MILLIS) {
+      // A supervisor restarts a process that learns only now that it was replaced.
+      cluster.getControllers().forEach(SimulatedController::start);
       if (cluster.areMembersReady()) {
         List<SimulatedController> unfinished =
             cluster.getMembers().stream()
@@ -33,6 +37,29 @@ final class Liveness {
       cluster.getEvents().runFor(RETRY_MILLIS);
     }
     InvariantViolation.check(false, this, () -> describeControllers(cluster));
+  }
+
+  /**
+   * With the largest minority of a healthy cluster dead, any of the other processes may restart.
+   */
+  void checkProcessRestarts(SimulatedCluster cluster) {
+    List<SimulatedController> members = new ArrayList<>(cluster.getMembers());
+    Collections.shuffle(members, cluster.getRandom());
+    List<SimulatedController> survivors = members.subList(0, members.size() / 2 + 1);
+    members.subList(survivors.size(), members.size()).forEach(SimulatedController::crash);
+    for (SimulatedController survivor :
+        survivors.subList(0, 1 + cluster.getRandom().nextInt(survivors.size()))) {
+      survivor.killProcess();
+      survivor.start();
+    }
+    InvariantViolation.check(
+        cluster
+            .getEvents()
+            .runUntil(
+                TIMEOUT_MILLIS,
+                () -> survivors.stream().allMatch(survivor -> survivor.getLog().isReady())),
+        this,
+        () -> "after process restarts, " + describeControllers(cluster));
   }
 
   private static String describeControllers(SimulatedCluster cluster) {

@@ -20,10 +20,10 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability
           acknowledge before fsync ~ Replica \
           ~ Math.min(verifiedIndex, log.getDurableIndex()) ~ verifiedIndex \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability|RecordedPromises
           acknowledge a write before W holds it ~ AckTable \
           ~ configuration.getWriteQuorum(stateClass, groupSize) ~ groupSize / 2 + 1 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection|LinearizableRegisters
           skip the lease wait ~ QuorumResizer \
           ~ !leases.areLeasesEnded(request.getStateClass()) ~ false \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection
@@ -34,8 +34,8 @@ class MutationTest {
           ~ allKeysIndex[stateClass] = index; ~ ; \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           vote for an older log ~ RoleManager \
-          ~ return termOrder != 0 ~ return true ? 1 : termOrder != 0 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness
+          ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness|NoFalseAlarms
           keep a lease for ever ~ ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
@@ -75,6 +75,87 @@ class MutationTest {
           never confirm after a snapshot ~ LeaderRole \
           ~ ack.getVerifiedIndex() >= peer.confirmationIndex ~ peer.confirmationIndex == 0 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ Liveness
+          judge a rejection by its hint ~ Replicator \
+          ~ rejection.getRound(), nextIndex ~ rejection.getRound(), hintIndex + 1 \
+          ~ ReplicationScenarioTest.followerWhoseTermsAlternateWithTheLeadersCatchesUp ~ timed out
+          resume a log without a recorded entry ~ Confirmation \
+          ~ LogPositions.isAfter(previous.getDurable(), log.getLastPosition()) ~ false \
+          ~ RestartScenarioTest.diskWithoutARecordedEntryStaysUnconfirmedAcrossRestarts ~ a leader was elected
+          resume a log without the recorded vote ~ Confirmation \
+          ~ hasLostVote(log.getVote(), previous) ~ false \
+          ~ RestartScenarioTest.diskWithoutTheRecordedVoteIsUnconfirmed ~ but was: <true>
+          resume the record of an unconfirmed boot ~ Confirmation \
+          ~ previous.getStatus().getConfirmed() ~ previous.hasStatus() \
+          ~ RestartScenarioTest.recordOfAnUnconfirmedBootDoesNotCount ~ but was: <true>
+          forget a rollback at the next restart ~ Confirmation \
+          ~ previous.getStatus().getDamaged() ~ false \
+          ~ EarlierMembershipScenarioTest.runtimeRecordsSufficeIfTheMembershipRecordsAreRestoredToo ~ SingleLeader|a leader was elected
+          ignore the runtime record ~ Confirmation \
+          ~ previous.getStatus().getConfirmed() ~ false \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
+          acknowledge before the record is written ~ LocalLog \
+          ~ syncingIndex); recordPromises(); ~ syncingIndex); \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
+          keep truncated entries in the record ~ LocalLog \
+          ~ recordPromises(); storage.truncateFrom ~ storage.truncateFrom \
+          ~ RestartScenarioTest.killAtAnyMomentOfReplacingADivergentLogIsNoRollback ~ killed after|RecordedPromises
+          be ready without an entry of this boot ~ Replica \
+          ~ && entryIndex > 0 ~ && true \
+          ~ RestartScenarioTest.restartedProcessIsNotReadyBeforeItHasCaughtUp ~ but was: <false>
+          ignore the membership record ~ MembershipFloor \
+          ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
+          ~ SimulationTest.rollbacksAcrossMembershipChangesKeepEveryInvariant ~ NoFalseAlarms|SingleLeader|CommittedLogAgreement|RegisterMachine
+          vote below the floor ~ Replica \
+          ~ floor.isReachedBy(lastEntry) ~ true \
+          ~ EarlierMembershipScenarioTest.candidateThatMissedTheChangeGetsNoVote ~ SingleLeader|a leader was elected
+          follow a leader below the floor ~ ConsensusModule \
+          ~ roles.advanceTerm(replica.floor().getPosition().getTerm()); ~ ; \
+          ~ EarlierMembershipScenarioTest.pausedLeaderThatMissedTheChangeCommitsNothing ~ CommittedLogAgreement|RegisterMachine|LinearizableRegisters
+          ignore an announced membership ~ ConsensusModule \
+          ~ replica.floor().raiseTo(message.getAnnouncement().getMembership()); ~ ; \
+          ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ a leader was elected
+          elect before peers can announce ~ Replica \
+          ~ !confirmation.isDiscovering() ~ true \
+          ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ CommittedLogAgreement
+          let two processes act as one member ~ IncarnationTable \
+          ~ return status.getConfirmed() ~ return false \
+          ~ SimulationTest.clonedHostsKeepEveryInvariant ~ SingleLeader|CommittedLogAgreement|Register
+          answer a replaced process ~ PeerRegistry \
+          ~ replica.incarnations().isReplaced(id, origin.getStatus()) ~ false \
+          ~ DuplicateProcessScenarioTest.replacedProcessThatIsNotToldCompletesNoQuorum ~ a leader was elected
+          count a replaced process ~ AckTable \
+          ~ !replica.incarnations().isReplaced(controllerId, status) ~ true \
+          ~ DuplicateProcessScenarioTest.relayedAckOfAReplacedProcessIsNotCounted ~ but was: <true>
+          keep the record of a replaced process ~ ConsensusModule \
+          ~ replica.confirmation().revoke(); ~ ; \
+          ~ DuplicateProcessScenarioTest.runtimeRecordOfAReplacedHostDoesNotCount ~ the record was used again
+          read from a replaced process ~ ReadRound \
+          ~ replacements.addAll(reply.getIncarnationsList()); ~ ; \
+          ~ DuplicateProcessScenarioTest.readerDiscardsTheAnswerOfAProcessThatAnotherAnswerReplaces ~ LinearizableRegisters
+          read from half without a lease ~ ReadRound \
+          ~ this::hasReply, QuorumRules::getMajority ~ this::hasReply, n -> (n + 1) / 2 \
+          ~ DuplicateProcessScenarioTest.halfOfTheMembersAnswerNoReadWithoutALease ~ LinearizableRegisters
+          confirm during the lease of the predecessor ~ Confirmation \
+          ~ tickCount < leaseExpiryTick ~ false \
+          ~ DuplicateProcessScenarioTest.cloneCountsTowardTheWriteQuorumOnlyAfterTheLeaseOfTheOriginal ~ LinearizableRegisters
+          let a dead boot replace its successor ~ LeaderRole \
+          ~ ack.getVerifiedIndex() >= replacementIndex ~ true \
+          ~ DuplicateProcessScenarioTest.delayedAckOfADeadBootDoesNotReplaceItsSuccessor ~ NoFalseAlarms
+          give every term the same id ~ LeaderRole \
+          ~ setTermId(replica.random().nextLong()) ~ setTermId(0 * replica.random().nextLong()) \
+          ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit
+          match entries by their term number ~ LocalLog \
+          ~ terms.getTermStart(index).getTermId() == termId ~ true \
+          ~ RepeatedTermScenarioTest.controllerThatKnowsOfNoCommitTakesTheEntriesOfTheLeader ~ LogEntry
+          follow a contradicting leader in silence ~ FollowerRole \
+          ~ divergedTickCount >= Timing.DISCOVERY_TICKS ~ false \
+          ~ RepeatedTermScenarioTest.leaderWhoseUncommittedLogContradictsItsFollowersStops ~ did not exit
+          continue without a majority after a fork ~ ForkResolver \
+          ~ agreeingCount >= ~ true || 0 > \
+          ~ ForkScenarioTest.shorterHistoryStopsInsteadOfBeingReplacedByASnapshot ~ did not exit
+          forget the membership of the other side ~ ForkResolver \
+          ~ replica.floor().raiseTo(newest); ~ ; \
+          ~ ForkScenarioTest.stoppedSideStaysStoppedBehindAPartitionAndRejoinsWithEmptyDisks ~ a leader was elected
           """)
   void protocolBugIsCaught(
       String bug,

@@ -22,7 +22,8 @@ public final class RegisterWorkload implements Workload {
 
   private final LinearizableRegisters checker = new LinearizableRegisters();
   private final Map<Long, Long> hashesByIndex = new HashMap<>();
-  private final Map<Integer, List<RegisterMachine>> machinesById = new HashMap<>();
+  private final Map<SimulatedController, List<RegisterMachine>> machinesByController =
+      new HashMap<>();
   private long commandCount;
   private long completedCount;
 
@@ -33,7 +34,7 @@ public final class RegisterWorkload implements Workload {
   @Override
   public List<StateMachine> createStateMachines(SimulatedController controller) {
     var machines = List.of(new RegisterMachine(hashesByIndex), new RegisterMachine(hashesByIndex));
-    machinesById.put(controller.getId(), machines);
+    machinesByController.put(controller, machines);
     return List.copyOf(machines);
   }
 
@@ -123,6 +124,6 @@ public final class RegisterWorkload implements Workload {
   }
 
   private RegisterMachine getMachine(SimulatedController controller, StateClass stateClass) {
-    return machinesById.get(controller.getId()).get(stateClass.ordinal());
+    return machinesByController.get(controller).get(stateClass.ordinal());
   }
 }

@@ -16,6 +16,25 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.StateClass;
 
 class ReplicationScenarioTest {
+  /** The follower's second rejection names the index that the leader probed, with a lower term. */
+  @Test
+  void followerWhoseTermsAlternateWithTheLeadersCatchesUp() {
+    Scenario scenario = new Scenario(3);
+    for (int leaderId : List.of(3, 1, 3)) {
+      scenario.network.setDropFilter((senderId, _, message) ->
+          Scenario.carriesEntries(message) || (message.hasVoteRequest() && senderId != leaderId));
+      scenario.network.partition(List.of(2, leaderId));
+      scenario.runFor(1000);
+      scenario.awaitLeader(List.of(leaderId));
+    }
+    scenario.network.setDropFilter(null);
+    scenario.network.partition(List.of(3));
+    scenario.write(scenario.awaitLeader(List.of(1)));
+    scenario.network.heal();
+    scenario.waitUntil(
+        () -> scenario.getStatus(3).commitIndex() == scenario.getStatus(1).commitIndex());
+  }
+
   @Test
   void leaderSendsABatchOnlyToItsRegionAndOneRelayOfEachOther() {
     Scenario scenario = new Scenario(ClusterSettings.createReference());

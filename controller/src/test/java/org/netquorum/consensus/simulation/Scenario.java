@@ -1,12 +1,14 @@
 package org.netquorum.consensus.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.LogAdministration;
@@ -32,8 +34,11 @@ final class Scenario {
   }
 
   Scenario(ClusterSettings settings) {
-    cluster =
-        new SimulatedCluster(settings, BootstrapMode.LOG_ENTRY, workload, new SplittableRandom(1));
+    this(settings, 1);
+  }
+
+  Scenario(ClusterSettings settings, long seed) {
+    cluster = new SimulatedCluster(settings, workload, new SplittableRandom(seed));
     network = cluster.getNetwork();
     waitUntil(cluster::areMembersReady);
     runFor(300);
@@ -141,6 +146,38 @@ final class Scenario {
       runFor(10);
     }
     return getMillis() - startMillis;
+  }
+
+  /** Asserts that none of {@code ids} leads at any time of the next ten seconds. */
+  void assertNoLeader(List<Integer> ids) {
+    assertFalse(
+        cluster
+            .getEvents()
+            .runUntil(
+                TIMEOUT_MILLIS, () -> ids.stream().anyMatch(id -> getController(id).isLeader())),
+        "a leader was elected");
+  }
+
+  /** Waits for the process to end itself, and returns its reason. */
+  String awaitExit(SimulatedController controller) {
+    assertTrue(
+        cluster.getEvents().runUntil(TIMEOUT_MILLIS, () -> !controller.getExitReason().isEmpty()),
+        "the process did not exit");
+    return controller.getExitReason();
+  }
+
+  /**
+   * Changes the members through {@code id}, and lets every connected controller learn the commit.
+   */
+  void changeMembers(int id, List<Integer> memberIds) {
+    await(getAdministration(id).changeMembers(cluster.getSettings().createMembers(memberIds)));
+    runFor(300);
+  }
+
+  /** Applies {@code fault} to all of the controllers, then starts them. */
+  void restartControllers(List<Integer> ids, Consumer<SimulatedController> fault) {
+    ids.forEach(id -> fault.accept(getController(id)));
+    ids.forEach(id -> getController(id).start());
   }
 
   /** Waits for recovery, and checks that every member has every acknowledged write. */

@@ -6,9 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.netquorum.consensus.ConsensusOptions;
-import org.netquorum.consensus.FirstEntries;
-import org.netquorum.consensus.LogEntry;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 
@@ -24,22 +23,23 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private List<Invariant> invariants;
 
-  public SimulatedCluster(
-      ClusterSettings settings,
-      BootstrapMode bootstrapMode,
-      Workload workload,
-      RandomGenerator random) {
+  /** A second host of one member, or null. */
+  private SimulatedController clone;
+
+  public SimulatedCluster(ClusterSettings settings, Workload workload, RandomGenerator random) {
+
     this.settings = settings;
     this.workload = workload;
     this.random = random;
     int controllerCount = settings.memberCount() + settings.spareCount();
     network = new SimulatedNetwork(this, controllerCount);
     List<Member> founders = settings.createMembers(listIds(1, settings.memberCount()));
-    LogEntry firstEntry = FirstEntries.createEntry(founders);
-    committedLog = new CommittedLogAgreement(firstEntry);
+    committedLog = new CommittedLogAgreement(listIds(1, settings.memberCount()));
     invariants =
         List.of(
             new SingleLeader(),
+            new NoFalseAlarms(),
+            new RecordedPromises(),
             new MonotonicFrontiers(),
             committedLog,
             new MajorityDurability(committedLog, copies),
@@ -48,10 +48,7 @@ public final class SimulatedCluster {
       SimulatedController controller = new SimulatedController(this, id);
       controllers.add(controller);
       if (id <= settings.memberCount()) {
-        switch (bootstrapMode) {
-          case LOG_ENTRY -> controller.storeFirstEntry(firstEntry);
-          case SNAPSHOT -> controller.storeFirstSnapshot(founders);
-        }
+        controller.storeFirstSnapshot(founders);
       }
       controller.takeBackup();
     }
@@ -94,11 +91,42 @@ public final class SimulatedCluster {
         .max(Comparator.comparingLong(leader -> leader.getAdministration().getStatus().term()));
   }
 
-  /** Returns whether there are members, and all of them are ready. */
+  /** Returns whether all members are ready. */
   public boolean areMembersReady() {
-    List<SimulatedController> members = getMembers();
-    return !members.isEmpty()
-        && members.stream().allMatch(member -> member.isRunning() && member.getLog().isReady());
+    return getMembers().stream()
+        .allMatch(member -> member.isRunning() && member.getLog().isReady());
+  }
+
+  List<CommittedLogAgreement.Membership> getMemberships() {
+    return committedLog.getMemberships();
+  }
+
+  long getCommittedIndex() {
+    return committedLog.getLastIndex();
+  }
+
+  /** Returns the controllers, followed by the clone if there is one. */
+  List<SimulatedController> getHosts() {
+    return Stream.concat(controllers.stream(), findClone().stream()).toList();
+  }
+
+  Optional<SimulatedController> findClone() {
+    return Optional.ofNullable(clone);
+  }
+
+  /** Starts a second process of a member, on a copy of its host. */
+  SimulatedController startClone(int id) {
+    clone = getController(id).cloneHost();
+    clone.start();
+    return clone;
+  }
+
+  /** Destroys one of the cloned member's two hosts. */
+  void removeDuplicate(boolean keepsClone) {
+    SimulatedController destroyed = keepsClone ? controllers.set(clone.getId() - 1, clone) : clone;
+    clone = null;
+    destroyed.destroyHost();
+    getController(destroyed.getId()).succeedHost(destroyed);
   }
 
   RandomGenerator getRandom() {

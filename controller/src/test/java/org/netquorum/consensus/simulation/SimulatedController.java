@@ -2,6 +2,7 @@ package org.netquorum.consensus.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -9,23 +10,26 @@ import org.netquorum.consensus.ClusterBootstrap;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.LogEntry;
-import org.netquorum.consensus.LogStorage;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.StateMachine;
-import org.netquorum.consensus.Vote;
+import org.netquorum.consensus.wire.CommittedMembership;
+import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 
-/** One controller across its boots. */
+/** One host of a controller, across its boots. */
 public final class SimulatedController {
   private static final long DISK_DELAY_NANOS = 2 * EventQueue.MILLISECOND;
   private static final long BOOTSTRAP_TIMEOUT_MILLIS = 100;
 
+  private record Backup(DiskState disk, CommittedMembership membership) {}
+
   private final SimulatedCluster cluster;
   private final int id;
   private DiskState disk = new DiskState();
-  private DiskState backup;
+  private final List<Backup> backups = new ArrayList<>();
+  private final SimulatedHostRecords records = new SimulatedHostRecords(this);
   private SimulatedThread thread;
   private SimulatedStorage storage;
   private ConsensusModule log;
@@ -34,6 +38,14 @@ public final class SimulatedController {
   private double readErrorProbability;
   private boolean started;
   private boolean rolledBack;
+
+  /** A rolled-back disk is repaired once its process is ready and has applied this index. */
+  private long repairIndex;
+
+  private boolean cleanRestart;
+  private boolean cloned;
+  private boolean hostDestroyed;
+  private String exitReason = "";
 
   SimulatedController(SimulatedCluster cluster, int id) {
     this.cluster = cluster;
@@ -67,26 +79,29 @@ public final class SimulatedController {
   /** Starts the process, or resumes it if it is paused. */
   public void start() {
     cluster.scheduleHealthUpdate();
-    if (started) {
+    if (started || hostDestroyed) {
       thread.resume();
       return;
     }
     started = true;
-    thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom());
+    exitReason = "";
+    cleanRestart = !rolledBack && records.getRuntimeRecord().getStatus().getConfirmed();
+    thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom(), this::handleExit);
     storage = new SimulatedStorage(cluster, this, disk);
     log =
         new ConsensusModule(
             cluster.createOptions(id),
             thread,
             new Channel(),
-            cluster.getNetwork().createHealth(id),
+            cluster.getNetwork().createHealth(this),
             storage,
+            records,
             new SplittableRandom(cluster.getRandom().nextLong()));
     log.addListener(
         new ReplicatedLog.Listener() {
           @Override
           public void onProgress() {
-            rolledBack = rolledBack && !log.isReady();
+            rolledBack &= !log.isReady() || log.getAppliedIndex() < repairIndex;
             cluster.getInvariants().forEach(check -> check.onProgress(SimulatedController.this));
           }
         });
@@ -99,8 +114,14 @@ public final class SimulatedController {
     cluster.scheduleHealthUpdate();
   }
 
-  /** Ends the process as a power loss does. */
+  /** Ends the process and the kernel, as a power loss does. */
   public void crash() {
+    killProcess();
+    records.writeRuntimeRecord(RuntimeRecord.getDefaultInstance());
+  }
+
+  /** Ends the process, with the writes that it had queued. The runtime record remains. */
+  public void killProcess() {
     if (started) {
       started = false;
       thread.kill();
@@ -110,12 +131,73 @@ public final class SimulatedController {
   }
 
   public void takeBackup() {
-    backup = disk.copy();
+    backups.add(new Backup(disk.copy(), records.getMembership()));
   }
 
   /** Crashes, and replaces the disk with the last backup. */
   public void restoreBackup() {
-    damageDisk(_ -> disk = backup.copy());
+    crash();
+    restoreDataDirectory(backups.size() - 1);
+  }
+
+  int getBackupCount() {
+    return backups.size();
+  }
+
+  /** Kills the process and restores its data directory; both records remain. */
+  void restoreDataDirectory(int backupIndex) {
+    editDisk(_ -> disk = backups.get(backupIndex).disk().copy());
+  }
+
+  /** Crashes, and restores an image of the whole host, with its membership record. */
+  void restoreHost(int backupIndex) {
+    crash();
+    restoreDataDirectory(backupIndex);
+    records.restoreMembership(backups.get(backupIndex).membership());
+  }
+
+  /** Returns a stopped host with a copy of this one's durable files. */
+  SimulatedController cloneHost() {
+    SimulatedController clone = new SimulatedController(cluster, id);
+    takeBackup();
+    clone.backups.addAll(backups);
+    clone.restoreHost(backups.size() - 1);
+    clone.cloned = true;
+    cloned = true;
+    return clone;
+  }
+
+  /**
+   * Counts this host as rolled back until it has what {@code destroyed}, the member's other host,
+   * had stored.
+   */
+  void succeedHost(SimulatedController destroyed) {
+    rolledBack = true;
+    repairIndex = Math.max(destroyed.disk.getNextIndex(), cluster.getCommittedIndex() + 1);
+  }
+
+  /** Crashes for good; later starts have no effect. */
+  void destroyHost() {
+    crash();
+    hostDestroyed = true;
+  }
+
+  boolean wasCloned() {
+    return cloned;
+  }
+
+  /** Returns whether this process followed a confirmed one, without a reboot or a disk fault. */
+  boolean isCleanRestart() {
+    return cleanRestart;
+  }
+
+  /** Returns why the last process ended itself, or an empty string. */
+  String getExitReason() {
+    return exitReason;
+  }
+
+  SimulatedHostRecords getRecords() {
+    return records;
   }
 
   public void wipeDisk() {
@@ -125,6 +207,12 @@ public final class SimulatedController {
   /** Crashes, and applies {@code damage} to the disk. */
   void damageDisk(Consumer<DiskState> damage) {
     crash();
+    editDisk(damage);
+  }
+
+  /** Kills the process, and applies {@code damage} to the disk. */
+  void editDisk(Consumer<DiskState> damage) {
+    killProcess();
     damage.accept(disk);
     rolledBack = true;
   }
@@ -134,15 +222,9 @@ public final class SimulatedController {
     return rolledBack;
   }
 
-  void storeFirstEntry(LogEntry entry) {
-    disk.entries.add(entry);
-    disk.vote = new Vote(1, 0, 0);
-    disk.condition = LogStorage.Condition.CLEAN;
-  }
-
   /** Runs {@link ClusterBootstrap} in a process of its own, which takes simulated time. */
   void storeFirstSnapshot(List<Member> members) {
-    thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom());
+    thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom(), this::handleExit);
     ClusterBootstrap.storeFirstSnapshot(
         new SimulatedStorage(cluster, this, disk),
         members,
@@ -189,10 +271,16 @@ public final class SimulatedController {
     });
   }
 
+  private void handleExit(String reason) {
+    exitReason = reason;
+    killProcess();
+    cluster.getInvariants().forEach(check -> check.onExit(this, reason));
+  }
+
   private final class Channel implements PeerChannel {
     @Override
     public void send(int controllerId, byte[] message) {
-      cluster.getNetwork().send(id, controllerId, message);
+      cluster.getNetwork().send(SimulatedController.this, controllerId, message);
     }
 
     @Override

@@ -11,7 +11,12 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.PeerHealth;
 
-/** Delivers messages with delay, loss, duplication, reordering and one-way partitions. */
+/**
+ * Delivers messages with delay, loss, duplication, reordering and one-way partitions. A host's
+ * address is its controller id, and a clone has an address of its own. Unlike the real transport,
+ * the network does not refuse a clone: a sender that reaches both hosts switches between them at
+ * random.
+ */
 public final class SimulatedNetwork {
   /** Selects messages. */
   public interface Filter {
@@ -24,6 +29,8 @@ public final class SimulatedNetwork {
   private final boolean[][] blocked;
   private final boolean[][] alive;
   private final long[][] lastArrivalNanos;
+  private final int cloneAddress;
+  private final boolean[] prefersClone;
   private Filter dropFilter;
   private double faultProbability;
 
@@ -31,9 +38,16 @@ public final class SimulatedNetwork {
 
   SimulatedNetwork(SimulatedCluster cluster, int controllerCount) {
     this.cluster = cluster;
-    blocked = new boolean[controllerCount + 1][controllerCount + 1];
-    alive = new boolean[controllerCount + 1][controllerCount + 1];
-    lastArrivalNanos = new long[controllerCount + 1][controllerCount + 1];
+    cloneAddress = controllerCount + 1;
+    prefersClone = new boolean[cloneAddress + 1];
+    blocked = new boolean[cloneAddress + 1][cloneAddress + 1];
+    alive = new boolean[cloneAddress + 1][cloneAddress + 1];
+    lastArrivalNanos = new long[cloneAddress + 1][cloneAddress + 1];
+  }
+
+  /** Returns the number that stands for the clone in a partition. */
+  int getCloneAddress() {
+    return cloneAddress;
   }
 
   /** Returns a hash of every message so far, with its time and endpoints. */
@@ -91,21 +105,23 @@ public final class SimulatedNetwork {
   }
 
   void updateHealth() {
-    for (int localId = 1; localId < alive.length; localId++) {
-      for (int peerId = 1; peerId < alive.length; peerId++) {
-        alive[localId][peerId] =
-            !blocked[localId][peerId]
-                && !blocked[peerId][localId]
-                && cluster.getController(peerId).isRunning();
+    List<SimulatedController> hosts = cluster.getHosts();
+    for (int local = 1; local < alive.length; local++) {
+      Arrays.fill(alive[local], false);
+      for (SimulatedController host : hosts) {
+        int peer = getAddress(host);
+        alive[local][host.getId()] |=
+            !blocked[local][peer] && !blocked[peer][local] && host.isRunning();
       }
     }
   }
 
-  PeerHealth createHealth(int localId) {
+  PeerHealth createHealth(SimulatedController host) {
+    int localId = host.getId();
     return new PeerHealth() {
       @Override
       public boolean isAlive(int controllerId) {
-        return controllerId == localId || alive[localId][controllerId];
+        return controllerId == localId || alive[getAddress(host)][controllerId];
       }
 
       @Override
@@ -115,21 +131,25 @@ public final class SimulatedNetwork {
     };
   }
 
-  void send(int senderId, int receiverId, byte[] bytes) {
+  void send(SimulatedController sender, int receiverId, byte[] bytes) {
+    int senderId = sender.getId();
+    int source = getAddress(sender);
+    SimulatedController receiver = selectHost(source, receiverId);
+    int destination = getAddress(receiver);
     InvariantViolation.check(senderId != receiverId, this, () -> "message to the sender itself");
     long nowNanos = cluster.getEvents().getNanos();
 
     trafficHash =
         31 * trafficHash + Objects.hash(nowNanos, senderId, receiverId, Arrays.hashCode(bytes));
     PeerMessage message = parseMessage(bytes);
-    cluster.getInvariants().forEach(invariant -> invariant.onSend(senderId, message));
+    cluster.getInvariants().forEach(invariant -> invariant.onSend(sender, message));
     RandomGenerator random = cluster.getRandom();
     if ((dropFilter != null && dropFilter.matches(senderId, receiverId, message))
-        || blocked[senderId][receiverId]
+        || blocked[source][destination]
         || random.nextDouble() < faultProbability) {
       return;
     }
-    Runnable delivery = () -> cluster.getController(receiverId).receive(senderId, bytes);
+    Runnable delivery = () -> receiver.receive(senderId, bytes);
     if (random.nextDouble() < 2 * faultProbability) {
       long maxDelayMillis = random.nextInt(4) == 0 ? 3000 : 100;
       cluster
@@ -140,9 +160,28 @@ public final class SimulatedNetwork {
       }
     }
     long delayNanos = getDelayNanos(senderId, receiverId) + random.nextLong(REGION_DELAY_NANOS / 2);
-    long[] arrivals = lastArrivalNanos[senderId];
-    arrivals[receiverId] = Math.max(arrivals[receiverId], nowNanos + delayNanos);
-    cluster.getEvents().schedule(arrivals[receiverId] - nowNanos, delivery);
+    long[] arrivals = lastArrivalNanos[source];
+    arrivals[destination] = Math.max(arrivals[destination], nowNanos + delayNanos);
+    cluster.getEvents().schedule(arrivals[destination] - nowNanos, delivery);
+  }
+
+  private int getAddress(SimulatedController host) {
+    return host.equals(cluster.getController(host.getId())) ? host.getId() : cloneAddress;
+  }
+
+  private SimulatedController selectHost(int source, int receiverId) {
+    SimulatedController original = cluster.getController(receiverId);
+    SimulatedController clone = cluster.findClone().orElse(null);
+    if (clone == null
+        || clone.getId() != receiverId
+        || !clone.isRunning()
+        || blocked[source][cloneAddress]) {
+      return original;
+    }
+    prefersClone[source] ^= cluster.getRandom().nextInt(50) == 0;
+    return prefersClone[source] || !original.isRunning() || blocked[source][receiverId]
+        ? clone
+        : original;
   }
 
   private void setPairLater(

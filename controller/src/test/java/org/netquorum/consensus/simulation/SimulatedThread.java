@@ -1,7 +1,9 @@
 package org.netquorum.consensus.simulation;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.netquorum.consensus.ControllerStoppedException;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Scheduler;
 
@@ -12,11 +14,13 @@ public final class SimulatedThread implements Scheduler {
   private final EventQueue events;
   private final double clockRate;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Consumer<String> exitHandler;
   private long clockOffsetNanos;
   private boolean paused;
   private boolean killed;
 
-  SimulatedThread(EventQueue events, RandomGenerator random) {
+  SimulatedThread(EventQueue events, RandomGenerator random, Consumer<String> exitHandler) {
+    this.exitHandler = exitHandler;
     this.events = events;
     clockRate = random.nextDouble(1 - MAX_DRIFT, 1 + MAX_DRIFT);
     clockOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
@@ -42,7 +46,11 @@ public final class SimulatedThread implements Scheduler {
     if (paused) {
       deferredTasks.add(task);
     } else if (!killed) {
-      task.run();
+      try {
+        task.run();
+      } catch (ControllerStoppedException exception) {
+        exitHandler.accept(exception.getMessage());
+      }
     }
   }
 

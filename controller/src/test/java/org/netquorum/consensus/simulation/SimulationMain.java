@@ -4,10 +4,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Runs a range of seeds in each {@link BootstrapMode}: {@code FIRST_SEED SEED_COUNT THREAD_COUNT}.
- * Exits with 1 on a failure.
- */
+/** Runs a range of seeds: {@code FIRST_SEED SEED_COUNT THREAD_COUNT}. Exits with 1 on a failure. */
 public final class SimulationMain {
   private static final int MAX_FAILURES = 20;
 
@@ -43,21 +40,18 @@ public final class SimulationMain {
       if (seed >= endSeed) {
         return;
       }
-      for (BootstrapMode bootstrapMode : BootstrapMode.values()) {
-        runSeed(seed, bootstrapMode);
-      }
+      runSeed(seed);
     }
   }
 
-  private void runSeed(long seed, BootstrapMode bootstrapMode) {
+  private void runSeed(long seed) {
     RegisterWorkload workload = new RegisterWorkload();
     try {
-      Simulation.runSeed(seed, bootstrapMode, workload);
+      Simulation.runSeed(seed, workload);
       passedCount.incrementAndGet();
     } catch (RuntimeException | AssertionError failure) {
       failedCount.incrementAndGet();
-      new AssertionError("seed " + seed + " failed with " + bootstrapMode, failure)
-          .printStackTrace(System.out);
+      new AssertionError("seed " + seed + " failed", failure).printStackTrace(System.out);
     }
     operationCount.addAndGet(workload.getCompletedCount());
   }

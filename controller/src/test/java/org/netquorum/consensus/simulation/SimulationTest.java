@@ -5,43 +5,56 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.netquorum.consensus.simulation.FaultInjector.Fault;
 
 class SimulationTest {
   @Test
   void fixedSeedsKeepEveryInvariantAndRecover() {
-    runFixedSeeds(BootstrapMode.LOG_ENTRY);
-  }
-
-  @Test
-  void fixedSeedsKeepEveryInvariantAndRecoverFromAFirstSnapshot() {
-    runFixedSeeds(BootstrapMode.SNAPSHOT);
-  }
-
-  private static void runFixedSeeds(BootstrapMode mode) {
     long completedCount = 0;
     for (long seed = 0; seed < 200; seed++) {
       long currentSeed = seed;
       RegisterWorkload workload = new RegisterWorkload();
-      assertDoesNotThrow(() -> Simulation.runSeed(currentSeed, mode, workload), "seed " + seed);
+      assertDoesNotThrow(() -> Simulation.runSeed(currentSeed, workload), "seed " + seed);
       completedCount += workload.getCompletedCount();
     }
     assertTrue(completedCount > 50_000, completedCount + " operations completed");
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void referenceSizeKeepsEveryInvariantAndRecovers(BootstrapMode mode) {
-    assertDoesNotThrow(() -> Simulation.runSeed(1, 48, mode, new RegisterWorkload()));
+  @Test
+  void rollbacksAcrossMembershipChangesKeepEveryInvariant() {
+    runSeedsWith(Fault.ROLL_BACK_MEMBERSHIP, Fault.KILL_PROCESS);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void seedReplaysExactly(BootstrapMode mode) {
-    long trafficHash = Simulation.runSeed(7, mode, new RegisterWorkload());
-    assertEquals(trafficHash, Simulation.runSeed(7, mode, new RegisterWorkload()));
-    assertNotEquals(trafficHash, Simulation.runSeed(8, mode, new RegisterWorkload()));
+  @Test
+  void clonedHostsKeepEveryInvariant() {
+    runSeedsWith(Fault.CLONE_HOST, Fault.KILL_PROCESS);
+  }
+
+  /**
+   * Few of the seeds that draw from all kinds of faults reach the deep states of one combination.
+   */
+  private static void runSeedsWith(Fault... faults) {
+    for (int seed = 0; seed < 100; seed++) {
+      int currentSeed = seed;
+      assertDoesNotThrow(
+          () ->
+              Simulation.runSeed(
+                  currentSeed, 3 + currentSeed % 2, new RegisterWorkload(), List.of(faults)),
+          "seed " + seed);
+    }
+  }
+
+  @Test
+  void referenceSizeKeepsEveryInvariantAndRecovers() {
+    assertDoesNotThrow(() -> Simulation.runSeed(1, 48, new RegisterWorkload()));
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    long trafficHash = Simulation.runSeed(7, new RegisterWorkload());
+    assertEquals(trafficHash, Simulation.runSeed(7, new RegisterWorkload()));
+    assertNotEquals(trafficHash, Simulation.runSeed(8, new RegisterWorkload()));
   }
 }

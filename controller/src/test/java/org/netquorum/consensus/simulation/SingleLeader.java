@@ -9,7 +9,7 @@ final class SingleLeader implements Invariant {
   private final Map<Long, Integer> leaderIdByTerm = new HashMap<>();
 
   @Override
-  public void onSend(int senderId, PeerMessage message) {
+  public void onSend(SimulatedController sender, PeerMessage message) {
     if (message.hasAppend()) {
       int leaderId = message.getAppend().getLeaderId();
       int firstId = leaderIdByTerm.computeIfAbsent(message.getTerm(), _ -> leaderId);

@@ -1,0 +1,12 @@
+package org.netquorum.consensus;
+
+/**
+ * Thrown on the log thread to end a process that was replaced or is on the wrong side of a fork.
+ */
+public final class ControllerStoppedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  ControllerStoppedException(String message) {
+    super(message, null, false, false);
+  }
+}

@@ -1,0 +1,211 @@
+package org.netquorum.consensus;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.netquorum.consensus.wire.Announcement;
+import org.netquorum.consensus.wire.CommittedMembership;
+import org.netquorum.consensus.wire.Origin;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.ReplicaStatus;
+import org.netquorum.model.Member;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What this controller knows about each peer, with or without a leader. It admits a message only
+ * from a process that shares its history and was not replaced, and exchanges the announcements.
+ * Time is counted in ticks, so that a pause of this process makes no peer look silent.
+ */
+final class PeerRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerRegistry.class);
+
+  /** A replaced process exits at once, so the status reports it for another minute. */
+  private static final long DUPLICATE_REPORT_TICKS =
+      60_000 * Timing.MILLISECOND / Timing.TICK_NANOS;
+
+  private static final class Peer {
+    ReplicaStatus status = ReplicaStatus.getDefaultInstance();
+    Announcement announcement = Announcement.getDefaultInstance();
+    long reachableUntilTick;
+    long duplicateUntilTick;
+
+    /** The last incarnation that had another history, or 0. */
+    long forkedIncarnation;
+  }
+
+  private final Replica replica;
+  private final Peer[] peers = new Peer[Member.MAX_ID + 1];
+
+  /** The peers that get an announcement at the next tick. */
+  private final BitSet dueIds = new BitSet();
+
+  /** The peers that had another history, until they have caught up with the local one. */
+  private final BitSet forkedIds = new BitSet();
+
+  private long tickCount;
+
+  PeerRegistry(Replica replica) {
+    this.replica = replica;
+    Arrays.setAll(peers, _ -> new Peer());
+  }
+
+  /** Records the origin of {@code message}, and returns whether the message may be processed. */
+  boolean admitMessage(PeerMessage message) {
+    Origin origin = message.getOrigin();
+    int id = origin.getControllerId();
+    Peer peer = peers[id];
+    long incarnation = origin.getStatus().getIncarnation();
+    boolean forked =
+        (forkedIds.get(id) && peer.forkedIncarnation == incarnation) || provesFork(message);
+    if (!forked && replica.incarnations().isReplaced(id, origin.getStatus())) {
+      reportDuplicate(id);
+      return false;
+    }
+    if (incarnation != peer.status.getIncarnation() || tickCount >= peer.reachableUntilTick) {
+      peer.announcement = Announcement.getDefaultInstance();
+      dueIds.set(id);
+    }
+    peer.status = origin.getStatus();
+    peer.reachableUntilTick = tickCount + Timing.DISCOVERY_TICKS;
+    if (message.hasAnnouncement()) {
+      peer.announcement = message.getAnnouncement();
+      if (!hasSameFloor(peer)) {
+        dueIds.set(id);
+      }
+    }
+    if (forked) {
+      reportFork(id);
+    } else if (message.getAnnouncement().getCaughtUp()
+        && replica.log().containsEntry(origin.getCommitted())) {
+      forkedIds.clear(id);
+    }
+    return !forked;
+  }
+
+  /**
+   * Sends the announcements that are due; those to {@code members} are spread over the interval.
+   */
+  void onTick(List<Member> members) {
+    tickCount++;
+    // This controller is then about to stop, and no peer may have noticed the fork yet.
+    boolean contradictsFloor = replica.contradictsFloor();
+    for (Member member : members) {
+      if (contradictsFloor || (tickCount + member.id()) % Timing.ANNOUNCEMENT_TICKS == 0) {
+        dueIds.set(member.id());
+      }
+    }
+    dueIds.clear(replica.getLocalId());
+    dueIds.stream().forEach(this::sendAnnouncement);
+    dueIds.clear();
+  }
+
+  /** Returns whether the controller is this one, or sent a message recently and has its history. */
+  boolean isAgreeing(int id) {
+    return id == replica.getLocalId() || (isReachable(id) && !forkedIds.get(id));
+  }
+
+  boolean isReachable(int id) {
+    return tickCount < peers[id].reachableUntilTick;
+  }
+
+  ReplicaStatus getStatus(int id) {
+    return id == replica.getLocalId() ? replica.confirmation().getStatus() : peers[id].status;
+  }
+
+  /** Returns the last announcement of the peer's current process, or the default instance. */
+  Announcement getAnnouncement(int id) {
+    return peers[id].announcement;
+  }
+
+  List<Integer> listForkedIds() {
+    return forkedIds.stream().boxed().toList();
+  }
+
+  /** Returns the forked controllers that this controller or an agreeing peer has found. */
+  List<Integer> collectForkedIds() {
+    return mergeAnnouncedIds(listForkedIds(), Announcement::getForkedIdsList);
+  }
+
+  /** Returns the duplicated members that this controller or an agreeing peer has found. */
+  List<Integer> collectDuplicateIds() {
+    return mergeAnnouncedIds(listDuplicateIds(), Announcement::getDuplicateIdsList);
+  }
+
+  private List<Integer> mergeAnnouncedIds(
+      List<Integer> localIds, Function<Announcement, List<Integer>> field) {
+    Set<Integer> ids = new TreeSet<>(localIds);
+    IntStream.rangeClosed(1, Member.MAX_ID)
+        .filter(this::isAgreeing)
+        .forEach(id -> ids.addAll(field.apply(peers[id].announcement)));
+    return List.copyOf(ids);
+  }
+
+  private List<Integer> listDuplicateIds() {
+    return IntStream.rangeClosed(1, Member.MAX_ID)
+        .filter(id -> tickCount < peers[id].duplicateUntilTick)
+        .boxed()
+        .toList();
+  }
+
+  /** The controller with the longer history can always compare, and announces the result. */
+  private boolean provesFork(PeerMessage message) {
+    Announcement announcement = message.getAnnouncement();
+    return replica.contradictsHistory(message.getOrigin().getCommitted())
+        || replica.contradictsHistory(announcement.getMembership().getPosition())
+        || announcement.getForkedIncarnation() == replica.confirmation().getIncarnation();
+  }
+
+  /** Raises the alarm, and ignores the peer's current process from now on. */
+  void reportFork(int id) {
+    if (!forkedIds.get(id)) {
+      LOGGER.error(
+          "The log has forked: {} and this controller have committed different entries. Its messages are ignored.",
+          Member.formatId(id));
+    }
+    forkedIds.set(id);
+    peers[id].forkedIncarnation = peers[id].status.getIncarnation();
+    dueIds.set(id);
+  }
+
+  private void reportDuplicate(int id) {
+    if (tickCount >= peers[id].duplicateUntilTick) {
+      LOGGER.warn(
+          "Ignoring a second process of {}: log entry {} replaced it",
+          Member.formatId(id),
+          replica.incarnations().getReplacement(id).getIndex());
+    }
+    peers[id].duplicateUntilTick = tickCount + DUPLICATE_REPORT_TICKS;
+    dueIds.set(id);
+  }
+
+  private boolean hasSameFloor(Peer peer) {
+    return peer.announcement.getMembership().getPosition().equals(replica.floor().getPosition());
+  }
+
+  private void sendAnnouncement(int id) {
+    CommittedMembership membership = replica.floor().getMembership();
+    replica.send(
+        id,
+        PeerMessage.newBuilder()
+            .setAnnouncement(
+                Announcement.newBuilder()
+                    .setMembership(
+                        hasSameFloor(peers[id])
+                            ? membership.toBuilder().clearMembers().build()
+                            : membership)
+                    .setLastEntry(replica.log().getLastPosition())
+                    .setCaughtUp(replica.hasCaughtUp())
+                    .setForkedIncarnation(
+                        replica.contradictsFloor()
+                            ? peers[id].status.getIncarnation()
+                            : peers[id].forkedIncarnation)
+                    .addAllForkedIds(listForkedIds())
+                    .addAllDuplicateIds(listDuplicateIds())
+                    .setReplacement(replica.incarnations().getReplacement(id))));
+  }
+}

@@ -1,0 +1,135 @@
+package org.netquorum.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.netquorum.config.JsonFiles;
+import org.netquorum.consensus.HostRecords;
+import org.netquorum.consensus.MemberCodec;
+import org.netquorum.consensus.wire.CommittedMembership;
+import org.netquorum.consensus.wire.LogPosition;
+import org.netquorum.consensus.wire.RuntimeRecord;
+import org.netquorum.model.Member;
+
+/** The runtime record in a locked file, and the membership record in a durable JSON file. */
+public final class FileHostRecords implements HostRecords {
+  private record MembershipJson(
+      String clusterId, long term, long index, Long termId, List<Member> members) {
+    MembershipJson {
+      JsonFiles.requireField("cluster_id", clusterId);
+      JsonFiles.requireField("term_id", termId);
+      if (term < 1 || index < 1) {
+        throw new IllegalArgumentException(
+            "term " + term + " and index " + index + " must be positive");
+      }
+      for (Member member : JsonFiles.requireField("members", members)) {
+        Member.parseId("c" + JsonFiles.requireField("each element of members", member).id());
+        if (member.region() == null || member.host() == null) {
+          throw new IllegalArgumentException(
+              "region and host of member " + member.id() + " are required");
+        }
+      }
+    }
+  }
+
+  private final RuntimeRecordFile runtimeFile;
+  private final Path membershipFile;
+  private final String clusterId;
+  private final Executor logThread;
+  private final RuntimeRecord runtimeRecord;
+  private final CommittedMembership membership;
+  private final IoThread writerThread;
+
+  /**
+   * Reads both records.
+   *
+   * @throws IOException if the membership record is malformed or its directory is not writable
+   */
+  public FileHostRecords(
+      RuntimeRecordFile runtimeFile, Path membershipFile, String clusterId, Executor logThread)
+      throws IOException {
+    Path directory = Objects.requireNonNull(membershipFile.toAbsolutePath().getParent());
+    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+      throw new IOException(
+          ("cannot write the membership record %s; make %s a writable directory, or set membership_file in the"
+                  + " configuration to a durable path outside data_directory")
+              .formatted(membershipFile, directory));
+    }
+    this.runtimeFile = runtimeFile;
+    this.membershipFile = membershipFile;
+    this.clusterId = clusterId;
+    this.logThread = logThread;
+    runtimeRecord = runtimeFile.readRecord();
+    membership = readMembership(membershipFile, clusterId);
+    writerThread =
+        new IoThread(
+            "membership",
+            failure ->
+                logThread.execute(() -> {
+                  throw new IllegalStateException(
+                      "cannot write the membership record " + membershipFile + ": " + failure,
+                      failure);
+                }));
+  }
+
+  @Override
+  public RuntimeRecord getRuntimeRecord() {
+    return runtimeRecord;
+  }
+
+  @Override
+  public void writeRuntimeRecord(RuntimeRecord record) {
+    try {
+      runtimeFile.writeRecord(record);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot write the runtime record " + runtimeFile.getPath() + ": " + e, e);
+    }
+  }
+
+  @Override
+  public CommittedMembership getMembership() {
+    return membership;
+  }
+
+  @Override
+  public void writeMembership(CommittedMembership newMembership, Runnable onDurable) {
+    writerThread.submit(() -> {
+      LogPosition position = newMembership.getPosition();
+      String json =
+          JsonFiles.format(
+              new MembershipJson(
+                  clusterId,
+                  position.getTerm(),
+                  position.getIndex(),
+                  position.getTermId(),
+                  MemberCodec.decodeMembers(newMembership.getMembersList())));
+      DataDirectory.replaceFile(
+          membershipFile, ByteBuffer.wrap(json.getBytes(StandardCharsets.UTF_8)));
+      logThread.execute(onDurable);
+    });
+  }
+
+  private static CommittedMembership readMembership(Path file, String clusterId)
+      throws IOException {
+    MembershipJson stored = Files.exists(file) ? JsonFiles.read(file, MembershipJson.class) : null;
+    // A cluster that is restored from a backup has a new id, and may reuse the old directories.
+    if (stored == null || !stored.clusterId().equals(clusterId)) {
+      return CommittedMembership.getDefaultInstance();
+    }
+    return CommittedMembership.newBuilder()
+        .setPosition(
+            LogPosition.newBuilder()
+                .setTerm(stored.term())
+                .setIndex(stored.index())
+                .setTermId(stored.termId()))
+        .addAllMembers(MemberCodec.encodeMembers(stored.members()))
+        .build();
+  }
+}

@@ -1,0 +1,164 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.AckBatch;
+import org.netquorum.consensus.wire.Origin;
+import org.netquorum.consensus.wire.PeerMessage;
+
+/** Two processes of one member, as after a host was cloned or replaced. */
+class DuplicateProcessScenarioTest {
+  @Test
+  void cloneThatHasNotJoinedCompletesNoQuorum() {
+    Scenario scenario = new Scenario(3);
+    scenario.network.partition(List.of(1, 2));
+    SimulatedController clone = scenario.cluster.startClone(2);
+    scenario.assertNoLeader(List.of(3));
+    assertFalse(clone.isLeader());
+    scenario.write(1);
+    scenario.assertReadRefused(3);
+    scenario.cluster.removeDuplicate(false);
+    scenario.assertRecovers();
+  }
+
+  @Test
+  void originalExitsWhenItReceivesTheEntryOfItsClone() {
+    Scenario scenario = new Scenario(3);
+    SimulatedController clone = scenario.cluster.startClone(2);
+    scenario.runTraffic(1, 3, 3000);
+    assertTrue(
+        scenario
+            .awaitExit(scenario.getController(2))
+            .contains("another process has joined the cluster as c2"));
+    scenario.waitUntil(clone.getLog()::isReady);
+
+    // A supervisor restarts the original, on the side of the former leader.
+    scenario.network.partition(List.of(1, 2));
+    scenario.getController(2).start();
+    var write = scenario.startWrite(1);
+    scenario.runFor(5000);
+    assertFalse(write.isDone());
+    assertFalse(scenario.getStatus(2).confirmed());
+    scenario.write(3);
+  }
+
+  @Test
+  void runtimeRecordOfAReplacedHostDoesNotCount() {
+    Scenario scenario = new Scenario(3);
+    replaceBehindPartition(scenario, List.of(3));
+    scenario.network.partition(List.of(2, 3));
+    scenario.restartControllers(List.of(3), SimulatedController::killProcess);
+    scenario.write(1);
+    scenario.awaitExit(scenario.getController(3));
+    assertEquals(List.of(3), scenario.getStatus(2).duplicateIds());
+    scenario.getController(3).start();
+    scenario.assertNoLeader(List.of(2, 3));
+    assertTrue(scenario.getController(3).isRunning(), "the record was used again");
+    scenario.assertReadRefused(2);
+  }
+
+  @Test
+  void replacedProcessThatIsNotToldCompletesNoQuorum() {
+    Scenario scenario = new Scenario(3);
+    replaceBehindPartition(scenario, List.of(3));
+    scenario.network.setDropFilter((_, _, message) -> message.hasAnnouncement());
+    scenario.network.partition(List.of(2, 3));
+    scenario.assertNoLeader(List.of(2, 3));
+    scenario.write(1);
+    scenario.assertReadRefused(3);
+  }
+
+  @Test
+  void relayedAckOfAReplacedProcessIsNotCounted() {
+    Scenario scenario = new Scenario(3);
+    replaceBehindPartition(scenario, List.of(3));
+    scenario.network.partition(List.of(1));
+    long commitIndex = scenario.getStatus(1).commitIndex();
+    var _ = scenario.startWrite(1);
+    scenario.runFor(20);
+    Ack.Builder ack =
+        Ack.newBuilder()
+            .setControllerId(3)
+            .setStatus(scenario.getController(3).getRecords().getRuntimeRecord().getStatus())
+            .setMatchIndex(scenario.getStatus(1).lastIndex());
+    scenario.network.deliver(
+        2,
+        1,
+        PeerMessage.newBuilder()
+            .setTerm(scenario.getStatus(1).term())
+            .setOrigin(Origin.newBuilder().setControllerId(2))
+            .setAcks(AckBatch.newBuilder().addAcks(ack))
+            .build());
+    assertFalse(scenario.getStatus(1).commitIndex() > commitIndex);
+  }
+
+  @Test
+  void readerDiscardsTheAnswerOfAProcessThatAnotherAnswerReplaces() {
+    Scenario scenario = new Scenario(5);
+    replaceBehindPartition(scenario, List.of(4, 5));
+    scenario.network.setDropFilter(
+        (senderId, _, message) -> senderId == 3 && !message.hasReadReply());
+    scenario.network.partition(List.of(3, 4, 5));
+    scenario.write(1);
+    scenario.assertReadRefused(4);
+  }
+
+  @Test
+  void halfOfTheMembersAnswerNoReadWithoutALease() {
+    Scenario scenario = new Scenario(4);
+    replaceBehindPartition(scenario, List.of(3, 4));
+    scenario.write(1);
+    scenario.assertReadRefused(3);
+  }
+
+  @Test
+  void halfOfTheMembersAnswerReadsUntilTheirLeasesExpire() {
+    Scenario scenario = new Scenario(4);
+    long version = scenario.write(1);
+    scenario.runFor(300);
+    scenario.network.partition(List.of(3, 4));
+    assertEquals(version, scenario.read(3));
+    scenario.runFor(700);
+    scenario.assertReadRefused(3);
+  }
+
+  @Test
+  void cloneCountsTowardTheWriteQuorumOnlyAfterTheLeaseOfTheOriginal() {
+    Scenario scenario = new Scenario(3);
+    scenario.resize(3, 1);
+    scenario.network.partition(List.of(3));
+    scenario.cluster.startClone(3);
+    scenario.read(3);
+    scenario.runTraffic(1, 3, 1000);
+    scenario.write(1);
+  }
+
+  @Test
+  void delayedAckOfADeadBootDoesNotReplaceItsSuccessor() {
+    Scenario scenario = new Scenario(3);
+    List<PeerMessage> heldAcks = new ArrayList<>();
+    scenario.restartControllers(List.of(3), SimulatedController::crash);
+    scenario.network.setDropFilter(
+        (senderId, _, message) -> senderId == 3 && message.hasAcks() && heldAcks.add(message));
+    scenario.waitUntil(() -> !heldAcks.isEmpty());
+    scenario.network.setDropFilter(null);
+    scenario.restartControllers(List.of(3), SimulatedController::crash);
+    scenario.waitUntil(scenario.getController(3).getLog()::isReady);
+    scenario.network.deliver(3, 1, heldAcks.getFirst());
+    scenario.runFor(1000);
+    assertTrue(scenario.getController(3).isRunning());
+  }
+
+  /** Cuts {@code isolatedIds} off, and lets a clone of the last of them join the other side. */
+  private static void replaceBehindPartition(Scenario scenario, List<Integer> isolatedIds) {
+    scenario.network.partition(isolatedIds);
+    scenario.waitUntil(scenario.cluster.startClone(isolatedIds.getLast()).getLog()::isReady);
+    scenario.runFor(100);
+  }
+}
