@@ -41,6 +41,9 @@ final class ElectionDiagnosis {
   String describeCause() {
     VoterSet voters = configuration.voters();
     String missingIds = formatVoters(id -> !isPresent(id));
+    if (!voters.contains(replica.getLocalId())) {
+      return "this controller is not a member; add it with \"netquorum add-controller\", or stop it if it was removed";
+    }
     if (areAllLogsBelowFloor()) {
       return "the data directory of every reachable controller is older than the membership committed at log index %d; %s"
           .formatted(

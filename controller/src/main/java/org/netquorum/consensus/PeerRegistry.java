@@ -44,10 +44,11 @@ final class PeerRegistry {
   /** The peers that get an announcement at the next tick. */
   private final BitSet dueIds = new BitSet();
 
-  /** The peers that had another history, until they have caught up with the local one. */
+  /** The peers that had another history, until they have rejoined or were removed. */
   private final BitSet forkedIds = new BitSet();
 
-  private long tickCount;
+  private List<Member> previousMembers = List.of();
+ private long tickCount;
 
   PeerRegistry(Replica replica) {
     this.replica = replica;
@@ -61,7 +62,7 @@ final class PeerRegistry {
     Peer peer = peers[id];
     long incarnation = origin.getStatus().getIncarnation();
     boolean forked =
-        (forkedIds.get(id) && peer.forkedIncarnation == incarnation) || provesFork(message);
+        (incarnation != 0 && peer.forkedIncarnation == incarnation) || provesFork(message);
     if (!forked && replica.incarnations().isReplaced(id, origin.getStatus())) {
       reportDuplicate(id);
       return false;
@@ -92,6 +93,10 @@ final class PeerRegistry {
    */
   void onTick(List<Member> members) {
     tickCount++;
+    if (!members.equals(previousMembers)) {
+      previousMembers.stream().filter(member -> !members.contains(member)).forEach(member -> forkedIds.clear(member.id()));
+      previousMembers = members;
+    }
     // This controller is then about to stop, and no peer may have noticed the fork yet.
     boolean contradictsFloor = replica.contradictsFloor();
     for (Member member : members) {

@@ -89,9 +89,11 @@ class MembershipTest extends ClusterUnderLoad {
     }
     cluster.injectFault(Fault.RESTART, "c1", "c2", "c3");
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
-    List<Process> addedProcesses = List.of(addController("c4"), addController("c5"));
-    assertMembers("c1", "c2", "c3", "c4", "c5");
-    waitUntil(() -> Files.readString(cluster.getConfigFile("c1").resolveSibling("membership.json")), json -> json.contains("\"id\" : 5"));
+    List<String> addedIds = List.of("c4", "c5", "c6", "c7");
+    List<Process> addedProcesses = new ArrayList<>();
+    for (String id : addedIds) { addedProcesses.add(addController(id)); }
+    assertMembers("c1", "c2", "c3", "c4", "c5", "c6", "c7");
+    waitUntil(() -> Files.readString(cluster.getConfigFile("c1").resolveSibling("membership.json")), json -> json.contains("\"id\" : 7"));
 
     Path copyLogFile = directory.resolve("copy.log");
     assertEquals(1, TestCluster.startProcess(copyLogFile, List.of(), "controller", "--config", directory.resolve("c2/config.json")).waitFor());
@@ -106,11 +108,10 @@ class MembershipTest extends ClusterUnderLoad {
     for (String id : TestCluster.CONTROLLERS) {
       waitUntil(
           () -> cluster.connect(id).getStatus().getProblemsList().toString(),
-          problems -> problems.matches(".*older than the membership.*reconnect c4, c5.*"));
+          problems -> problems.matches(".*no answer from c4, c5, c6, c7.*reaches 3 of 7.*older than the membership.*"));
     }
     cluster.runCommand("accept-disks").assertFailure("older than the membership");
-    cluster.startController("c4", List.of());
-    cluster.startController("c5", List.of());
+    for (String id : addedIds) { cluster.startController(id, List.of()); }
     assertRecovered("c1");
   }
 

@@ -51,6 +51,14 @@ class ForkScenarioTest {
     scenario.waitUntil(() -> scenario.getStatus(4).forkedIds().isEmpty());
   }
 
+  @Test
+  void alarmEndsForARemovedController() {
+    forkLog();
+    assertOnlyFoundersStop();
+    scenario.changeMembers(4, listIds(3, 7));
+    scenario.waitUntil(() -> scenario.getStatus(5).forkedIds().equals(List.of(3)));
+  }
+
   private void forkLog() {
     scenario.cluster.disableInvariants();
     scenario.network.partition(FOUNDER_IDS);

@@ -58,7 +58,14 @@ class MembershipScenarioTest {
   }
 
   @Test
-  void laggingReaderDoesNotApplyANewLeaseToItsOldMembers() {
+  void controllerThatMissedItsRemovalLearnsOfItFromItsPeers() {
+    scenario.getController(3).killProcess();
+    scenario.changeMembers(1, List.of(1, 2, 4));
+    scenario.getController(3).start();
+    scenario.waitUntil(() -> scenario.getStatus(3).noLeaderReason().contains("not a member"));
+  }
+
+  @Test void laggingReaderDoesNotApplyANewLeaseToItsOldMembers() {
     scenario.resize(3, 1);
     scenario.network.setDropFilter(
         (_, receiverId, message) -> receiverId == 3 && Scenario.carriesEntries(message));
