@@ -165,6 +165,8 @@ public final class ConsensusModule implements ReplicatedLog {
 
   private void receive(int senderId, byte[] encoded) throws IOException {
     PeerMessage message = WireCodec.parseMessage(encoded);
+    // A process may be confirmed after its replacement was appended. It must not count itself then.
+    stopIfReplacedBy(replica.incarnations().getReplacement(getLocalId()));
     if (!restored || stopReason != null || !peers.admitMessage(message)) {
       return;
     }

@@ -48,7 +48,7 @@ final class PeerRegistry {
   private final BitSet forkedIds = new BitSet();
 
   private List<Member> previousMembers = List.of();
- private long tickCount;
+  private long tickCount;
 
   PeerRegistry(Replica replica) {
     this.replica = replica;
@@ -94,7 +94,9 @@ final class PeerRegistry {
   void onTick(List<Member> members) {
     tickCount++;
     if (!members.equals(previousMembers)) {
-      previousMembers.stream().filter(member -> !members.contains(member)).forEach(member -> forkedIds.clear(member.id()));
+      previousMembers.stream()
+          .filter(member -> !members.contains(member))
+          .forEach(member -> forkedIds.clear(member.id()));
       previousMembers = members;
     }
     // This controller is then about to stop, and no peer may have noticed the fork yet.

@@ -60,6 +60,17 @@ class ConfigFileTest {
     assertEquals(config, ConfigFile.read(directory.resolve("copy.json")));
   }
 
+  @Test
+  void membershipRecordIsBesideTheConfigurationAndNeverInTheDataDirectory() throws IOException {
+    assertEquals(
+        directory.resolve("membership.json"),
+        ConfigFile.read(writeConfig("'insecure': false")).membershipFile());
+    Path file = writeConfig("'membership_file': 'other/../data/m.json'");
+    String message =
+        assertThrows(InvalidFileException.class, () -> ConfigFile.read(file)).getMessage();
+    assertTrue(message.contains("must be outside data_directory"), message);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

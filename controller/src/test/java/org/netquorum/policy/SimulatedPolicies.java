@@ -175,7 +175,8 @@ final class SimulatedPolicies {
           new ControllerConfig(
               "test",
               id,
-              Path.of(""), Path.of(""),
+              Path.of(""),
+              Path.of(""),
               configuredMembers,
               "",
               null,

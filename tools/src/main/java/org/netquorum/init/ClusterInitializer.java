@@ -113,7 +113,8 @@ public final class ClusterInitializer {
         new ControllerConfig(
             clusterId,
             member.id(),
-            output.resolve("data"), output.resolve(ConfigFile.DEFAULT_MEMBERSHIP_FILE),
+            output.resolve("data"),
+            output.resolve(ConfigFile.DEFAULT_MEMBERSHIP_FILE),
             members,
             selectBindAddress(member.host()),
             secure ? ClusterCredentials.createForController(directory, member, output) : null,

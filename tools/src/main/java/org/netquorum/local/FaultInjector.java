@@ -1,18 +1,18 @@
 package org.netquorum.local;
 
-import org.netquorum.storage.RuntimeRecordFile;
-import org.netquorum.model.Member;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.model.Member;
+import org.netquorum.storage.RuntimeRecordFile;
 
 /** Injects faults into the controllers of a local cluster. Ids have the form {@code "c7"}. */
 public final class FaultInjector {
@@ -22,7 +22,8 @@ public final class FaultInjector {
     /** Kills the controller if it is running, and starts it. */
     RESTART,
     /** As RESTART, but the controller loses its runtime record, as in a reboot of its host. */
-    REBOOT, PAUSE,
+    REBOOT,
+    PAUSE,
     RESUME,
     /** Kills the controller and empties its data directory. */
     WIPE_DISK,
@@ -40,8 +41,8 @@ public final class FaultInjector {
   }
 
   /**
-   * Returns once the fault is in effect; RESTART and REBOOT do not wait for readiness. Without ids, HEAL and
-   * RESUME apply to all controllers.
+   * Returns once the fault is in effect; RESTART and REBOOT do not wait for readiness. Without ids,
+   * HEAL and RESUME apply to all controllers.
    */
   public synchronized void injectFault(Fault fault, List<String> controllerIds) throws IOException {
     ClusterFile cluster = readCluster(controllerIds);

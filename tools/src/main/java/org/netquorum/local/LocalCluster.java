@@ -110,7 +110,10 @@ public final class LocalCluster {
     return new LocalCluster(directory, options, progress).startCluster(true);
   }
 
-  /** Kills the processes of the cluster, deletes their runtime records, keeps its files, and returns how many were running. */
+  /**
+   * Kills the processes of the cluster, deletes their runtime records, keeps its files, and returns
+   * how many were running.
+   */
   public static int stop(Path directory) throws IOException {
     ProcessTable processes = new ProcessTable(directory);
     List<String> ids = processes.listRunningIds();

@@ -1,17 +1,17 @@
 package org.netquorum.operations;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import java.util.stream.Stream;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.local.FaultInjector.Fault;
@@ -91,27 +91,46 @@ class MembershipTest extends ClusterUnderLoad {
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     List<String> addedIds = List.of("c4", "c5", "c6", "c7");
     List<Process> addedProcesses = new ArrayList<>();
-    for (String id : addedIds) { addedProcesses.add(addController(id)); }
+    for (String id : addedIds) {
+      addedProcesses.add(addController(id));
+    }
     assertMembers("c1", "c2", "c3", "c4", "c5", "c6", "c7");
-    waitUntil(() -> Files.readString(cluster.getConfigFile("c1").resolveSibling("membership.json")), json -> json.contains("\"id\" : 7"));
+    waitUntil(
+        () -> Files.readString(cluster.getConfigFile("c1").resolveSibling("membership.json")),
+        json -> json.contains("\"id\" : 7"));
 
     Path copyLogFile = directory.resolve("copy.log");
-    assertEquals(1, TestCluster.startProcess(copyLogFile, List.of(), "controller", "--config", directory.resolve("c2/config.json")).waitFor());
+    assertEquals(
+        1,
+        TestCluster.startProcess(
+                copyLogFile,
+                List.of(),
+                "controller",
+                "--config",
+                directory.resolve("c2/config.json"))
+            .waitFor());
     assertTrue(Files.readString(copyLogFile).contains("already runs on this host"));
 
     addedProcesses.forEach(process -> process.destroyForcibly().onExit().join());
     cluster.injectFault(Fault.WIPE_DISK, "c1", "c2", "c3");
     for (String id : TestCluster.CONTROLLERS) {
-      Files.move(directory.resolve(id).resolve("data"), cluster.getDataDirectory(id), StandardCopyOption.REPLACE_EXISTING);
+      Files.move(
+          directory.resolve(id).resolve("data"),
+          cluster.getDataDirectory(id),
+          StandardCopyOption.REPLACE_EXISTING);
     }
     cluster.injectFault(Fault.REBOOT, "c1", "c2", "c3");
     for (String id : TestCluster.CONTROLLERS) {
       waitUntil(
           () -> cluster.connect(id).getStatus().getProblemsList().toString(),
-          problems -> problems.matches(".*no answer from c4, c5, c6, c7.*reaches 3 of 7.*older than the membership.*"));
+          problems ->
+              problems.matches(
+                  ".*no answer from c4, c5, c6, c7.*reaches 3 of 7.*older than the membership.*"));
     }
     cluster.runCommand("accept-disks").assertFailure("older than the membership");
-    for (String id : addedIds) { cluster.startController(id, List.of()); }
+    for (String id : addedIds) {
+      cluster.startController(id, List.of());
+    }
     assertRecovered("c1");
   }
 
@@ -130,8 +149,9 @@ class MembershipTest extends ClusterUnderLoad {
         .assertFailure("start " + id + " before adding it");
     Process process = cluster.startController(id, List.of());
     cluster
-        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60).assertSuccess();
- return process;
+        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60)
+        .assertSuccess();
+    return process;
   }
 
   private void assertMembers(String... expectedIds) throws Exception {

@@ -18,19 +18,23 @@ class RestartTest extends ClusterUnderLoad {
   @Test
   void processesOfABareMajorityRestartWithoutAnOperator() throws Exception {
     cluster.injectFault(Fault.KILL, "c3");
-    cluster.injectFault(Fault.RESTART, "c1"); load.waitForWrites();
-    cluster.injectFault(Fault.RESTART, "c1", "c2"); load.waitForWrites();
+    cluster.injectFault(Fault.RESTART, "c1");
+    load.waitForWrites();
+    cluster.injectFault(Fault.RESTART, "c1", "c2");
+    load.waitForWrites();
 
     // A reboot needs an operator, and the controller that kept running says so too.
     cluster.injectFault(Fault.REBOOT, "c2");
     waitUntil(
         () -> cluster.connect("c1").getStatus().getProblemsList().toString(),
-        problems -> problems.matches(".*waits for c3; a rollback of c2 .*netquorum accept-disks.*"));
+        problems ->
+            problems.matches(".*waits for c3; a rollback of c2 .*netquorum accept-disks.*"));
     cluster.injectFault(Fault.RESTART, "c3");
     assertRecovered("c3");
   }
 
-  @Test void fullRebootWithoutOneControllerWaitsForAcceptDisks() throws Exception {
+  @Test
+  void fullRebootWithoutOneControllerWaitsForAcceptDisks() throws Exception {
     cluster.runCommand("accept-disks").assertFailure("has a leader");
     cluster.injectFault(Fault.KILL, "c1", "c2", "c3");
     cluster.injectFault(Fault.REBOOT, "c1", "c2");

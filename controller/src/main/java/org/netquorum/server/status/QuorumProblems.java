@@ -67,10 +67,11 @@ public final class QuorumProblems {
       problems.add(
           "no quorum: this controller reaches %d of %d controllers and needs %d"
               .formatted(liveCount, memberCount, memberCount / 2 + 1));
-      return problems;
     }
     if (log.getLeaderId() == 0) {
       problems.add("no leader: " + status.noLeaderReason());
+    }
+    if (liveCount <= memberCount / 2 || log.getLeaderId() == 0) {
       return problems;
     }
     if (!log.isReady() && !stalledIds.contains(log.getLocalId())) {

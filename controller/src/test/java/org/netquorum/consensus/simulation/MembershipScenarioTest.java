@@ -65,7 +65,8 @@ class MembershipScenarioTest {
     scenario.waitUntil(() -> scenario.getStatus(3).noLeaderReason().contains("not a member"));
   }
 
-  @Test void laggingReaderDoesNotApplyANewLeaseToItsOldMembers() {
+  @Test
+  void laggingReaderDoesNotApplyANewLeaseToItsOldMembers() {
     scenario.resize(3, 1);
     scenario.network.setDropFilter(
         (_, receiverId, message) -> receiverId == 3 && Scenario.carriesEntries(message));
