@@ -1,0 +1,48 @@
+# Limits on API clients
+
+## Problem
+
+On a local cluster of release 0.1.0, one client could stop the service for all others:
+
+| Client | Effect on another client |
+|---|---|
+| 2,000 idle connections, with `ulimit -n 1400` | All descriptors were in use, and `/v1/status` timed out |
+| 400 unread pages of 10,000 reservations | Each page that was built stayed in memory, since its permit was returned before it was written |
+| 3,000 concurrent reserves across the full link between two grids of 2,500 switches, with one search thread | All 8 one-hop reserves got `OVERLOADED` |
+
+## What a client is
+
+An IP address alone merges all programs behind a proxy, and a connection alone rewards opening many. Resources are
+divided first among pairs of address and token, then among their connections. Programs on one host with one token cannot
+be told apart, so each mechanism also looks at behavior: idle connections, stalled replies and long searches yield first.
+
+## Options
+
+**Connections.** A cap per address would refuse a busy load balancer, and a total cap lets idle connections exclude new
+ones. Evicting the least recently used connection of the largest address has neither fault. All three ports use it. With
+2,000 idle connections on each port, at most 1,139 of 1,400 descriptors were in use. The acceptor thread can outrun the
+evictions, so the library's own cap stays at twice the limit; it reset one of six status requests, during the burst.
+
+**Large replies.** Holding the old 32 permits until the write ends would bound memory, but 32 unread pages would then
+refuse everyone. A reply now reserves its estimated size, and stalled readers are disconnected only while others wait.
+With FIFO order, a reader on the address of the 400 stalled connections still got `OVERLOADED` after 3 s. Memory that an
+eviction frees therefore goes to the newest connection; the reader then waited 0.8 to 1.8 s on a heap of 256 MiB.
+
+**Uploads.** The first version charged request bodies through `peekData`. Armeria fuses that operator with aggregation,
+so it ran only once a body was complete, and 40 unfinished uploads exhausted the heap. The first guess, that closed
+HTTP/1 connections keep their bodies for another second, was not the cause.
+
+**Searches.** Round-robin among clients does not help against many connections, and the waiting calls still hold all write
+permits. A search now begins with a budget of 512 settled switches. One that exceeds it starts again in a second pool, and
+returns its permit while it is there. With a load average of 61 on 32 cores, 24 of 24 one-hop reserves succeeded, in 17
+to 569 ms, against one connection or 200.
+
+**Vanished watchers.** Armeria pings only idle connections, and a watch's heartbeats keep its connection busy.
+`TCP_USER_TIMEOUT` would miss a frozen process or a host behind a TCP proxy, so the controller pings when it has *read*
+nothing for 2 s.
+
+## Cost
+
+A unary `GetReservation` took 50.6, 48.7, 46.9 and 48.5 us of controller CPU, against 45.7, 42.9, 41.2 and 43.6 in release
+0.1.0, in alternating runs. The builds differ in other changes too, but accounting is the likely cause: a unary request
+is now streamed, so that it is charged and authorized before it is buffered. `MultiplexCalls` pays this once per stream.
