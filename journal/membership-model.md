@@ -24,5 +24,8 @@ Two counterexamples came from the model and not from the code:
 | `MAX_BOOTS=1 DUPLICATE=1`, with `MAX_INDEX=3` or `MAX_TERM=3` | 1.5 and 2.6 million | No |
 | `MAX_BOOTS=2 DUPLICATE=1 N=4 MAX_TERM=1 MAX_INDEX=3` | 0.8 million | No |
 
-All of these are clean. Most searches for a counterexample take less time than compiling their verifier, so it is now
+All of these are clean. `MAX_BOOTS=2 N=4 OLD_SET=7 NEW_SET=8 RESTART_SET=6`, the only bound tried that needs a controller to
+enter its floor's term, was stopped after 89 million states without a violation.
+
+Most searches for a counterexample take less time than compiling their verifier, so it is now
 compiled with `-O1` (2.1 s) instead of `-O2` (6.1 s).

@@ -65,6 +65,12 @@ final class DemandCollector {
     return scheduler.getNanos() - Objects.requireNonNull(lastReadNanos.get(stateClass));
   }
 
+  /** Returns whether the controller has reported to this leader that it is not draining. */
+  boolean acceptsLeadership(int controllerId) {
+    ArrayDeque<TimedReport> reports = reportsById.get(controllerId);
+    return reports != null && !reports.getLast().report().getDraining();
+  }
+
   /** Returns one report per element of {@code regions}, from the members that are {@code live}. */
   List<RegionReport> summarizeRegions(List<List<Member>> regions, IntPredicate live) {
     double[][] roundTripMillis = findMinimumRoundTrips(regions, live);
@@ -102,7 +108,9 @@ final class DemandCollector {
       DemandReport last = reports.getLast().report();
       recentWriteCount += last.getRecentWriteCount();
       writingSeconds = Math.max(writingSeconds, last.getWritingSeconds());
-      if (candidateId == 0 && !last.getDraining() && roundTripsById.containsKey(member.id())) {
+      if (candidateId == 0
+          && acceptsLeadership(member.id())
+          && roundTripsById.containsKey(member.id())) {
         candidateId = member.id();
       }
     }

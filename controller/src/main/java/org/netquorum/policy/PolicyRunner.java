@@ -3,6 +3,7 @@ package org.netquorum.policy;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class PolicyRunner {
   private final LogAdministration administration;
   private final PeerHealth health;
   private final WeakQuorums view;
+  private final BooleanSupplier draining;
   private final DemandCollector collector;
   private final DemandReporter reporter;
   private final QuorumHistory history;
@@ -61,6 +63,7 @@ public final class PolicyRunner {
 
   private final Map<StateClass, QuorumSize> requestedSizes = new EnumMap<>(StateClass.class);
   private PolicyState state;
+  private CompletableFuture<Void> transfer = CompletableFuture.allOf();
 
   /** From the members of the log, which the configuration file may contradict. */
   private String localRegion;
@@ -71,7 +74,7 @@ public final class PolicyRunner {
   private List<Member> groupedMembers = List.of();
   private List<List<Member>> membersByRegion = List.of();
 
-  /** {@code draining} tells, on the log thread, that this controller must not become the leader. */
+  /** {@code draining} tells, on the log thread, that this controller must not be the leader. */
   public PolicyRunner(
       ControllerConfig config,
       Scheduler scheduler,
@@ -88,6 +91,7 @@ public final class PolicyRunner {
     this.administration = administration;
     this.health = health;
     this.view = view;
+    this.draining = draining;
     collector = new DemandCollector(scheduler);
     channel.setReceiver(
         (senderId, bytes) -> collector.recordReport(senderId, DemandReport.parseFrom(bytes)));
@@ -170,7 +174,11 @@ public final class PolicyRunner {
       input
           .strongClasses()
           .forEach((stateClass, strong) -> requestSize(stateClass, strong.requested()));
-      requestLeaderRegion(input);
+      if (draining.getAsBoolean()) {
+        yieldLeadership();
+      } else {
+        requestLeaderRegion(input);
+      }
     }
     publishSettings();
   }
@@ -276,14 +284,29 @@ public final class PolicyRunner {
     if (choice.value().equals(localRegion)) {
       return;
     }
-    int targetId = input.getRegion(choice.value()).report().candidateId();
-    LOG.info("Transferring leadership to {}: {}", Member.formatId(targetId), choice.reason());
-    administration
-        .transferLeadership(targetId)
-        .exceptionally(failure -> {
-          LOG.info("Leadership was not transferred: {}", failure.getMessage());
-          return null;
-        });
+    transferLeadership(input.getRegion(choice.value()).report().candidateId(), choice.reason());
+  }
+
+  /** A draining leader keeps its role until a controller that is not draining can take it. */
+  private void yieldLeadership() {
+    findWritableIds().stream()
+        .filter(id -> id != config.id() && health.isAlive(id) && collector.acceptsLeadership(id))
+        .min(Comparator.comparingLong(health::getRoundTripNanos))
+        .ifPresent(id -> transferLeadership(id, "this controller is draining"));
+  }
+
+  private void transferLeadership(int targetId, String reason) {
+    if (!transfer.isDone()) {
+      return;
+    }
+    LOG.info("Transferring leadership to {}: {}", Member.formatId(targetId), reason);
+    transfer =
+        administration
+            .transferLeadership(targetId)
+            .exceptionally(failure -> {
+              LOG.info("Leadership was not transferred: {}", failure.getMessage());
+              return null;
+            });
   }
 
   /** Records the settings in force, and passes those of the weak classes to the view. */

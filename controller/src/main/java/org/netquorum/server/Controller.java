@@ -295,7 +295,7 @@ public final class Controller {
     ReservationFeed reservationFeed =
         new ReservationFeed(logThread, log, reservationState, encoder::encodeReservation);
     Lifecycle lifecycle =
-        new Lifecycle(logThread, log, log.getAdministration(), network.getHealth(), ownership);
+        new Lifecycle(log, log.getAdministration(), network.getHealth(), ownership);
     return List.of(
         new ReservationGrpcService(
             logThread, reservations, reservationFeed, encoder, backgroundPool),

@@ -134,6 +134,18 @@ class PolicyTest {
   }
 
   @Test
+  void drainingLeaderWaitsForALiveControllerThatIsNotDraining() {
+    int leaderId = cluster.log.leaderIds.getLast();
+    cluster.scheduleState(48, 0, State.STALLED);
+    cluster.draining = id -> id != 48;
+    runPhase(0, 0, 5000);
+    assertEquals(List.of(leaderId), cluster.log.leaderIds);
+    cluster.scheduleState(48, 0, State.LIVE);
+    runPhase(0, 0, 5000);
+    assertEquals(List.of(leaderId, 48), cluster.log.leaderIds);
+  }
+
+  @Test
   void controllerThatNeverReturnsDelaysTheRaiseByABoundedTime() {
     killRegion(NEW_YORK);
     runPhase(7400, 400, 15_000);

@@ -115,8 +115,14 @@ final class SimulatedLog implements LogAdministration {
 
   @Override
   public CompletableFuture<Void> transferLeadership(int controllerId) {
-    scheduler.schedule(COMMIT_NANOS, () -> electLeader(controllerId));
-    return new CompletableFuture<>();
+    CompletableFuture<Void> transfer = new CompletableFuture<>();
+    scheduler.schedule(
+        COMMIT_NANOS,
+        () -> {
+          electLeader(controllerId);
+          transfer.complete(null);
+        });
+    return transfer;
   }
 
   @Override

@@ -52,6 +52,7 @@ final class SimulatedPolicies {
   /** The mean of the exponential delay that queueing adds to each round-trip time. */
   double queueingMillis = 2;
 
+  IntPredicate draining = _ -> false;
   IntPredicate hasClients = _ -> true;
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Controller[] controllers = new Controller[MEMBER_COUNT + 1];
@@ -192,7 +193,7 @@ final class SimulatedPolicies {
               this,
               this,
               this,
-              () -> false,
+              () -> draining.test(id),
               () -> Instant.ofEpochMilli(getMillis()));
       schedule(random.nextLong(200_000_000), runner::start);
     }

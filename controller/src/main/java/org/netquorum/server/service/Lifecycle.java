@@ -1,7 +1,6 @@
 package org.netquorum.server.service;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.DrainResponse;
@@ -11,7 +10,6 @@ import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.reservation.Arguments;
 
@@ -24,7 +22,6 @@ public final class Lifecycle {
   private boolean isDraining;
 
   public Lifecycle(
-      Scheduler logThread,
       ReplicatedLog log,
       LogAdministration administration,
       PeerHealth health,
@@ -33,7 +30,6 @@ public final class Lifecycle {
     this.administration = administration;
     this.health = health;
     this.ownership = ownership;
-    logThread.repeat(500_000_000L, this::yieldLeadership);
   }
 
   /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
@@ -98,16 +94,6 @@ public final class Lifecycle {
       throw Arguments.createError(
           "without id %s, %d of %d controllers answer, which is no majority"
               .formatted(Member.formatId(id), liveCount, memberCount));
-    }
-  }
-
-  private void yieldLeadership() {
-    if (isDraining && log.getLeaderId() == log.getLocalId()) {
-      administration.getStatus().confirmedIds().stream()
-          .filter(id -> id != log.getLocalId() && health.isAlive(id))
-          .filter(id -> !administration.getStalledIds().contains(id))
-          .min(Comparator.comparingLong(health::getRoundTripNanos))
-          .ifPresent(administration::transferLeadership);
     }
   }
 }
