@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,10 +38,12 @@ import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.PemFiles;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
+import org.netquorum.token.TokenSource;
 
 @Timeout(60)
 class AuthorizationTest {
   private static Path authorityFile;
+  private static Credentials credentials;
   private static ApiServer server;
   private static URI url;
   private static HttpClient http;
@@ -63,7 +66,7 @@ class AuthorizationTest {
                     "application",
                     Role.OPERATOR,
                     "operator")));
-    Credentials credentials =
+    credentials =
         new Credentials(
             authorityFile,
             directory.resolve(PemFiles.CERTIFICATE),
@@ -143,6 +146,39 @@ class AuthorizationTest {
       }
       assertEquals(
           loadTopology, getGrpcStatus(client.loadTopologyAsync(Topology.getDefaultInstance())));
+    }
+  }
+
+  @Test
+  void tokenThatIsRevokedAfterTheHeadersStartsNoCall(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("tokens.json");
+    TokenSource before =
+        TokenSource.readFile(
+            Files.writeString(file, TokenFile.format(Map.of(Role.OPERATOR, "operator"))));
+    TokenSource after = TokenSource.readFile(Files.writeString(file, TokenFile.format(Map.of())));
+    AtomicBoolean revoked = new AtomicBoolean();
+    TokenSource tokens =
+        needsQuorum -> (revoked.getAndSet(true) ? after : before).getTable(needsQuorum);
+    try (ApiServer revokingServer =
+        new ApiServer(
+            "127.0.0.1",
+            0,
+            credentials,
+            tokens,
+            new EchoServices().createServices(),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            () -> true)) {
+      revokingServer.start();
+      URI revokingUrl = URI.create("https://127.0.0.1:" + revokingServer.getPort());
+      assertEquals(401, getHttpStatus("operator", "PUT", revokingUrl + "/v1/reservations/r1"));
+      revoked.set(false);
+      try (NetquorumClient client =
+          NetquorumClient.newBuilder(List.of(revokingUrl))
+              .setAuthorityCertificate(authorityFile)
+              .setToken("operator")
+              .build()) {
+        assertEquals(401, getGrpcStatus(client.reserveAsync(ReserveRequest.getDefaultInstance())));
+      }
     }
   }
 
