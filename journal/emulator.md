@@ -68,9 +68,9 @@ a change of sender or role matters, so a separate log keeps those and covers a w
 
 Invalid commands and role requests were sent to a real bridge. The error codes for unknown, duplicate
 and zero-rate meters, missing or late prerequisites, inconsistent actions and oversized labels, and the
-bytes of the role-status message, were the emulator's; the tests assert most of them. Two differences
-remain: Open vSwitch accepts output port 0, and refuses port 70,000, since its ports have 16 bits. The
-emulator accepts 32-bit ports because topology files may contain them.
+bytes of the role-status message, were the emulator's; the tests assert most of them. Open vSwitch accepts
+output port 0, which the emulator refuses. [Real packets](real-packet-tests.md) later showed differences
+in forwarding, which that entry describes.
 
 ## Local clusters
 

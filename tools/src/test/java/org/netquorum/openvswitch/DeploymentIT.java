@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,15 +33,14 @@ class DeploymentIT {
 
   @TempDir Path directory;
   private OpenVSwitchNetwork network;
-  private String guide;
+  private DeploymentGuide guide;
 
   @BeforeEach
   void installArchive() throws IOException {
     network = new OpenVSwitchNetwork(directory);
-    guide =
-        Files.readString(Path.of(System.getProperty("netquorum.home"), "docs", "deployment.md"));
+    guide = new DeploymentGuide();
     Files.copy(ARCHIVE, directory.resolve(ARCHIVE.getFileName()));
-    runScript(null, getBlock("sh", "--strip-components"));
+    runScript(null, guide.getBlock("sh", "--strip-components"));
   }
 
   @AfterEach
@@ -60,21 +58,31 @@ class DeploymentIT {
   void guideBringsUpATlsClusterThatCarriesPacketsAndSurvivesAFailure() throws Exception {
     OpenVSwitchNetwork.requirePrerequisites();
     createNetwork();
-    Files.writeString(directory.resolve("controllers.json"), getBlock("json", "\"controllers\""));
-    Files.writeString(directory.resolve("network.json"), getBlock("json", "\"nodes\""));
     Files.writeString(
-        directory.resolve("netquorum.env"), relocatePaths(getBlock("ini", "NETQUORUM_URL")));
-    runScript(ADMIN, getBlock("sh", "netquorum init"));
+        directory.resolve("controllers.json"), guide.getBlock("json", "\"controllers\""));
+    Files.writeString(directory.resolve("network.json"), guide.getBlock("json", "\"nodes\""));
+    Files.writeString(
+        directory.resolve("netquorum.env"), relocatePaths(guide.getBlock("ini", "NETQUORUM_URL")));
+    runScript(ADMIN, guide.getBlock("sh", "netquorum init"));
     Map<String, Process> controllers = new HashMap<>();
     for (String id : CONTROLLERS) {
       controllers.put(id, startController(id));
     }
-    runScript(ADMIN, getBlock("sh", "topology load"));
+    runScript(ADMIN, guide.getBlock("sh", "topology load"));
     runScript(SWITCHES, "cp -a cluster/switch .");
-    runScript(SWITCHES, "bridge=a dpid=1\n" + getBlock("sh", "set-controller"));
-    runScript(SWITCHES, "bridge=b dpid=2\n" + getBlock("sh", "set-controller"));
-    String reservation = runScript(ADMIN, getBlock("sh", "netquorum reserve"));
+    runScript(SWITCHES, guide.getSwitchScript("a", 1));
+    runScript(SWITCHES, guide.getSwitchScript("b", 2));
+    for (String bridge : List.of("a", "b")) {
+      runScript(SWITCHES, guide.getLinkPortScript(Datapath.USERSPACE, bridge, 1, 1200));
+      runScript(SWITCHES, guide.getAccessPortScript(bridge, 10));
+    }
+    waitUntil(
+        () -> runClient("netquorum status || true"), status -> status.contains("no problems"));
+    String reservation = runScript(ADMIN, guide.getBlock("sh", "netquorum reserve"));
     assertTrue(reservation.contains("INSTALLED"), reservation);
+    runScript("h1", guide.getHostScript(Datapath.USERSPACE, "198.51.100.2", "02:00:00:00:00:02"));
+    runScript("h2", guide.getHostScript(Datapath.USERSPACE, "198.51.100.1", "02:00:00:00:00:01"));
+    runScript("h1", "ping -c 3 -i 0.2 -w 120 198.51.100.2");
     network.sendDatagrams("h1", "198.51.100.2", 5000, 10);
     waitUntil(() -> network.countDatagrams("h2"), count -> count == 10);
 
@@ -97,8 +105,8 @@ class DeploymentIT {
     network.addLink("a", 1, "b", 1);
     network.addHost("h1", "a", 10);
     network.addHost("h2", "b", 10);
-    network.run("h1", "ip link set eth0 up && ip address add 198.51.100.1/24 dev eth0");
-    network.run("h1", "ip neighbour add 198.51.100.2 lladdr 02:00:00:00:00:02 dev eth0");
+    network.run("h1", "ip link set eth0 address 02:00:00:00:00:01 up");
+    network.run("h1", "ip address add 198.51.100.1/24 dev eth0");
     network.run("h2", "ip link set eth0 address 02:00:00:00:00:02 up");
     network.run("h2", "ip address add 198.51.100.2/24 dev eth0");
 
@@ -129,19 +137,6 @@ class DeploymentIT {
         id,
         "setpriv --reuid=65534 --regid=65534 --clear-groups --no-new-privs "
             + relocatePaths(command.replace("/var/lib/netquorum", home.toString())));
-  }
-
-  /** Returns the only code block of the guide that has the language and contains the text. */
-  private String getBlock(String language, String text) {
-    List<String> blocks =
-        Pattern.compile("(?s)```" + language + "\n(.*?)```")
-            .matcher(guide)
-            .results()
-            .map(match -> match.group(1))
-            .filter(block -> block.contains(text))
-            .toList();
-    assertEquals(1, blocks.size(), text);
-    return blocks.getFirst();
   }
 
   private String runClient(String command) {

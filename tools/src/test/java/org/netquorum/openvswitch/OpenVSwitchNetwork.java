@@ -50,19 +50,6 @@ final class OpenVSwitchNetwork implements AutoCloseable {
             + " other-config:datapath-id=%016x".formatted(dpid));
   }
 
-  /** Sets controllers that the bridge retries every second and never times out. */
-  void setControllers(String bridge, List<String> targets) {
-    StringBuilder command = new StringBuilder("ovs-vsctl --timeout=60");
-    List<String> ids = new ArrayList<>();
-    for (String target : targets) {
-      ids.add("@c" + ids.size());
-      command.append(
-          " -- --id=%s create controller 'target=\"%s\"' max_backoff=1000 inactivity_probe=0"
-              .formatted(ids.getLast(), target));
-    }
-    run(SWITCHES, command + " -- set bridge " + bridge + " controller=" + String.join(",", ids));
-  }
-
   /** Connects two bridges by a veth pair, whose MTU leaves room for a label and a VLAN tag. */
   void addLink(String source, int sourcePort, String target, int targetPort) {
     run(

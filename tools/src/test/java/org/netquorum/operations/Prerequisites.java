@@ -40,6 +40,11 @@ public final class Prerequisites {
     requireNoneMissing(installed ? List.of() : List.of(PYTHON + " with grpcio and grpcio-tools"));
   }
 
+  /** As {@link #requireRoot}, for a file that {@code command} creates. */
+  public static void requireFile(Path file, String command) {
+    requireNoneMissing(Files.exists(file) ? List.of() : List.of(file + "; run " + command));
+  }
+
   private static void requireNoneMissing(List<String> missing) {
     String message = "this test needs " + String.join(", ", missing);
     assertTrue(missing.isEmpty() || !"true".equals(System.getenv("CI")), message);

@@ -1,0 +1,465 @@
+package org.netquorum.openvswitch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.openvswitch.DiamondNetwork.*;
+import static org.netquorum.openvswitch.Frames.*;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Hop;
+import org.netquorum.api.LinkStatus;
+import org.netquorum.api.Match;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.init.ClusterInitializer;
+import org.netquorum.local.TestMembers;
+import org.netquorum.model.Member;
+import org.netquorum.openvswitch.Testbed.FrameCounts;
+import org.netquorum.openvswitch.Testbed.FrameStream;
+
+/**
+ * The guarantees that hold for real packets on each datapath. Three controller processes program
+ * the Open vSwitch bridges of a {@link DiamondNetwork}.
+ */
+@Tag("cluster")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class DatapathContract {
+  static final Match TO_H2 = Match.newBuilder().setInPort(H1_PORT).setEgressPort(H2_PORT).build();
+  static final Match VLAN_7_TO_H2 = TO_H2.toBuilder().setVlan(7).build();
+  private static final Match TO_H3 = TO_H2.toBuilder().setEgressPort(H3_PORT).build();
+  private static final Match H4_TO_H3 = TO_H3.toBuilder().setInPort(H4_PORT).build();
+
+  /** 0.85 Mbit/s, which conforms to a reservation of 1 Mbit/s. */
+  private static final int CONFORMING_FRAMES_PER_SECOND = 70;
+
+  /** 9.7 Mbit/s, more than twice the speed of the short path. */
+  private static final int EXCESSIVE_FRAMES_PER_SECOND = 800;
+
+  private static final int METER_BURST_BITS = 600_000;
+
+  /** The longest time for which a flow cache was seen to keep old actions. */
+  private static final double REVALIDATION_SECONDS = 0.27;
+
+  final List<Process> controllers = new ArrayList<>();
+  final List<URI> apiUrls = new ArrayList<>();
+  Path directory;
+  Testbed testbed;
+  DiamondNetwork network;
+  NetquorumClient client;
+
+  private final Datapath datapath;
+  private final List<Runnable> repairs = new ArrayList<>();
+
+  DatapathContract(Datapath datapath) {
+    this.datapath = datapath;
+  }
+
+  /** Makes the controllers reachable from a switch's namespace, and returns their addresses. */
+  abstract List<String> createControlNetwork(String switchId, List<Member> members)
+      throws IOException;
+
+  @BeforeAll
+  void startNetworkAndCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    this.directory = directory;
+    testbed = new Testbed(datapath, directory);
+    List<Member> members = TestMembers.createMembers(3, "west");
+    List<Path> configFiles =
+        ClusterInitializer.initialize(directory.resolve("cluster"), members, false);
+    for (Member member : members) {
+      String launcher = System.getProperty("netquorum.home") + "/bin/netquorum";
+      controllers.add(
+          new ProcessBuilder(
+                  launcher, "controller", "--config", configFiles.get(member.id() - 1).toString())
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve(Member.formatId(member.id()) + ".log").toFile())
+              .start());
+      apiUrls.add(URI.create("http://127.0.0.1:" + member.apiPort()));
+    }
+    Map<String, List<String>> targets = new HashMap<>();
+    for (String id : SWITCHES) {
+      targets.put(id, createControlNetwork(id, members));
+    }
+    network = new DiamondNetwork(testbed, datapath, targets);
+    client = NetquorumClient.newBuilder(apiUrls).build();
+    waitUntil(client::getStatus, status -> status.getReady());
+    client.loadTopology(createTopology());
+  }
+
+  @AfterAll
+  void stopNetworkAndCluster() throws IOException {
+    controllers.forEach(process -> process.destroyForcibly().onExit().join());
+    try (Testbed _ = testbed;
+        NetquorumClient _ = client) {
+      if (network != null) {
+        for (String id : SWITCHES) {
+          Files.writeString(
+              directory.resolve(id + ".log"), testbed.runScript(id, "cat ovs-vswitchd.log"));
+        }
+      }
+    }
+  }
+
+  @BeforeEach
+  void waitUntilBothPathsAreUsable() throws Exception {
+    for (URI url : apiUrls) {
+      NetquorumClient target = client.withController(url);
+      waitUntil(
+          () -> target.getTopology(ViewRequest.getDefaultInstance()).getLinksList(),
+          links -> links.stream().allMatch(link -> link.getState() == LinkStatus.State.UP));
+      waitUntil(() -> target.getStatus().getProblemsList(), List::isEmpty);
+      // A link that was down is damped for a while, during which paths avoid it.
+      waitUntil(() -> findPreferredPath(target), SHORT_PATH::equals);
+    }
+    waitUntil(network::listAllRules, List::isEmpty);
+  }
+
+  @AfterEach
+  void repairNetworkAndReleaseReservations() {
+    undoChanges();
+    client.forEachReservation(reservation -> releaseReservation(client, reservation.getId()));
+  }
+
+  @Test
+  void matchWithoutVlanCarriesFramesWithUpToTwoTagsUnchangedUntilItIsReleased() throws Exception {
+    reservePath("any", 1, TO_H2);
+    assertDelivered("h2", createFrame());
+    assertDelivered("h2", createFrame(VLAN_7));
+    assertDelivered("h2", createFrame(VLAN_7, VLAN_8));
+    assertDelivered("h2", createFrame(SERVICE_VLAN_7, VLAN_8));
+    releaseReservation(client, "any");
+    assertDropped(createFrame());
+  }
+
+  @Test
+  void vlanMatchCarriesOnlyFramesWithThatOuterTag() throws Exception {
+    reservePath("vlan", 1, VLAN_7_TO_H2);
+    assertDelivered("h2", createFrame(VLAN_7));
+    assertDelivered("h2", createFrame(SERVICE_VLAN_7, VLAN_8));
+    assertDropped(createFrame());
+    assertDropped(createFrame(VLAN_8, VLAN_7));
+  }
+
+  @Test
+  void bindingLabelCarriesPacketsToTheLocalPortOfTheDestination() throws Exception {
+    changeNetwork(
+        "s4",
+        "ovs-vsctl set bridge s4 other-config:hwaddr=%s; ip address add %s/24 dev s4; ip link set s4 up"
+            .formatted(H2_MAC, H2_ADDRESS),
+        "ip address flush dev s4");
+    int label = client.reserve(createRequest("label", 1).build()).getBindingLabel();
+    try (FrameStream _ = startConformingStream(createLabeledFrame(label))) {
+      // NoPorts counts the valid datagrams that reached a closed UDP port.
+      waitUntil(
+          () -> testbed.runScript("s4", "awk '/^Udp: [0-9]/ { print $3 }' /proc/net/snmp"),
+          noPorts -> Integer.parseInt(noPorts.strip()) >= 20);
+    }
+  }
+
+  @Test
+  void hostsExchangeDataOverTcp() throws Exception {
+    reservePath("forward", 30, TO_H2);
+    client.reserve(
+        createRequest("reverse", 1)
+            .setSource("s4")
+            .setDestination("s1")
+            .setMatch(Match.newBuilder().setInPort(H2_PORT).setEgressPort(H1_PORT))
+            .build());
+    testbed.runScript("h2", "iperf3 --server --one-off --daemon");
+    waitUntil(() -> testbed.runScript("h2", "ss -ltn"), sockets -> sockets.contains(":5201"));
+    String report =
+        testbed.runScript("h1", "iperf3 --bytes 1M --window 32K --client " + H2_ADDRESS);
+    assertTrue(report.contains("receiver"), report);
+  }
+
+  @Test
+  void framesOfADownReservationAreDroppedAndNotDeliveredToAWiderMatch() throws Exception {
+    client.reserve(createRequest("narrow", 1).setMatch(VLAN_7_TO_H2).setMaxDelayUs(200).build());
+    assertEquals(LONG_PATH, listSwitches(reservePath("wide", 10, TO_H3)));
+    changeNetwork("s2", "ip link set s2-2 down", "ip link set s2-2 up");
+    waitUntil(() -> getReservation(client, "narrow").getState(), ReservationState.DOWN::equals);
+    waitUntil(() -> network.listRules("s2"), List::isEmpty);
+    assertDropped(createFrame(VLAN_7));
+    assertDelivered("h3", createFrame(VLAN_8));
+
+    undoChanges();
+    waitUntilInstalled("narrow", SHORT_PATH);
+    assertDelivered("h2", createFrame(VLAN_7));
+  }
+
+  @Test
+  void conformingReservationLosesNothingToTheBurstAndResizesOfAnother() throws Exception {
+    assertEquals(SHORT_PATH, listSwitches(reservePath("conforming", 1, VLAN_7_TO_H2)));
+    assertEquals(SHORT_PATH, listSwitches(reservePath("excessive", 2, H4_TO_H3)));
+    network.purgeFlowCaches();
+    long startNanos = System.nanoTime();
+    try (FrameStream conforming = startConformingStream(createFrame(VLAN_7));
+        FrameStream excessive =
+            testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
+      waitUntilSent(excessive, 1000);
+      assertWithinRate(excessive, 2, 1, startNanos);
+      for (int bandwidthMbps : List.of(1, 2, 1, 2, 1, 2, 1, 2)) {
+        resizeReservation("excessive", bandwidthMbps);
+        waitUntilSent(excessive, EXCESSIVE_FRAMES_PER_SECOND / 2);
+        // Open vSwitch refills the bucket at each resize; the controller bounds the sum of them.
+        assertWithinRate(excessive, 2.02, 4, startNanos);
+      }
+      excessive.stop();
+      stopAndAssertDelivered("h2", conforming);
+    }
+  }
+
+  @Test
+  void conformingReservationLosesNothingToUnreservedTraffic() throws Exception {
+    long revision = reservePath("conforming", 1, VLAN_7_TO_H2).getRevision();
+    addForeignRule("s1", "in_port=%d,actions=output:1".formatted(H4_PORT));
+    network.purgeFlowCaches();
+    try (FrameStream conforming = startConformingStream(createFrame(VLAN_7));
+        FrameStream _ = testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
+      waitUntil(
+          () -> testbed.runScript("s1", "tc -s class show dev s1-1 classid 1:1"),
+          statistics -> statistics.matches("(?s).*dropped \\d{4,}.*"));
+      stopAndAssertDelivered("h2", conforming);
+    }
+    assertEquals(revision, getReservation(client, "conforming").getRevision());
+  }
+
+  @Test
+  void moveLosesNoFrameAndKeepsTheOldPathUntilFlowCachesAreUpdated() throws Exception {
+    assertEquals(SHORT_PATH, listSwitches(reservePath("moved", 3, TO_H2)));
+    network.purgeFlowCaches();
+    try (FrameStream stream =
+        testbed.startStream("h1", createFrame(), 2 * CONFORMING_FRAMES_PER_SECOND)) {
+      waitUntilSent(stream, 50);
+      assertEquals(LONG_PATH, listSwitches(resizeReservation("moved", 4)));
+      waitUntil(() -> network.runOfctl("s2", "--no-stats dump-flows s2"), List::isEmpty);
+      // This cache is small and is updated at once, so the ingress rule's age shows the margin.
+      assertMinimumRuleAge("s1", REVALIDATION_SECONDS);
+      waitUntilSent(stream, 50);
+      stopAndAssertDelivered("h2", stream);
+    }
+  }
+
+  @Test
+  void silentLossInOneDirectionIsRepaired() throws Exception {
+    assertRestoredAfter(() ->
+        changeNetwork(
+            "s2",
+            """
+            ip link set lo up
+            tc qdisc add dev s2-2 clsact
+            tc filter add dev s2-2 egress u32 match u32 0 0 action mirred egress redirect dev lo
+            """,
+            "tc qdisc delete dev s2-2 clsact"));
+  }
+
+  @Test
+  void deadTransitDaemonIsRoutedAround() throws Exception {
+    assertRestoredAfter(() -> {
+      network.killSwitchDaemon("s2");
+      repairs.add(() -> network.startSwitchDaemon("s2"));
+    });
+  }
+
+  @Test
+  void switchThatRefusesRulesIsRoutedAround() throws Exception {
+    changeNetwork(
+        "s2",
+        "ovs-vsctl --id=@table create flow_table flow_limit=0 overflow_policy=refuse -- set bridge s2 flow_tables:0=@table",
+        "ovs-vsctl clear bridge s2 flow_tables");
+    client.reserve(
+        createRequest("first", 1).setMatch(TO_H2).setWaitFor(ReservationState.COMMITTED).build());
+    waitUntilInstalled("first", LONG_PATH);
+    assertDelivered("h2", createFrame());
+    assertEquals(LONG_PATH, listSwitches(reservePath("second", 1, VLAN_7_TO_H2)));
+  }
+
+  @Test
+  void secondSwitchWithTheSameDpidIsReportedAndGetsNoRule() throws Exception {
+    reservePath("earlier", 1, TO_H3);
+    network.addBridge("s3", "duplicate", 1);
+    repairs.add(() -> testbed.runScript("s3", "ovs-vsctl del-br duplicate"));
+    waitUntilReported("s1", "dpid");
+    assertDelivered("h3", createFrame());
+    assertEquals(List.of(), network.runOfctl("s3", "--no-stats dump-flows duplicate"));
+
+    undoChanges();
+    waitUntil(() -> findPreferredPath(client), SHORT_PATH::equals);
+    reservePath("later", 1, VLAN_7_TO_H2);
+    assertDelivered("h2", createFrame(VLAN_7));
+  }
+
+  @Test
+  void foreignRuleLosesAtTheDefaultPriorityAndIsReportedAtAHigherOne() throws Exception {
+    reservePath(
+        "prefix",
+        1,
+        TO_H2.toBuilder()
+            .setIpv4Source("198.51.100.0/24")
+            .setIpv4Destination("198.51.96.0/20")
+            .build());
+    addForeignRule("s1", "in_port=%d,actions=output:%d".formatted(H1_PORT, H4_PORT));
+    assertDelivered("h2", createFrame());
+    addForeignRule("s1", "priority=50000,in_port=%d,actions=output:%d".formatted(H1_PORT, H4_PORT));
+    waitUntilReported("s1", "50000");
+  }
+
+  static ReserveRequest.Builder createRequest(String id, long bandwidthMbps) {
+    return ReserveRequest.newBuilder()
+        .setId(id)
+        .setSource("s1")
+        .setDestination("s4")
+        .setBandwidthMbps(bandwidthMbps)
+        .setMaxDelayUs(10_000);
+  }
+
+  static Reservation getReservation(NetquorumClient target, String id) {
+    return target.getReservation(GetReservationRequest.newBuilder().setId(id).build());
+  }
+
+  static void releaseReservation(NetquorumClient target, String id) {
+    target.release(ReleaseRequest.newBuilder().setId(id).build());
+  }
+
+  Reservation reservePath(String id, long bandwidthMbps, Match match) {
+    Reservation reservation =
+        client.reserve(createRequest(id, bandwidthMbps).setMatch(match).build());
+    assertEquals(ReservationState.INSTALLED, reservation.getState());
+    return reservation;
+  }
+
+  /** Runs {@code script} now, and {@code repairScript} after the test at the latest. */
+  void changeNetwork(String switchId, String script, String repairScript) {
+    testbed.runScript(switchId, script);
+    repairs.add(() -> testbed.runScript(switchId, repairScript));
+  }
+
+  /** Asserts that a reservation delivers frames on the long path after {@code failure} at s2. */
+  void assertRestoredAfter(Runnable failure) throws Exception {
+    assertEquals(SHORT_PATH, listSwitches(reservePath("restored", 1, TO_H2)));
+    failure.run();
+    waitUntilInstalled("restored", LONG_PATH);
+    assertDelivered("h2", createFrame());
+  }
+
+  void assertDelivered(String host, byte[] frame) throws Exception {
+    network.purgeFlowCaches();
+    try (FrameStream stream = startConformingStream(frame)) {
+      waitUntilSent(stream, 10);
+      stopAndAssertDelivered(host, stream);
+    }
+  }
+
+  void assertMinimumRuleAge(String switchId, double minimumSeconds) {
+    for (String rule : network.runOfctl(switchId, "--stats --sort dump-flows " + switchId)) {
+      double ageSeconds = Double.parseDouble(rule.replaceAll(".*duration=([0-9.]+)s.*", "$1"));
+      assertTrue(ageSeconds >= minimumSeconds, "younger than " + minimumSeconds + " s: " + rule);
+    }
+  }
+
+  /** Asserts that only {@code host} has received the stream, completely and unchanged. */
+  private static void stopAndAssertDelivered(String host, FrameStream stream) throws Exception {
+    stream.stop();
+    int sentCount = stream.countFrames().sentCount();
+    waitUntil(stream::countFrames, new FrameCounts(sentCount, Map.of(host, sentCount), 0)::equals);
+  }
+
+  private void assertDropped(byte[] frame) throws Exception {
+    network.purgeFlowCaches();
+    try (FrameStream stream = startConformingStream(frame)) {
+      waitUntilSent(stream, 30);
+      assertEquals(Map.of(), stream.countFrames().receivedCounts());
+    }
+  }
+
+  /**
+   * Asserts that h3 has received some frames, and at most the rate and {@code burstCount} bursts.
+   */
+  private static void assertWithinRate(
+      FrameStream stream, double rateMbps, int burstCount, long startNanos) {
+    long receivedBits = 8L * PACKET_BYTES * stream.countFrames().getReceivedCount("h3");
+    double allowedBits =
+        rateMbps * (System.nanoTime() - startNanos) / 1000 + (double) burstCount * METER_BURST_BITS;
+    assertTrue(
+        receivedBits > 0 && receivedBits <= allowedBits,
+        receivedBits + " bits received, " + allowedBits + " allowed");
+  }
+
+  private FrameStream startConformingStream(byte[] frame) {
+    return testbed.startStream("h1", frame, CONFORMING_FRAMES_PER_SECOND);
+  }
+
+  private static void waitUntilSent(FrameStream stream, int additionalCount) throws Exception {
+    int expectedCount = stream.countFrames().sentCount() + additionalCount;
+    waitUntil(stream::countFrames, counts -> counts.sentCount() >= expectedCount);
+  }
+
+  private void waitUntilInstalled(String id, List<String> expectedPath) throws Exception {
+    waitUntil(
+        () -> getReservation(client, id),
+        reservation ->
+            reservation.getState() == ReservationState.INSTALLED
+                && listSwitches(reservation).equals(expectedPath));
+  }
+
+  /** Waits until each controller lists a problem that names the switch and {@code keyword}. */
+  private void waitUntilReported(String switchId, String keyword) throws Exception {
+    for (URI url : apiUrls) {
+      waitUntil(
+          () -> client.withController(url).getStatus().getProblemsList(),
+          problems ->
+              problems.stream()
+                  .anyMatch(text -> text.contains(switchId) && text.contains(keyword)));
+    }
+  }
+
+  private void addForeignRule(String switchId, String rule) {
+    network.runOfctl(switchId, "add-flow %s %s".formatted(switchId, rule));
+    repairs.add(
+        () -> network.runOfctl(switchId, "del-flows %s table=0,cookie=0/-1".formatted(switchId)));
+  }
+
+  private void undoChanges() {
+    while (!repairs.isEmpty()) {
+      repairs.removeLast().run();
+    }
+  }
+
+  private Reservation resizeReservation(String id, long bandwidthMbps) {
+    return client.resize(
+        ResizeRequest.newBuilder().setId(id).setBandwidthMbps(bandwidthMbps).build());
+  }
+
+  private static List<String> findPreferredPath(NetquorumClient target) {
+    Reservation probe = target.reserve(createRequest("probe", 1).build());
+    releaseReservation(target, "probe");
+    return listSwitches(probe);
+  }
+
+  private static List<String> listSwitches(Reservation reservation) {
+    return reservation.getPathList().stream().map(Hop::getSwitch).toList();
+  }
+}

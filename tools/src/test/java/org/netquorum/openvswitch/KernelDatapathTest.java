@@ -1,0 +1,29 @@
+package org.netquorum.openvswitch;
+
+import java.util.List;
+import org.netquorum.model.Member;
+
+/** Runs the contract on the Linux kernel datapath, in a virtual machine. */
+class KernelDatapathTest extends DatapathContract {
+  /** QEMU maps this address of the guest's network to the loopback address of this machine. */
+  private static final String LOOPBACK_ALIAS = "10.0.2.2";
+
+  KernelDatapathTest() {
+    super(Datapath.KERNEL);
+  }
+
+  @Override
+  List<String> createControlNetwork(String switchId, List<Member> members) {
+    testbed.runScript(
+        switchId,
+        """
+        ip -netns initial link add link eth0 name control netns %s type macvlan
+        ip address add 10.0.2.%d/24 dev control
+        ip link set control up
+        """
+            .formatted(switchId, 21 + DiamondNetwork.SWITCHES.indexOf(switchId)));
+    return members.stream()
+        .map(member -> "tcp:" + LOOPBACK_ALIAS + ":" + member.openflowPort())
+        .toList();
+  }
+}

@@ -1,0 +1,106 @@
+package org.netquorum.openvswitch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.netquorum.openvswitch.DiamondNetwork.SWITCHES;
+import static org.netquorum.openvswitch.Frames.VLAN_7;
+import static org.netquorum.openvswitch.Frames.createFrame;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.ReservationState;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.model.Member;
+
+/** Runs the contract on the userspace datapath, and the tests that do not depend on a datapath. */
+class UserspaceDatapathTest extends DatapathContract {
+  @AutoClose private final OpenFlowRelay relay = new OpenFlowRelay();
+
+  UserspaceDatapathTest() {
+    super(Datapath.USERSPACE);
+  }
+
+  @Override
+  List<String> createControlNetwork(String switchId, List<Member> members) throws IOException {
+    // Open vSwitch connects only to Unix sockets in its run directory.
+    Path runDirectory = Files.createDirectories(directory.resolve(switchId));
+    List<String> targets = new ArrayList<>();
+    for (Member member : members) {
+      Path socketFile = runDirectory.resolve(Member.formatId(member.id()) + ".sock");
+      relay.listen(socketFile, member);
+      targets.add("unix:" + socketFile);
+    }
+    return targets;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ip link set s2-2 down, ip link set s2-2 up",
+    "ovs-ofctl -O OpenFlow13 mod-port s2 2 no-forward, ovs-ofctl -O OpenFlow13 mod-port s2 2 forward"
+  })
+  void portFailureMovesTheReservation(String failureScript, String repairScript) throws Exception {
+    assertRestoredAfter(() -> changeNetwork("s2", failureScript, repairScript));
+    waitUntil(() -> network.listRules("s2"), List::isEmpty);
+  }
+
+  @Test
+  void rulesAndMetersThatAnOperatorDeletesAreRestored() throws Exception {
+    reservePath("restored", 1, TO_H2);
+    int ruleCount = network.listAllRules().size();
+    for (String command : List.of("del-flows s1", "del-flows s2", "del-meters s1")) {
+      network.runOfctl(command.substring(command.indexOf(' ') + 1), command);
+      waitUntil(network::listAllRules, rules -> rules.size() == ruleCount);
+      assertDelivered("h2", createFrame());
+    }
+  }
+
+  @Test
+  void deposedOwnersWriteIsRejectedAndValidRulesSurviveTheTakeover() throws Exception {
+    reservePath("kept", 1, VLAN_7_TO_H2);
+    assertDelivered("h2", createFrame(VLAN_7));
+
+    long keptNanos = System.nanoTime();
+    List<String> keptRules = network.listAllRules();
+    OpenFlowRelay.DelayedFlowMod delayed = relay.delayNextFlowMod();
+    client.reserve(createRequest("stale", 1).setWaitFor(ReservationState.COMMITTED).build());
+    int ownerId = delayed.sender().get(2, TimeUnit.MINUTES);
+    signalController("STOP", ownerId);
+    try {
+      NetquorumClient survivor = client.withController(apiUrls.get(ownerId % apiUrls.size()));
+      for (String id : SWITCHES) {
+        waitUntil(
+            () -> survivor.getOwner(GetOwnerRequest.newBuilder().setId(id).build()),
+            owner -> !owner.getController().equals(Member.formatId(ownerId)));
+      }
+      waitUntil(
+          () -> getReservation(survivor, "stale").getState(), ReservationState.INSTALLED::equals);
+      releaseReservation(survivor, "stale");
+      waitUntil(network::listAllRules, keptRules::equals);
+
+      int rejectedCount = relay.getRejectedWriteCount();
+      delayed.delivery().complete(null);
+      waitUntil(relay::getRejectedWriteCount, count -> count > rejectedCount);
+      assertEquals(keptRules, network.listAllRules());
+    } finally {
+      delayed.delivery().complete(null);
+      signalController("CONT", ownerId);
+    }
+    double minimumAgeSeconds = (System.nanoTime() - keptNanos) / 1e9;
+    SWITCHES.forEach(id -> assertMinimumRuleAge(id, minimumAgeSeconds));
+    assertDelivered("h2", createFrame(VLAN_7));
+  }
+
+  private void signalController(String signal, int controllerId) throws Exception {
+    String command = "kill -%s %d".formatted(signal, controllers.get(controllerId - 1).pid());
+    assertEquals(0, new ProcessBuilder("bash", "-c", command).start().waitFor());
+  }
+}

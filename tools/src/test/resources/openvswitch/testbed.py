@@ -1,0 +1,142 @@
+"""Runs commands and sends frames in network namespaces, for Testbed.java.
+
+This is process 1 of a virtual machine or of a private PID namespace, so its exit ends all daemons.
+Each input line is a JSON array of a method of Testbed and its arguments. Each output line is an
+object with "result" or "error".
+"""
+
+import collections
+import ctypes
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+import traceback
+
+COMMAND_TIMEOUT_SECONDS = 240
+CLONE_NEWNET = 0x40000000
+ETH_P_ALL = 3
+SO_SNDBUFFORCE, SO_RCVBUFFORCE = 32, 33
+SOL_PACKET, PACKET_AUXDATA, PACKET_IGNORE_OUTGOING = 263, 8, 23
+TP_STATUS_VLAN_VALID = 0x10
+
+# The last bytes of each frame: MARKER, the stream's index and a sequence number.
+TRAILER = struct.Struct("!8sII")
+MARKER = b"nqstream"
+
+
+class Stream(threading.Thread):
+    """Sends numbered copies of a frame at a constant rate."""
+
+    def __init__(self, index, sender, frame, frames_per_second):
+        super().__init__(daemon=True)
+        self.index = index
+        self.sender = sender
+        self.frame_prefix = frame[:-TRAILER.size]
+        self.interval_seconds = 1 / frames_per_second
+        self.stopped = threading.Event()
+        self.sent_count = 0
+        self.received_counts = collections.Counter()
+        self.modified_count = 0
+
+    def run(self):
+        due_time = time.monotonic()
+        while not self.stopped.wait(due_time - time.monotonic()):
+            self.sender.send(self.frame_prefix + TRAILER.pack(MARKER, self.index, self.sent_count))
+            self.sent_count += 1
+            # A scheduling delay lowers the rate, so that it causes no burst.
+            due_time = max(due_time + self.interval_seconds, time.monotonic() - 0.01)
+
+
+class Testbed:
+    def __init__(self):
+        self.sockets_by_host = {}
+        self.streams = []
+
+    def run_script(self, namespace, script):
+        """Runs script in namespace, which is created on first use, and returns its output."""
+        directory = os.path.abspath(namespace)
+        os.makedirs(directory, exist_ok=True)
+        if not os.path.exists(f"/run/netns/{namespace}"):
+            subprocess.run(["ip", "netns", "add", namespace], check=True)
+        enter_namespace(namespace)
+        variables = dict.fromkeys(["OVS_RUNDIR", "OVS_DBDIR", "OVS_LOGDIR", "OVS_SYSCONFDIR"], directory)
+        process = subprocess.run(
+            ["bash", "-ec", script], cwd=directory, env=os.environ | variables, text=True,
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            timeout=COMMAND_TIMEOUT_SECONDS)
+        if process.returncode != 0:
+            raise RuntimeError(f"exit code {process.returncode}: {process.stdout}")
+        return process.stdout
+
+    def start_capture(self, host):
+        enter_namespace(host)
+        packet_socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
+        packet_socket.setsockopt(SOL_PACKET, PACKET_AUXDATA, 1)
+        packet_socket.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
+        packet_socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 128 << 20)
+        packet_socket.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 128 << 20)
+        packet_socket.bind(("eth0", ETH_P_ALL))
+        self.sockets_by_host[host] = packet_socket
+
+    def start_stream(self, host, frame_hex, frames_per_second):
+        stream = Stream(len(self.streams), self.sockets_by_host[host], bytes.fromhex(frame_hex), frames_per_second)
+        self.streams.append(stream)
+        stream.start()
+        return stream.index
+
+    def stop_stream(self, index):
+        self.streams[index].stopped.set()
+        self.streams[index].join()
+
+    def count_frames(self, index):
+        for host, packet_socket in self.sockets_by_host.items():
+            for frame in read_frames(packet_socket):
+                marker, stream_index, _ = TRAILER.unpack(frame[-TRAILER.size:])
+                if marker == MARKER:
+                    stream = self.streams[stream_index]
+                    stream.received_counts[host] += 1
+                    stream.modified_count += frame[:-TRAILER.size] != stream.frame_prefix
+        stream = self.streams[index]
+        return {"sentCount": stream.sent_count, "receivedCounts": stream.received_counts,
+                "modifiedCount": stream.modified_count}
+
+
+def enter_namespace(namespace):
+    with open(f"/run/netns/{namespace}") as file:
+        if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), CLONE_NEWNET) != 0:
+            raise OSError(ctypes.get_errno(), f"cannot enter the namespace {namespace}")
+
+
+def read_frames(packet_socket):
+    """Yields the queued frames. Linux reports the outer VLAN tag separately; this reinserts it."""
+    while True:
+        try:
+            frame, ancillary, _, _ = packet_socket.recvmsg(2048, 64, socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return
+        status, tag_control, tag_type = struct.unpack("I12xHH", ancillary[0][2])
+        tag = struct.pack("!HH", tag_type, tag_control) if status & TP_STATUS_VLAN_VALID else b""
+        yield frame[:12] + tag + frame[12:]
+
+
+def serve_requests():
+    if os.getpid() != 1:
+        sys.exit("testbed.py replaces /run, so it must be process 1 of a private system")
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+    subprocess.run(["ip", "netns", "attach", "initial", "1"], check=True)
+    testbed = Testbed()
+    for line in sys.stdin:
+        method, *arguments = json.loads(line)
+        try:
+            reply = {"result": getattr(testbed, method)(*arguments)}
+        except Exception:
+            reply = {"error": traceback.format_exc()}
+        print(json.dumps(reply), flush=True)
+
+
+serve_requests()
