@@ -32,6 +32,10 @@ eviction frees therefore goes to the newest connection; the reader then waited 0
 so it ran only once a body was complete, and 40 unfinished uploads exhausted the heap. The first guess, that closed
 HTTP/1 connections keep their bodies for another second, was not the cause.
 
+**Watch messages.** Charging the encoded bytes was not enough. Armeria retains the first message of a stream as objects, and 64 watchers
+with 2,000 reservations each exhausted a heap of 168 MiB on a loaded machine. A message now has one change per 2 MiB of heap, up to 2,000.
+The largest heap after a full collection fell from 149 to 48 MiB.
+
 **Searches.** Round-robin among clients does not help against many connections, and the waiting calls still hold all write
 permits. A search now begins with a budget of 512 settled switches. One that exceeds it starts again in a second pool, and
 returns its permit while it is there. With a load average of 61 on 32 cores, 24 of 24 one-hop reserves succeeded, in 17

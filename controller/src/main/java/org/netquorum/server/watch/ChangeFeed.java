@@ -31,7 +31,13 @@ import org.netquorum.server.api.ApiCall;
 abstract class ChangeFeed<T, M> {
   private static final int BUFFER_CAPACITY = 1 << 16;
 
-  private static final int MESSAGE_CHANGE_COUNT = 2000;
+  /**
+   * Every watcher may hold a message as objects, of about 1 KiB per change, and the server library
+   * retains the first of each stream. This keeps them within a sixteenth of the heap.
+   */
+  private static final int MESSAGE_CHANGE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 1, 2000);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
