@@ -126,7 +126,7 @@ class ExamplesClusterTest {
         0,
         "\"state\":\"INSTALLED\"",
         "\"bandwidth_mbps\":200",
-        "{\"id\":\"curl-example\"}");
+        "{\"id\":\"curl-example\",\"confirmed\":true}");
   }
 
   @Test
@@ -154,6 +154,6 @@ class ExamplesClusterTest {
     assertOutput(runCommand("load --switch a"), 0, "a:1", "age: ");
     assertOutput(runCommand("owner b --json"), 0, "\"controller\":\"c");
     assertOutput(runCommand("quorum"), 0, "reservation", "adaptive");
-    assertOutput(runCommand("status"), 0, "3 (3 owned)");
+    assertOutput(runCommand("status"), 0, "3 (3 owned, 0 unreachable)");
   }
 }
