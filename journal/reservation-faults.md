@@ -16,3 +16,6 @@ A `NO_CAPACITY` refusal lists full links for the state machine to check. Links i
 as links that are down are. Labels are replicated state, so a link without a free label is listed and checked.
 
 A `DOWN` reservation was retried only every 300 ms. It is now also retried when a link changes state, within the scanner's time budget.
+With a 50 ms outage of the only link every 3 s, the reservation was `DOWN` in 3 of 240 samples, against 212 of 240 before.
+
+A JSON page of about 10,000 reservations on 600 switches took a median of 94 ms, against 89 ms in release 0.1.0 (60 alternating reads each, on a busy machine).

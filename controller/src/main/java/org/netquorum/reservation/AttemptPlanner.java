@@ -10,6 +10,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
+import org.netquorum.model.SwitchState;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -171,13 +172,7 @@ final class AttemptPlanner {
           scheduler.schedule(STALE_VIEW_RETRY_NANOS + ageNanos / 2, () -> retry.accept(write));
         } else {
           write.fail(
-              log.isReady()
-                  ? new NetquorumException(
-                      Reason.STALE_VIEW,
-                      "links whose state is older than 500 ms might hold a path for id \""
-                          + write.request.id()
-                          + "\"")
-                  : ReservationLog.createNoQuorumError());
+              log.isReady() ? createStaleViewError(write) : ReservationLog.createNoQuorumError());
         }
         return;
       }
@@ -215,5 +210,20 @@ final class AttemptPlanner {
                 fullLinks,
                 write.request.bandwidthMbps(),
                 record == null ? List.of() : record.paths());
+  }
+
+  private NetquorumException createStaleViewError(PendingWrite write) {
+    Demand demand = Objects.requireNonNull(write.demand);
+    String links = "links that are unreachable or whose state is older than 500 ms";
+    for (int switchIndex : new int[] {demand.destination(), demand.source()}) {
+      if (planner.getSwitchStates().getSwitchState(switchIndex) == SwitchState.UNREACHABLE) {
+        links =
+            "links of the unreachable switch \""
+                + state.getInventory().getSwitch(switchIndex).id()
+                + "\"";
+      }
+    }
+    return new NetquorumException(
+        Reason.STALE_VIEW, "a path for id \"" + write.request.id() + "\" would need " + links);
   }
 }

@@ -216,10 +216,14 @@ class ReservationApiTest {
   @Test
   void foreignRuleAndDuplicateDpidAreFaults() throws Exception {
     client.reserve(createRequest("r").setMatch(Match.newBuilder().setInPort(10)).build());
+    emulators.setDatapathId("e", 1);
+    waitForFaults("r", "SWITCH_UNREACHABLE a 0", "DUPLICATE_DPID a 0");
+    waitUntil(() -> runCommand("get r").output(), output -> output.contains("DUPLICATE_DPID at a"));
+    waitUntil(
+        () -> callHttp("PUT", "other?source=a&destination=c&bandwidth_mbps=1&max_delay_us=999"),
+        reply -> reply.path("message").asText().contains("unreachable switch \"a\""));
     emulators.addForeignRule("a", 65_535, 10, 11);
     // The owner lists the rules of "a" again when the duplicate has gone.
-    emulators.setDatapathId("e", 1);
-    waitUntil(() -> runCommand("get r").output(), output -> output.contains("DUPLICATE_DPID at a"));
     emulators.setDatapathId("e", 5);
     waitForFaults("r", "FOREIGN_RULE a 0");
     emulators.deleteForeignRules("a");
