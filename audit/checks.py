@@ -254,7 +254,8 @@ def check_revision_values(events):
     replies += [each for event in select_events(events, "watch") for each in event["reply"]["changed"]]
     for first, *others in group_events(replies, lambda reply: (reply["id"], reply["revision"])):
         for reply in others:
-            yield {**reply, "state": None} == {**first, "state": None}, [first, reply]
+            unversioned = {"state": None, "faults": None}
+            yield {**reply, **unversioned} == {**first, **unversioned}, [first, reply]
 
 
 @register_check("API a watch never goes backwards")

@@ -24,9 +24,10 @@ class ReservationWatcher:
         return 0.05
 
     def list_differences(self, reservations):
-        """Returns the ids whose watched value differs from the one in `reservations`."""
-        listed = {each["id"]: each for each in reservations}
-        return [key for key in {*listed, *self.reservations} if listed.get(key) != self.reservations.get(key)]
+        """Returns the ids whose watched value differs from the one in `reservations`, apart from faults."""
+        listed, watched = ({each["id"]: {**each, "faults": None} for each in values}
+                           for values in (reservations, list(self.reservations.values())))
+        return [key for key in {*listed, *watched} if listed.get(key) != watched.get(key)]
 
 
 def apply_message(reservations, message):

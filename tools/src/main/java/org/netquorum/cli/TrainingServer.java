@@ -23,7 +23,10 @@ import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.QuorumServiceGrpc;
+import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.emulator.ClusterFile;
@@ -113,7 +116,10 @@ public final class TrainingServer {
     return service::build;
   }
 
-  /** The response has one element in each list of messages, so that tables have a row. */
+  /**
+   * The response has one element in each list of messages, so that tables have a row. A write is
+   * confirmed.
+   */
   private static <Q, R> void addMethod(
       ServerServiceDefinition.Builder service, MethodDescriptor<Q, R> method) {
     Message.Builder builder =
@@ -122,6 +128,11 @@ public final class TrainingServer {
       if (field.isRepeated() && field.getType() == FieldDescriptor.Type.MESSAGE) {
         builder.addRepeatedField(field, builder.newBuilderForField(field).build());
       }
+    }
+    if (builder instanceof Reservation.Builder reservation) {
+      reservation.setState(ReservationState.INSTALLED);
+    } else if (builder instanceof ReleaseResponse.Builder release) {
+      release.setConfirmed(true);
     }
     R response = method.parseResponse(builder.build().toByteString().newInput());
     service.addMethod(
