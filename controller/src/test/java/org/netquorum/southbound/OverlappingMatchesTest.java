@@ -169,4 +169,18 @@ class OverlappingMatchesTest {
     fixture.events.runFor(250);
     assertTrue(findRule(UNTAGGED).isDropRule());
   }
+
+  @Test
+  void wideLegacyRuleIsNotRaisedAboveAnUnconvertedNarrowRule() {
+    int narrow = reserveVlan(7, 0, 1);
+    awaitConvergence();
+    source.revertToLegacyFormat();
+    source.refusal = command -> command instanceof AddRule add && add.rule().match().vlan() == 7;
+    source.commandListener = () -> assertHandledBy(narrow, 7);
+    fixture.connectAll();
+    fixture.events.runFor(1000);
+    assertEquals(2, source.legacyRules.size());
+    source.refusal = _ -> false;
+    awaitConvergence();
+  }
 }

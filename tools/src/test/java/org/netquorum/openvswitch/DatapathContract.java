@@ -327,6 +327,33 @@ abstract class DatapathContract {
     waitUntilReported("s1", "50000");
   }
 
+  @Test
+  void tablesOfTheFirstReleaseAreConvertedWithoutLosingOrMisdeliveringAFrame() throws Exception {
+    reservePath("wide", 1, TO_H3);
+    reservePath("narrow", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
+    List<String> currentRules = network.listAllRules();
+    String processIds =
+        String.join(
+            " ", controllers.stream().map(process -> String.valueOf(process.pid())).toList());
+    assertEquals(0, new ProcessBuilder("bash", "-c", "kill -STOP " + processIds).start().waitFor());
+    FrameStream stream;
+    try {
+      SWITCHES.forEach(id -> LegacyTables.revertTables(network, id));
+      assertEquals(
+          List.of(), network.listAllRules().stream().filter(currentRules::contains).toList());
+      network.purgeFlowCaches();
+      stream = startConformingStream(createFrame());
+      repairs.add(stream::stop);
+      waitUntilSent(stream, 20);
+    } finally {
+      new ProcessBuilder("bash", "-c", "kill -CONT " + processIds).start().waitFor();
+    }
+    waitUntil(network::listAllRules, currentRules::equals);
+    waitUntilSent(stream, 50);
+    stopAndAssertDelivered("h2", stream);
+    assertDelivered("h2", createFrame(VLAN_7));
+  }
+
   static ReserveRequest.Builder createRequest(String id, long bandwidthMbps) {
     return ReserveRequest.newBuilder()
         .setId(id)
