@@ -1,12 +1,13 @@
 package org.netquorum.token;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
@@ -253,16 +254,28 @@ public final class TokenReplica implements TokenSource {
             || reportsById.values().stream().anyMatch(Report::getCurrent))) {
       publishTable(knownTable);
     } else {
-      String missingIds =
-          log.getVoterIds().stream()
-              .filter(id -> id != localId && !getReport(id).getHasTokens())
-              .map(Member::formatId)
-              .collect(Collectors.joining(", "));
-      unverifiedCause =
-          missingIds.isEmpty()
-              ? "it has no state yet, and reaches no controller that has a leader"
-              : "no answer from " + missingIds;
+      unverifiedCause = describeMissingTables();
     }
+  }
+
+  private String describeMissingTables() {
+    List<String> silentIds = new ArrayList<>();
+    List<String> emptyIds = new ArrayList<>();
+    for (int id : log.getVoterIds()) {
+      if (!getReport(id).getHasTokens()) {
+        (isMerged(id) ? emptyIds : silentIds).add(Member.formatId(id));
+      }
+    }
+    StringJoiner causes =
+        new StringJoiner("; ")
+            .setEmptyValue("it has no state yet, and reaches no controller that has a leader");
+    if (!emptyIds.isEmpty()) {
+      causes.add("empty disks do not count (docs/tokens.md): " + String.join(", ", emptyIds));
+    }
+    if (!silentIds.isEmpty()) {
+      causes.add("no answer from " + String.join(", ", silentIds));
+    }
+    return causes.toString();
   }
 
   private boolean hasMajorityOfTables() {
