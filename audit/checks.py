@@ -13,11 +13,12 @@ MAX_AGE_MS = 500
 HTTP_STATUSES = {
     "INVALID_ARGUMENT": (400, 405, 413), "NOT_FOUND": (404,), "ALREADY_EXISTS": (409,),
     "NO_PATH": (409,), "NO_CAPACITY": (409,), "OVERLOADED": (429,), "NO_QUORUM": (503,),
-    "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,)}
+    "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,), "REVISION_MISMATCH": (409,), "UNAUTHENTICATED": (401,)}
 GRPC_STATUSES = {
     "INVALID_ARGUMENT": "INVALID_ARGUMENT", "NOT_FOUND": "NOT_FOUND", "ALREADY_EXISTS": "ALREADY_EXISTS",
     "NO_PATH": "FAILED_PRECONDITION", "NO_CAPACITY": "FAILED_PRECONDITION", "OVERLOADED": "RESOURCE_EXHAUSTED",
-    "NO_QUORUM": "UNAVAILABLE", "STALE_VIEW": "UNAVAILABLE", "OUTCOME_UNKNOWN": "DEADLINE_EXCEEDED"}
+    "NO_QUORUM": "UNAVAILABLE", "STALE_VIEW": "UNAVAILABLE", "OUTCOME_UNKNOWN": "DEADLINE_EXCEEDED",
+    "REVISION_MISMATCH": "FAILED_PRECONDITION", "UNAUTHENTICATED": "UNAUTHENTICATED"}
 OWNER_OBSERVATIONS = ("owner", "owner_change", "master")
 CHECKS = {}
 
@@ -51,6 +52,11 @@ def is_within(event, interval):
     return interval["start"] < event["start"] and event["end"] < interval["end"]
 
 
+def group_operations(events):
+    """Returns the requests on each reservation id, whatever their outcomes."""
+    return group_events([event for event in events if event["op"] in (*WRITES, "get")], lambda event: event["id"])
+
+
 def get_directions(events):
     return network.index_directions(select_events(events, "inventory")[0]["reply"])
 
@@ -80,12 +86,22 @@ def check_syncs(events):
                 yield write["end"] - write["start"] >= interval["delay_seconds"], write
 
 
+@register_check("P1 one leader per term, and no fork")
+def check_leaders(events):
+    leaders = {}
+    for event in select_events(events, "status"):
+        reply = event["reply"]
+        yield not any("forked" in problem for problem in reply["problems"]), event
+        if reply["leader"]:
+            first = leaders.setdefault(reply["term"], reply["leader"])
+            yield reply["leader"] == first, [first, event]
+
+
 @register_check("P2 each reservation id is linearizable")
 def check_linearizability(events):
     finals = [(listing, {each["id"]: each for each in listing["reply"]["reservations"]})
               for listing in select_events(events, "listing") if listing.get("final")]
-    operations = [event for event in events if event["op"] in (*WRITES, "get")]
-    for group in group_events(operations, lambda event: event["id"]):
+    for group in group_operations(events):
         reservation_id = group[0]["id"]
         for listing, contents in finals:
             group.append({**listing, "op": "get", "id": reservation_id,
@@ -204,6 +220,15 @@ def check_sessions(events):
                 byte_counts[key] = link["transmitted_bytes"]
 
 
+@register_check("P4 an inventory age includes each missed change")
+def check_inventory_ages(events):
+    """A `missed_change` lasts from the reply to an inventory change until `urls` are reconnected."""
+    for interval in select_events(events, "missed_change"):
+        for read in select_events(events, "topology", "load"):
+            if read["url"] in interval["urls"] and is_within(read, interval):
+                yield read["reply"].get("inventory_age_ms", 0) >= 1000 * (read["start"] - interval["start"]), read
+
+
 @register_check("P5 a minority decides no write")
 def check_minority(events):
     for interval in select_events(events, "minority"):
@@ -216,7 +241,8 @@ def check_minority(events):
 def check_minority_owners(events):
     """Each owner that a minority shows to a client or a switch must be one that the other side showed."""
     observations = [event for event in events if event["op"] in OWNER_OBSERVATIONS]
-    for interval in select_events(events, "minority"):
+    # A majority that is paused or restarting may not show an owner that was committed before the partition.
+    for interval in [each for each in select_events(events, "minority") if not each.get("is_majority_faulty")]:
         committed = [event["reply"] for event in observations if event["outcome"] == "OK"
                      and event["url"] not in interval["urls"] and event["end"] < interval["end"]]
         for event in observations:
@@ -231,6 +257,83 @@ def check_catch_up(events):
         later = [listing for listing in listings
                  if listing.get("url") == restart["url"] and listing["start"] > restart["start"]]
         yield from compare_listings(events, later[:3])
+
+
+@register_check("API an abandoned write undoes no later write")
+def check_abandoned_writes(events):
+    """An `abandoned` write waited on a paused or cut-off controller until a later write had completed."""
+    ids = {event["id"] for event in events if event.get("abandoned")}
+    return check_linearizability([event for event in events if not event.get("abandoned")
+                                  and (event["op"] == "listing" or event.get("id") in ids)])
+
+
+@register_check("API expected_revision admits only that revision")
+def check_expected_revisions(events):
+    """Needs ids whose reserves are never repeated, so that max_delay_us identifies one reservation."""
+    for group in group_operations(events):
+        observations = select_events(group, "reserve", "resize", "get")
+        winners = {}
+        for write in group:
+            if not (expected := write["request"].get("expected_revision")):
+                if write["outcome"] == "REVISION_MISMATCH":
+                    yield False, write
+                continue
+            equal = [each for each in observations if each["reply"]["revision"] == expected]
+            if write["outcome"] == "REVISION_MISMATCH":
+                yield not (any(each["end"] < write["start"] for each in equal)
+                           and any(each["start"] > write["end"] for each in equal)), write
+            elif write["outcome"] == "OK":
+                yield winners.setdefault(expected, write) is write, [winners[expected], write]
+                successors = [each["reply"] for each in observations if each["reply"]["revision"] > expected]
+                if write["op"] == "resize":
+                    # A restoration may add revisions between the resize and its reply.
+                    yield write["reply"]["revision"] > expected and all(
+                        each["bandwidth_mbps"] == write["request"]["bandwidth_mbps"]
+                        for each in successors if each["revision"] <= write["reply"]["revision"]), write
+                else:
+                    identities = {each["reply"]["max_delay_us"] for each in equal}
+                    yield not any(each["max_delay_us"] in identities for each in successors), write
+                yield not any(each["reply"]["revision"] > expected and each["end"] < write["start"]
+                              for each in observations), write
+
+
+@register_check("API a cancelled reserve has no effect")
+def check_cancellations(events):
+    """Needs ids whose reserves all have the cancelled request_id."""
+    final_ids = {each["id"] for listing in select_events(events, "listing") if listing.get("final")
+                 for each in listing["reply"]["reservations"]}
+    for group in group_operations(events):
+        for release in group:
+            if release["request"].get("cancel_request_id") and release["outcome"] in ("OK", "NOT_FOUND"):
+                yield release["id"] not in final_ids, release
+                for event in group:
+                    if event["start"] > release["end"]:
+                        yield event["outcome"] != "OK", [release, event]
+
+
+@register_check("API a reserve gets NOT_FOUND only after a release")
+def check_refused_reserves(events):
+    """The release must have cancelled its request_id, or have followed another attempt with it."""
+    possible_outcomes = ("OK", *linearizability.UNKNOWN_OUTCOMES)
+    for group in group_operations(events):
+        for reserve in group:
+            if reserve["op"] == "reserve" and reserve["outcome"] == "NOT_FOUND":
+                request_id = reserve["request"].get("request_id", 0)
+                earlier = [each for each in group if each["start"] < reserve["end"]]
+                is_cancelled = any(each["request"].get("cancel_request_id") == request_id
+                                   and each["outcome"] in (*possible_outcomes, "NOT_FOUND") for each in earlier)
+                writes = [each for each in earlier if each["outcome"] in possible_outcomes]
+                yield is_cancelled or (any(each["request"].get("request_id") == request_id for each in writes)
+                                       and any(each["op"] == "release" for each in writes)), reserve
+
+
+@register_check("API a revoked token is refused")
+def check_revocations(events):
+    revocations = {event["id"]: event for event in select_events(events, "revoke_token")}
+    for event in events:
+        revocation = revocations.get(event.get("token_name"))
+        if revocation and revocation["end"] < event["start"] and event["status"]:
+            yield event["outcome"] in ("UNAUTHENTICATED", "NO_QUORUM"), [event, revocation]
 
 
 @register_check("API a resumed watch has no gap")
@@ -349,11 +452,12 @@ def check_expectations(events):
 
 
 def run_checks(events):
-    """Returns {check name: (evidence count, violations)}."""
+    """Returns {check name: (evidence count, violations)}. The events of each `cluster` form one history."""
     results = {}
+    histories = group_events(events, lambda event: event.get("cluster"))
     for name, check in CHECKS.items():
         evidence_count, violations = 0, []
-        for holds, evidence in check(events):
+        for holds, evidence in itertools.chain.from_iterable(map(check, histories)):
             evidence_count += 1
             if not holds:
                 violations.append(evidence)

@@ -32,7 +32,7 @@ class Recorder:
         self.urls = urls
         self.events = []
         self.grpc_client = grpc_client
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._token = token
         self._tls_context = ssl.create_default_context(cafile=authority)
         self._thread_state = threading.local()
 
@@ -45,17 +45,27 @@ class Recorder:
     def record_expectation(self, name, actual, expected, detail=None):
         self.record_event("expectation", name=name, actual=actual, expected=expected, detail=detail)
 
-    def call_grpc(self, op, url, request, **fields):
+    def call_grpc(self, op, url, request, token=None, **fields):
         event = {"op": op, "url": url, "request": request, "start": get_time(), **fields}
         message = {**request, "id": fields["id"]} if "id" in fields else request
-        event.update(self.grpc_client.call_method(op, url, message, TIMEOUT_SECONDS), end=get_time())
+        event.update(self.grpc_client.call_method(op, url, message, TIMEOUT_SECONDS, token), end=get_time())
         self.events.append(event)
         return event
 
-    def send_request(self, op, url, method, path, request=None, **fields):
-        """`request` is the query of a GET or DELETE, and otherwise the body (JSON or bytes)."""
-        if self.grpc_client and self.grpc_client.has_method(op) and random.random() < 0.5:
-            return self.call_grpc(op, url, request or {}, **fields)
+    def send_request(self, op, url, method, path, request=None, *, token=None, cookies=None,
+                     timeout_seconds=None, **fields):
+        """`request` is the query of a GET or DELETE, and otherwise the body (JSON or bytes).
+
+        `token` replaces the recorder's token. `cookies` is a SimpleCookie that the reply updates.
+        A request with `cookies` or `timeout_seconds` always uses HTTP.
+        """
+        needs_http = cookies is not None or timeout_seconds
+        if not needs_http and self.grpc_client and self.grpc_client.has_method(op) and random.random() < 0.5:
+            return self.call_grpc(op, url, request or {}, token, **fields)
+        token = token or self._token
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        if cookies:
+            headers["Cookie"] = "; ".join(f"{name}={cookie.value}" for name, cookie in cookies.items())
         body = None
         if method in ("GET", "DELETE"):
             path += "?" + urllib.parse.urlencode({
@@ -74,8 +84,11 @@ class Recorder:
                 connection_time = event["start"]
                 connection = self._open_connection(url)
             event["outcome"] = "NO_REPLY"
-            connection.request(method, path, body, self._headers)
+            connection.request(method, path, body, headers)
+            connection.sock.settimeout(timeout_seconds or TIMEOUT_SECONDS)
             response = connection.getresponse()
+            if cookies is not None:
+                cookies.load(response.getheader("Set-Cookie", ""))
             connection_time = event["start"]
             text = response.read().decode()
             is_json = "json" in response.getheader("Content-Type", "")

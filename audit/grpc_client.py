@@ -56,7 +56,7 @@ def convert_message(message):
 class GrpcClient:
     def __init__(self, token=None, authority=None):
         self._classes = compile_schema()
-        self._metadata = [("authorization", f"Bearer {token}")] if token else []
+        self._token = token
         self._credentials = grpc.ssl_channel_credentials(authority and pathlib.Path(authority).read_bytes())
         self._channels = {}
         self._connection_times = {}
@@ -66,11 +66,11 @@ class GrpcClient:
     def has_method(op):
         return op in METHODS
 
-    def call_method(self, op, url, request, timeout_seconds):
+    def call_method(self, op, url, request, timeout_seconds, token=None):
         """Returns the fields `outcome`, `status` and `reply` of an event, and those of a missing reply."""
         start, connection_time = get_time(), self._connection_times.get(url, 0)
         try:
-            reply = self._start_call(self._get_channel(url).unary_unary, op, request, timeout_seconds)
+            reply = self._start_call(self._get_channel(url).unary_unary, op, request, timeout_seconds, token)
             self._connection_times[url] = start
             return {"outcome": "OK", "status": "OK", "reply": convert_message(reply)}
         except grpc.RpcError as error:
@@ -107,10 +107,12 @@ class GrpcClient:
         channel.subscribe(lambda _: None, try_to_connect=True)
         return channel
 
-    def _start_call(self, create_stub, op, request, timeout_seconds):
+    def _start_call(self, create_stub, op, request, timeout_seconds, token=None):
         pool = self._classes["netquorum.v1.Reservation"].DESCRIPTOR.file.pool
         service, name = f"netquorum.v1.{METHODS[op]}".split("/")
         method = pool.FindServiceByName(service).methods_by_name[name]
         message = json_format.ParseDict(request, self._classes[method.input_type.full_name]())
         stub = create_stub(f"/{service}/{name}", None, self._classes[method.output_type.full_name].FromString)
-        return stub(message.SerializeToString(), timeout=timeout_seconds, metadata=self._metadata)
+        token = token or self._token
+        return stub(message.SerializeToString(), timeout=timeout_seconds,
+                    metadata=[("authorization", f"Bearer {token}")] if token else [])

@@ -4,7 +4,7 @@ The state of an id is None, or (source, destination, max_delay_us, bandwidth_mbp
 """
 
 UNKNOWN_OUTCOMES = ("OUTCOME_UNKNOWN", "NO_REPLY")
-DECISIVE_OUTCOMES = ("OK", "NOT_FOUND", "ALREADY_EXISTS", "NO_PATH", "NO_CAPACITY")
+DECISIVE_OUTCOMES = ("OK", "NOT_FOUND", "ALREADY_EXISTS", "NO_PATH", "NO_CAPACITY", "REVISION_MISMATCH")
 ILLEGAL = "illegal"
 
 
@@ -21,7 +21,7 @@ def apply_operation(state, event):
         return state if state is None and is_possible else ILLEGAL
     if outcome == "ALREADY_EXISTS":
         return ILLEGAL if state in (None, get_value(event["request"])) else state
-    if outcome in ("NO_PATH", "NO_CAPACITY"):
+    if outcome in ("NO_PATH", "NO_CAPACITY", "REVISION_MISMATCH"):
         return state if (state is None) == (op == "reserve") else ILLEGAL
     if op == "reserve":
         result = get_value(event["request"])

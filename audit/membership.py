@@ -1,9 +1,7 @@
-"""The scenario that changes the members under load. It ends with the members that it began with."""
+"""Membership changes, and a scenario that ends with the members that it began with."""
 
 import concurrent.futures
 import contextlib
-import json
-import socket
 import time
 
 from client import get_time, wait_until
@@ -22,7 +20,7 @@ def change_members(scenarios):
         expect_members(recorder, new_url, [*ids, new_id])
         recorder.read_path("quorums", new_url, "/v1/quorums", controller_count=len(ids) + 1)
         scenarios.inject_fault("restart", [killed])
-        cluster.wait_until_ready(recorder)
+        cluster.wait_until_ready(recorder, ids)
 
         removed = scenarios.find_leader()
         remaining = [each for each in ids if each != removed]
@@ -39,34 +37,34 @@ def change_members(scenarios):
         scenarios.restart_with_rollback([removed])
         add_controller(cluster, recorder, removed)
         remove_controller(cluster, recorder, new_id, new_url)
-    for url in cluster.get_urls():
+    for url in cluster.get_urls(ids):
         expect_members(recorder, url, ids)
+
+
+def start_new_controller(cluster, recorder):
+    """Starts a controller with an empty disk, as docs/operations.md describes; the clients use it at once."""
+    controller_id = cluster.create_controller()
+    url, = cluster.get_urls([controller_id])
+    recorder.record_event("rollback", url=url)
+    cluster.inject_fault(recorder, "restart", [controller_id])
+    recorder.urls.append(url)
+    return controller_id
+
+
+def stop_controller(cluster, recorder, controller_id):
+    recorder.urls.remove(*cluster.get_urls([controller_id]))
+    cluster.inject_fault(recorder, "kill", [controller_id])
 
 
 @contextlib.contextmanager
 def run_new_controller(cluster, recorder):
-    """Starts a controller with an empty disk, as docs/operations.md describes; the clients use it at once."""
-    with contextlib.ExitStack() as stack:
-        ports = {name: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                 for name in ("peer_port", "api_port", "openflow_port")}
-    description = cluster.directory.with_name("new-controller.json")
-    description.write_text(json.dumps({"controllers": [{"host": "127.0.0.1", "region": "region1", **ports}]}))
-    old_files = set(cluster.directory.glob("*/config.json"))
-    cluster.run_command("init", description, "--add")
-    config_file, = set(cluster.directory.glob("*/config.json")) - old_files
-    url = f"http://127.0.0.1:{ports['api_port']}"
-    recorder.record_event("rollback", url=url)
-    process = cluster.start_process(config_file)
-    recorder.urls.append(url)
-    try:
-        wait_until(lambda: recorder.read_path("health", url, "/healthz")["outcome"] == "OK", 60)
-        recorder.record_expectation("a controller that was not added answers no listing",
-                                    recorder.list_reservations(lambda: url, 10000, url=url), None)
-        yield config_file.parent.name, url
-    finally:
-        recorder.urls.remove(url)
-        process.kill()
-        process.wait()
+    controller_id = start_new_controller(cluster, recorder)
+    url, = cluster.get_urls([controller_id])
+    wait_until(lambda: recorder.read_path("health", url, "/healthz")["outcome"] == "OK", 60)
+    recorder.record_expectation("a controller that was not added answers no listing",
+                                recorder.list_reservations(lambda: url, 10000, url=url), None)
+    yield controller_id, url
+    stop_controller(cluster, recorder, controller_id)
 
 
 def is_ready(recorder, url):

@@ -12,6 +12,8 @@
 
 struct entry {
   int64_t clock_offset_us, sync_delay_us;
+  // While it is 1, no sync returns.
+  int64_t is_disk_hung;
   // Set to 1 when the fault has affected a call.
   int64_t has_offset_clock, has_delayed_sync;
 };
@@ -48,6 +50,7 @@ static int delay_sync(long system_call, int file) {
     while (nanosleep(&delay, &delay)) {}
     faults->has_delayed_sync = 1;
   }
+  while (faults->is_disk_hung) usleep(10000);
   return syscall(system_call, file);
 }
 

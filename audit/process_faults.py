@@ -11,7 +11,7 @@ PID_LIMIT = 2**22
 
 class Entry(ctypes.Structure):
     _fields_ = [(name, ctypes.c_int64) for name in (
-        "clock_offset_us", "sync_delay_us", "has_offset_clock", "has_delayed_sync")]
+        "clock_offset_us", "sync_delay_us", "is_disk_hung", "has_offset_clock", "has_delayed_sync")]
 
 
 def create_fault_table(directory):

@@ -4,15 +4,11 @@ import concurrent.futures
 import itertools
 import json
 import pathlib
-import shutil
 import time
 
+import api_scenarios
 import membership
 from client import get_time, wait_until
-
-SCENARIOS = ("kill_minority", "pause_minority", "partition_minority", "drain_on_minority", "wipe_disks",
-             "restore_old_disks", "corrupt_disks", "wipe_newest_copy", "corrupt_newest_copy", "slow_disks",
-             "step_clocks", "change_members", "fail_network", "restart_all", "reboot_all")
 
 
 def flip_byte(file, offset):
@@ -24,41 +20,67 @@ def flip_byte(file, offset):
 
 
 class FaultScenarios:
-    """Each scenario ends with every controller running and connected."""
+    """Each scenario ends with every controller running and connected. `ids` are the members."""
+
+    NAMES = ("kill_minority", "pause_minority", "partition_minority", "drain_on_minority", "wipe_disks",
+             "restore_old_disks", "corrupt_disks", "wipe_newest_copy", "corrupt_newest_copy", "slow_disks",
+             "step_clocks", "change_members", "fail_network", "restart_all", "reboot_all", "abandon_writes",
+             "partition_views")
+    USES_TLS = False
+
+    @staticmethod
+    def get_initial_size(_names, requested_size):
+        return requested_size
 
     def __init__(self, cluster, recorder, generator):
         self.cluster = cluster
         self.recorder = recorder
         self.generator = generator
         self.ids = list(cluster.controllers)
-        self.majority = len(self.ids) // 2 + 1
+
+    @property
+    def majority(self):
+        return len(self.ids) // 2 + 1
 
     def run_until(self, deadline, names):
-        """Runs every named scenario at least once, in random order. Returns whether the cluster recovered."""
-        names = self.generator.sample(names, len(names))
+        """Runs every named scenario at least once. Returns whether the cluster recovered."""
+        names = self.order_scenarios(names)
         for index in itertools.count():
             if index >= len(names) and get_time() > deadline:
                 return True
             name = names[index % len(names)]
-            print(f"scenario: {name}", flush=True)
+            print(f"{time.strftime('%T')} scenario: {name}", flush=True)
             self.recorder.record_event("scenario", name=name)
             self.pin_quorums(self.ids)
             getattr(self, name)()
             self.pin_quorums(self.ids, self.majority)
-            is_ready = self.cluster.wait_until_ready(self.recorder)
-            self.recorder.record_expectation(f"all controllers are ready after {name}", is_ready, True)
-            if not is_ready:
+            if not self.expect_readiness(f"after {name}"):
                 return False  # Further faults would exceed a minority.
             start = get_time()
             time.sleep(0.5)
-            self.recorder.record_event("healthy", start=start, urls=self.cluster.get_urls())
+            self.recorder.record_event("healthy", start=start, urls=self.cluster.get_urls(self.ids))
+
+    def order_scenarios(self, names):
+        return self.generator.sample(names, len(names))
+
+    def expect_readiness(self, occasion, ids=None):
+        is_ready = self.cluster.wait_until_ready(self.recorder, ids or self.ids)
+        problems = {url: self.read_problems(url) for url in self.cluster.get_urls(ids or self.ids) if not is_ready}
+        self.recorder.record_expectation(f"the controllers are ready {occasion}", is_ready, True, problems)
+        return is_ready
+
+    def read_problems(self, url):
+        return self.recorder.read_path("status", url, "/v1/status")["reply"].get("problems", [])
+
+    def list_others(self, ids):
+        return [each for each in self.ids if each not in ids]
 
     def inject_fault(self, fault, ids=(), seconds=0):
         self.cluster.inject_fault(self.recorder, fault, ids)
         time.sleep(seconds)
 
     def find_leader(self):
-        """Returns the leader, or the first controller if the leader is none of the founding members."""
+        """Returns the leader, or the first controller if the leader is not in `ids`."""
         leader = self.recorder.read_path("status", self.recorder.urls[0], "/v1/status")["reply"].get("leader")
         return leader if leader in self.ids else self.ids[0]
 
@@ -88,7 +110,7 @@ class FaultScenarios:
 
     def lower_quorums_without(self, ids):
         """The remaining majority must be able to lower its quorums and decide a write."""
-        remaining = [each for each in self.ids if each not in ids]
+        remaining = self.list_others(ids)
 
         def decide_write():
             self.pin_quorums(remaining, self.majority)
@@ -143,22 +165,27 @@ class FaultScenarios:
 
     def restore_old_disks(self):
         for fault in ("reboot", "restart"):
-            self.recorder.record_expectation(
-                "all controllers are ready before a rollback", self.cluster.wait_until_ready(self.recorder), True)
+            self.expect_readiness("before a rollback")
             self.roll_back_minority(fault)
 
     def roll_back_minority(self, fault):
         ids = self.pick_minority()
-        directories = [self.cluster.controllers[each]["data_directory"] for each in ids]
-        self.inject_fault("pause", ids)
-        for directory in directories:
-            shutil.copytree(directory, directory + ".old")
-        self.inject_fault("resume", ids, 2)
-        self.inject_fault("kill", ids)
-        for directory in directories:
-            shutil.rmtree(directory)
-            shutil.move(directory + ".old", directory)
+        disk_copies = self.copy_disks(ids)
+        time.sleep(2)
+        self.restore_disks(disk_copies)
         self.restart_with_rollback(ids, fault)
+
+    def copy_disks(self, ids):
+        self.inject_fault("pause", ids)
+        disk_copies = {each: self.cluster.copy_disk(each) for each in ids}
+        self.inject_fault("resume", ids)
+        return disk_copies
+
+    def restore_disks(self, disk_copies):
+        """Kills the controllers, and replaces their data directories."""
+        self.inject_fault("kill", list(disk_copies))
+        for controller_id, disk_copy in disk_copies.items():
+            self.cluster.restore_disk(controller_id, disk_copy)
 
     def damage_disk(self, controller_id):
         """Kills the controller, and damages its manifest, or all of its segments and snapshots."""
@@ -190,7 +217,7 @@ class FaultScenarios:
     def hide_newest_copies(self, destroy_disk):
         """Leaves a majority running in which no disk holds the newest writes: it must not answer."""
         lagging = self.pick_minority()
-        destroyed, *holders = [each for each in self.ids if each not in lagging]
+        destroyed, *holders = self.list_others(lagging)
         self.inject_fault("partition", lagging)
         self.lower_quorums_without(lagging)
         self.inject_fault("pause", holders)
@@ -203,7 +230,7 @@ class FaultScenarios:
     def slow_disks(self):
         """Delays the syncs of a part of every majority. Writes must continue, also after an election."""
         killed = self.find_leader()
-        ids = self.generator.sample([each for each in self.ids if each != killed], len(self.ids) - self.majority + 1)
+        ids = self.generator.sample(self.list_others([killed]), len(self.ids) - self.majority + 1)
         faults = [self.cluster.get_process_faults(each) for each in ids]
         for entry in faults:
             entry.sync_delay_us = 400_000
@@ -236,6 +263,12 @@ class FaultScenarios:
 
     def change_members(self):
         membership.change_members(self)
+
+    def abandon_writes(self):
+        api_scenarios.abandon_writes(self)
+
+    def partition_views(self):
+        api_scenarios.partition_views(self)
 
     def restart_all(self):
         self.inject_fault("kill", self.ids)

@@ -1,6 +1,5 @@
 """Minimal OpenFlow 1.3 switches that record which controller commands them under which epoch."""
 
-import socket
 import struct
 import threading
 import time
@@ -10,7 +9,9 @@ from client import Recorder, get_time
 (HELLO, ERROR, ECHO_REQUEST, FEATURES_REQUEST, FLOW_MOD, MULTIPART_REQUEST, BARRIER_REQUEST,
  ROLE_REQUEST, METER_MOD) = 0, 1, 2, 5, 14, 18, 20, 24, 29
 NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
-PORT_STATISTICS, PORT_DESCRIPTIONS = 4, 13
+DESCRIPTION, AGGREGATE_STATISTICS, PORT_STATISTICS, PORT_DESCRIPTIONS = 0, 2, 4, 13
+MULTIPART_BODIES = {DESCRIPTION: bytes(1056), AGGREGATE_STATISTICS: bytes(24),
+                    PORT_STATISTICS: struct.pack("!I108x", 1), PORT_DESCRIPTIONS: struct.pack("!I60x", 1)}
 STALE_GENERATION, IS_SLAVE = (11, 0), (1, 10)
 PREFIX = "recording-"
 
@@ -42,12 +43,10 @@ class RecordingSwitch:
             self.roles.clear()
             self.generation = None
 
-    def serve_controller(self, controller, stopped):
-        host, port = controller["openflow_address"].rsplit(":", 1)
+    def serve_controller(self, cluster, controller, stopped):
         while not stopped.wait(0.2):
             try:
-                with socket.create_connection((host, int(port))) as connection:
-                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                with cluster.connect_switch(controller) as connection:
                     self.serve_connection(connection, controller)
             except OSError:
                 continue  # The controller is down.
@@ -80,8 +79,7 @@ class RecordingSwitch:
             return struct.pack("!QIBB2xII", self.dpid, 0, 1, 0, 7, 0)
         if kind == MULTIPART_REQUEST:
             subtype, = struct.unpack_from("!H", body)
-            size = {PORT_STATISTICS: 112, PORT_DESCRIPTIONS: 64}.get(subtype, 0)
-            return struct.pack("!H6x", subtype) + struct.pack("!I", 1).ljust(size, b"\0")[:size]
+            return struct.pack("!H6x", subtype) + MULTIPART_BODIES.get(subtype, b"")
         if kind == ROLE_REQUEST:
             return self.change_role(connection, controller, *struct.unpack("!I4xQ", body))
         if kind in (FLOW_MOD, METER_MOD):
@@ -113,7 +111,7 @@ def start_switches(cluster, recorder, generator, workload_stopped, stopped):
 
     The last pair has no reservation. One of its switches pauses repeatedly while its link is read.
     """
-    client = Recorder(recorder.urls)
+    client = Recorder(recorder.urls, *cluster.read_credentials())
     switches = [RecordingSwitch(dpid, recorder) for dpid in range(9000, 9008)]
     ids = [f"{PREFIX}{switch.dpid}" for switch in switches]
     pairs = list(zip(ids[::2], ids[1::2]))
@@ -144,7 +142,7 @@ def start_switches(cluster, recorder, generator, workload_stopped, stopped):
             recorder.read_path("topology", generator.choice(client.urls), "/v1/topology",
                                {"switch": ids[-1], "partial": partial})
 
-    tasks = [(switch.serve_controller, (controller, stopped))
+    tasks = [(switch.serve_controller, (cluster, controller, stopped))
              for switch in switches for controller in cluster.controllers.values()]
     tasks += [(pause_switch, ()), (read_topology, (False,)), (read_topology, (True,))]
     for target, arguments in tasks + [(change_rules, pair) for pair in pairs[:-1]]:

@@ -32,7 +32,11 @@ def create_history():
     change = {"op": "network", "switch": "a", "port": 1, "directions": [["a", 1], ["b", 1]]}
     watch = {"op": "watch", "watcher": 0, "reply": {
         "reset": False, "changed": [RESERVATION], "released_ids": [], "resume_index": 5}}
-    unanswered = {"op": "status", "outcome": "NO_REPLY", "status": 0, "start": 102, "end": 110,
+    status = {"op": "status", "reply": {"leader": "c1", "term": 2, "problems": []}}
+    guarded = {**RESERVATION, "id": "g", "revision": 6}
+    resize = {"op": "resize", "id": "g", "request": {"bandwidth_mbps": 20, "expected_revision": 6},
+              "reply": {**guarded, "bandwidth_mbps": 20, "revision": 8}}
+    unanswered = {"op": "health", "outcome": "NO_REPLY", "status": 0, "start": 102, "end": 110,
                   "timed_out": False, "connection_time": 101}
     events = {
         "inventory": {"op": "inventory", "reply": {"links": [LINK]}},
@@ -65,6 +69,24 @@ def create_history():
         "switch_pause": {"op": "switch_pause", "switch": "b", "start": 25.95, "end": 26.9},
         "paused_view": create_view("topology", state="UP"),
         "slow_get": {"op": "get", "id": "r", "reply": RESERVATION, "end": 99},
+        "status": status,
+        "later_status": status,
+        "missed_change": {"op": "missed_change", "urls": ["c1"], "start": 200, "end": 203},
+        "minority_view": {"op": "load", "start": 201, "end": 202,
+                          "reply": {"age_ms": 1, "inventory_age_ms": 1000, "links": []}},
+        "guarded_reserve": {"op": "reserve", "id": "g", "request": REQUEST, "reply": guarded},
+        "abandoned": {"op": "resize", "id": "g", "outcome": "NO_REPLY", "abandoned": True,
+                      "request": {"bandwidth_mbps": 10}},
+        "guarded_get": {"op": "get", "id": "g", "reply": guarded},
+        "guarded_resize": resize,
+        "mismatch": {**resize, "outcome": "REVISION_MISMATCH"},
+        "resized_get": {"op": "get", "id": "g", "reply": resize["reply"]},
+        "guarded_release": {"op": "release", "id": "g", "request": {"expected_revision": 8}},
+        "cancel": {"op": "release", "id": "c", "outcome": "NOT_FOUND", "request": {"cancel_request_id": 7}},
+        "cancelled": {"op": "reserve", "id": "c", "outcome": "NOT_FOUND", "request": {**REQUEST, "request_id": 7}},
+        "revocation": {"op": "revoke_token", "id": "t"},
+        "revoked": {"op": "get", "id": "t", "token_name": "t", "outcome": "UNAUTHENTICATED", "status": 401,
+                    "reply": {"message": "unknown token"}},
         "quorums": {"op": "quorums", "controller_count": 5, "reply": {
             "quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]}},
         "healthy": {"op": "healthy", "urls": ["c1"], "start": 100, "end": 120},
@@ -126,6 +148,23 @@ CORRUPTIONS = [
     (checks.check_replies, "timeout.timed_out", False),
     (checks.check_replies, "old_connection.connection_time", 101),
     (checks.check_replies, "during_fault.end", 119),
+    (checks.check_leaders, "later_status.reply.leader", "c2"),
+    (checks.check_leaders, "status.reply.problems", ["the log has forked"]),
+    (checks.check_inventory_ages, "minority_view.reply.inventory_age_ms", 999),
+    (checks.check_abandoned_writes, "resized_get.reply.bandwidth_mbps", 10),
+    (checks.check_expected_revisions, "mismatch.outcome", "OK"),
+    (checks.check_expected_revisions, "mismatch.request.expected_revision", 8),
+    (checks.check_expected_revisions, "mismatch.request.expected_revision", 0),
+    (checks.check_expected_revisions, "guarded_get.reply.revision", 7),
+    (checks.check_expected_revisions, "guarded_resize.reply.revision", 6),
+    (checks.check_expected_revisions, "resized_get.reply.revision", 9),
+    (checks.check_linearizability, "cancel.outcome", "REVISION_MISMATCH"),
+    (checks.check_minority, "isolated.outcome", "REVISION_MISMATCH"),
+    (checks.check_cancellations, "cancelled.outcome", "OK"),
+    (checks.check_cancellations, "listing.reply.reservations.0.id", "c"),
+    (checks.check_refused_reserves, "cancelled.request.request_id", 8),
+    (checks.check_refused_reserves, "cancel.outcome", "NO_QUORUM"),
+    (checks.check_revocations, "revoked.outcome", "NOT_FOUND"),
     (checks.check_quorums, "quorums.reply.quorums.0.read_quorum", 2),
     (checks.check_expectations, "expectation.actual", 2)]
 

@@ -1,25 +1,32 @@
 """Concurrent clients, and the comparison of the final state."""
 
 import concurrent.futures
+import http.cookies
 import itertools
 import random
 import threading
+import urllib.parse
 
 import network
 import watches
 from client import wait_until
 
+MAX_CLIENT_COUNT = 1000
+
 
 class Workload:
-    def __init__(self, recorder, seed, prefix):
+    def __init__(self, recorder, seed, prefix, has_fixed_size=True, changes_tokens=False):
         self.recorder = recorder
         self.seed = seed
         self.prefix = prefix
         self.stopped = threading.Event()
-        self.controller_count = len(recorder.urls)
+        self.controller_count = len(recorder.urls) if has_fixed_size else None
+        self.changes_tokens = changes_tokens
+        self.revoked_tokens = []
         self.watchers = [watches.ReservationWatcher(recorder, index) for index in range(2)]
         self.counter = itertools.count()
         self.hot_counter = itertools.count()
+        self.guarded_counter = itertools.count()
         inventory = wait_until(self.read_inventory, 60)
         if not inventory:
             raise RuntimeError(f"GET /v1/inventory failed for 60 s: {recorder.events[-1]}")
@@ -35,13 +42,14 @@ class Workload:
 
     def run_clients(self, run_faults):
         """Runs the clients until `run_faults` returns, and returns its result."""
-        steps = [(self.change_hot_id, None)] * 6 + [(self.read_owner, None)] * 2
-        steps += [(self.read_view, None)] * 3 + [(self.read_class, None)]
-        steps += [(step, url) for url in self.recorder.urls
-                  for step in (self.reserve_permanently, self.list_on_controller, self.watch_owners)]
-        steps += [(watcher.read_stream, None) for watcher in self.watchers]
-        with concurrent.futures.ThreadPoolExecutor(len(steps)) as pool:
-            clients = [pool.submit(self.repeat_step, index, *step) for index, step in enumerate(steps)]
+        steps = [self.change_hot_id] * 6 + [self.read_owner] * 2
+        steps += [self.read_view] * 3 + [self.read_class]
+        steps += [self.change_guarded_id] * 2 + [self.cancel_reserve, self.read_view_with_cookies, self.read_status]
+        steps += [watcher.read_stream for watcher in self.watchers]
+        steps += [self.revoke_token, self.use_revoked_token] * self.changes_tokens
+        with concurrent.futures.ThreadPoolExecutor(MAX_CLIENT_COUNT) as pool:
+            clients = [pool.submit(self.repeat_step, index, step) for index, step in enumerate(steps)]
+            clients.append(pool.submit(self.run_controller_clients, pool))
             try:
                 result = run_faults()
             finally:
@@ -50,13 +58,24 @@ class Workload:
                 client.result()
         return result
 
-    def repeat_step(self, index, step, fixed_url):
+    def run_controller_clients(self, pool):
+        """Gives each controller its own clients, also one that is added later."""
+        clients = {}
+        while not self.stopped.is_set():
+            for url in set(self.recorder.urls) - set(clients):
+                clients[url] = [pool.submit(self.repeat_step, f"{step.__name__}-{len(clients)}", step, url)
+                                for step in (self.reserve_permanently, self.list_on_controller, self.watch_owners)]
+            self.stopped.wait(0.2)
+        for client in itertools.chain(*clients.values()):
+            client.result()
+
+    def repeat_step(self, index, step, fixed_url=None):
         """A step returns the seconds to sleep."""
         generator = random.Random(f"{self.seed}/{index}")
         session = {"index": index, "token": ""}
-        while not self.stopped.wait(
-                step(generator, fixed_url or generator.choice(self.recorder.urls), session)):
-            pass
+        while not self.stopped.is_set():
+            url = fixed_url or generator.choice(self.recorder.urls.copy())
+            self.stopped.wait(step(generator, url, session) if url in self.recorder.urls else 0.2)
 
     def create_request(self, generator, bandwidth_mbps):
         source, destination = generator.sample(self.switches, 2)
@@ -86,6 +105,51 @@ class Workload:
             self.recorder.call_reservation("release", url, f"{old_id}-{generator.randrange(2)}")
         return 0.02
 
+    def change_guarded_id(self, generator, url, _session):
+        """Reads a revision, and writes with it. Half of the writes are sent again, with the same revision."""
+        reservation_id = f"{self.prefix}guarded-{next(self.guarded_counter) // 20}"
+        read = self.recorder.call_reservation("get", url, reservation_id)
+        if read["outcome"] == "NOT_FOUND":
+            self.recorder.call_reservation("reserve", url, reservation_id, self.create_request(generator, 1))
+        for _ in range(generator.randint(1, 2) if read["outcome"] == "OK" else 0):
+            op = generator.choice(["resize", "resize", "resize", "release"])
+            request = {"bandwidth_mbps": generator.randint(1, 9)} if op == "resize" else {}
+            self.recorder.call_reservation(op, generator.choice(self.recorder.urls), reservation_id,
+                                           {**request, "expected_revision": read["reply"]["revision"]})
+        return 0.1
+
+    def cancel_reserve(self, generator, url, _session):
+        """Cancels a reserve that is concurrent or was not sent yet, and then sends it late."""
+        reservation_id = f"{self.prefix}cancelled-{next(self.counter)}"
+        request = {**self.create_request(generator, 1), "request_id": random.randrange(1, 2**64)}
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            attempts = [pool.submit(self.recorder.call_reservation, "reserve", url, reservation_id, request)
+                        for _ in range(generator.randrange(2))]
+            self.recorder.call_reservation("release", generator.choice(self.recorder.urls), reservation_id,
+                                           {"cancel_request_id": request["request_id"]})
+            self.recorder.call_reservation("reserve", generator.choice(self.recorder.urls), reservation_id, request)
+            for attempt in attempts:
+                attempt.result()
+        self.recorder.call_reservation("get", url, reservation_id)
+        return 0.2
+
+    def revoke_token(self, generator, url, _session):
+        name = f"{self.prefix}token-{next(self.counter)}"
+        path = f"/v1/tokens/{name}"
+        creation = self.recorder.send_request("create_token", url, "PUT", path, {"role": "application"}, id=name)
+        # A copy of a disk that is taken during this wait holds the token.
+        if creation["outcome"] == "OK" and not self.stopped.wait(1.5):
+            self.recorder.send_request("revoke_token", generator.choice(self.recorder.urls), "DELETE", path, id=name)
+            self.revoked_tokens.append((name, creation["reply"].pop("secret")))
+        return 0.1
+
+    def use_revoked_token(self, generator, url, _session):
+        if self.revoked_tokens:
+            name, secret = generator.choice(self.revoked_tokens[-generator.choice([1, 4, 100]):])
+            self.recorder.call_reservation(
+                generator.choice(["get", "release"]), url, name, token=secret, token_name=name)
+        return 0.05
+
     def reserve_permanently(self, generator, url, _session):
         reservation_id = f"{self.prefix}permanent-{next(self.counter)}"
         self.recorder.call_reservation(
@@ -113,9 +177,22 @@ class Workload:
         session["token"] = event["reply"].get("session_token", session["token"])
         return 0.02
 
+    def read_view_with_cookies(self, generator, url, session):
+        """A cookie jar sends a cookie only to the host that set it, so each host has its own session."""
+        op, host = generator.choice(["topology", "topology", "load"]), urllib.parse.urlsplit(url).hostname
+        self.recorder.read_path(
+            op, url, f"/v1/{op}", {"switch": generator.choice(self.switches), "partial": True},
+            cookies=session.setdefault(host, http.cookies.SimpleCookie()), session=f"{session['index']}/{host}")
+        return 0.04
+
+    def read_status(self, _generator, url, _session):
+        self.recorder.read_path("status", url, "/v1/status")
+        return 0.1
+
     def read_class(self, _generator, url, _session):
         self.recorder.read_path("links", url, "/v1/links", {"fullest": True, "page_size": 20})
-        self.recorder.read_path("quorums", url, "/v1/quorums", controller_count=self.controller_count)
+        if self.controller_count:
+            self.recorder.read_path("quorums", url, "/v1/quorums", controller_count=self.controller_count)
         return 0.1
 
     def compare_final_state(self):
