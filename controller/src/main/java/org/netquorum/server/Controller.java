@@ -339,7 +339,7 @@ public final class Controller {
         new InetSocketAddress(config.bindAddress(), local.openflowPort()),
         credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
     PrometheusMeterRegistry registry =
-        StatusMetrics.createRegistry(logThread, status, networkMonitor);
+        StatusMetrics.createRegistry(logThread, status, networkMonitor, backgroundPool);
     StatusMetrics.registerQuorums(registry, policy, view);
     StatusMetrics.registerReservations(registry, reservations);
     new ApiServer(

@@ -11,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
 import org.netquorum.api.ClusterStatus;
@@ -96,7 +97,10 @@ final class StatusMetrics {
   }
 
   static PrometheusMeterRegistry createRegistry(
-      Scheduler logThread, StatusReporter reporter, NetworkMonitor network) {
+      Scheduler logThread,
+      StatusReporter reporter,
+      NetworkMonitor network,
+      Executor backgroundPool) {
     AtomicReference<ClusterStatus> latest =
         new AtomicReference<>(ClusterStatus.getDefaultInstance());
     logThread.execute(
@@ -131,7 +135,8 @@ final class StatusMetrics {
                   network.getScan().getNames(fault, MAX_ELEMENTS_PER_FAULT).stream()
                       .map(name -> MultiGauge.Row.of(Tags.of("element", name), 1))
                       .toList());
-      logThread.execute(() -> logThread.repeat(REFRESH_PERIOD_NANOS, refresh));
+      logThread.execute(
+          () -> logThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refresh)));
     }
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
