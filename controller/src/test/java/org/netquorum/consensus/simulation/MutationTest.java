@@ -96,6 +96,9 @@ class MutationTest {
           acknowledge before the record is written ~ LocalLog \
           ~ syncingIndex); recordPromises(); ~ syncingIndex); \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
+          vote before the record is written ~ LocalLog \
+          ~ recordPromises(); action.run(); ~ action.run(); \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
           keep truncated entries in the record ~ LocalLog \
           ~ recordPromises(); storage.truncateFrom ~ storage.truncateFrom \
           ~ RestartScenarioTest.killAtAnyMomentOfReplacingADivergentLogIsNoRollback ~ killed after|RecordedPromises

@@ -1,0 +1,70 @@
+# Restarts, old disks and clones
+
+## Problem
+
+Release 0.1.0 treated every boot as a possible rollback, and took its voters from the log that might have been rolled back.
+Three faults were reproduced on real processes:
+
+1. Three members grow to seven. The three old data directories are restored behind a partition, form a complete quorum of the
+   membership that they remember, and fork the log. Three of seven is a tolerated minority.
+2. With three of seven dead, a clean restart of one process stops the cluster until an operator accepts the disks.
+3. A copy of a follower is confirmed beside the original, and each then completes a different majority.
+
+## Why the simulator missed them
+
+It had membership changes and old disks, and 100,000 seeds passed. But it limited rollbacks to a minority of the smallest
+membership of the run, counted over all controllers. That is the condition under which the protocol was right, not the one that
+the documents promised. Removed members were never confirmed again, so they also used up that limit for good.
+
+| Fault generator, on the unfixed protocol | Failing seeds |
+|---|---|
+| The old limit, with up to 5 spare controllers and a fault that restores a whole earlier membership | 0 of 3,000 |
+| A limit per membership, with the old 2 spares, at least 3 members, and one disk per fault | 0 of 3,000 |
+| A limit per membership, 5 spares, memberships from 1 member, and the restore of a whole membership | 20 of 2,932 |
+
+Correcting the limit alone would not have found the fork in that many seeds. Other combinations that it excluded:
+
+| Excluded | Now |
+|---|---|
+| A restart without a reboot; two processes of one member; restored images of whole hosts | Drawn |
+| Any backup but the newest; memberships of one or two; accepted disks | Drawn |
+| Liveness with a minority dead: the last phase started every controller, which hid the second fault | A further phase restarts the processes of a bare majority |
+| Faults beyond the assumptions | Scripted scenarios only |
+| Permanent loss during a membership change; a member whose address changes; unequal `tolerated_rollbacks`; the transport's handshake | Still not simulated |
+
+With all fault kinds in the draw, a mutant that ignores the membership record survived until seed 385. With two kinds it fails at seed 29,
+so the suite also runs seeds that draw only rollbacks of memberships, or only clones.
+
+## Choices
+
+- **The runtime record is one 256-byte write**, not a mapping. A kill cannot interrupt it, so it needs no second slot. Its checksum covers
+  the kernel's boot id. It is keyed by cluster and controller, not by path, so a copied directory on the same host meets the lock.
+- **A disk that holds less than its record is damaged**, not merely unconfirmed, and stays so across restarts. That alone prevents the first fork
+  if whole controller directories are restored without a reboot.
+- **The record is lowered before a truncation reaches the disk.** Otherwise a kill between the truncation and the next append looks like a rollback.
+- **The floor also raises the term.** A floor on votes was not enough: a leader that was paused before the change needs no election, and committed
+  with two rolled-back followers.
+- **An unwritable membership record refuses the start.** Continuing with a warning would drop the protection where nobody looks; `membership_file`
+  serves read-only configuration directories.
+- **Boots are ordered by the position of the entry that confirmed them.** Random incarnations have no order, and a counter on disk is rolled back
+  with it. The leader names only a boot that has seen the previous such entry; otherwise a delayed acknowledgement of a dead boot made its live successor exit.
+- **The whole confirmation waits for the predecessor's lease**, not only its part in W. That costs 0.7 s after a reboot, and avoids a third state in every count.
+- **A random id per term**, not a hash chain. One leader writes a term, so its id identifies the whole prefix, at no cost per entry.
+- **The side without a majority exits.** A process that has exited changes no rule, without a check in every component.
+
+With an even N, half of the members plus one unconfirmed member are a quorum. A replaced process can be part of that half, and the only
+holder of its replacement in the quorum can be the rolled-back member. Requiring M confirmed members would not help with N = 4, where any three are a
+quorum, so this is a stated limit.
+
+## Wrong guesses
+
+- "Each controller will see the fork itself." The losing side exited within one tick, and some survivors never got a message from it.
+  Announcements now carry the alarm.
+- "Comparing committed entries finds every fork." A leader whose uncommitted log contradicted its followers' commits stalled without end, with no alarm.
+  A follower now reports a leader that contradicts it for 2 s.
+- That same test stalled for an older reason. The leader ignored a second rejection in one round unless its hint had a lower index, but a follower
+  whose terms alternate with the leader's names the same index with a lower term. It never caught up. No seed had reached this, although it needs no disk fault.
+
+## Results
+
+20,000 seeds with all fault kinds pass, with 10.8 million operations checked, and so do 8,000 that draw from lists centered on clones, rollbacks and membership changes.
