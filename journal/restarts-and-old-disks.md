@@ -64,6 +64,9 @@ quorum, so this is a stated limit.
   A follower now reports a leader that contradicts it for 2 s.
 - That same test stalled for an older reason. The leader ignored a second rejection in one round unless its hint had a lower index, but a follower
   whose terms alternate with the leader's names the same index with a lower term. It never caught up. No seed had reached this, although it needs no disk fault.
+- "An entry that is ordered after a committed one follows it in the log." If a later leader commits the entry, a leader in between may have named the same
+  boot again, and its leftover log made the healthy process exit. An audit found this with a scripted trace, after the seeds below had passed. A confirmation now has the position of
+  the entry whose commit carried it.
 
 ## Results
 

@@ -1,5 +1,6 @@
 package org.netquorum.consensus;
 
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.ReplicaStatus;
@@ -30,7 +31,14 @@ final class Confirmation implements EntryObserver {
   private ReplicaStatus status;
   private long entryIndex;
   private LogPosition entryPosition = LogPosition.getDefaultInstance();
-  private boolean entryCommitted;
+
+  /**
+   * The entry whose commit, in its own term, carried this boot's entry with it, or null. Every
+   * entry that is ordered after it also follows it in the log. That is not true of the boot's
+   * entry: if a later leader commits it, a leader in between may have named the same boot again.
+   */
+  private @Nullable LogPosition commitPosition;
+
   private boolean confirming;
   private long tickCount;
   private long leaseExpiryTick;
@@ -134,19 +142,27 @@ final class Confirmation implements EntryObserver {
    * its predecessor has expired. That process may still run and answer reads, and would miss a
    * write that counts this one toward W.
    */
-  void confirmThrough(long index, Runnable onConfirmed) {
-    entryCommitted |= entryIndex > 0 && entryIndex <= index;
-    if (confirming || !entryCommitted || tickCount < leaseExpiryTick) {
+  void confirmThrough(LogPosition committed, long currentTerm, Runnable onConfirmed) {
+    if (commitPosition == null
+        && entryIndex > 0
+        && entryIndex <= committed.getIndex()
+        && committed.getTerm() == currentTerm) {
+      commitPosition = committed;
+    }
+    if (confirming || commitPosition == null || tickCount < leaseExpiryTick) {
       return;
     }
     confirming = true;
+    // A replacement that is already in the log must stay ordered after the confirmation.
+    boolean replaced = LogPositions.isAfter(incarnations.getReplacement(localId), entryPosition);
+    LogPosition position = replaced ? entryPosition : commitPosition;
     Runnable confirm =
         () -> {
           status =
               status.toBuilder()
                   .setConfirmed(true)
                   .setDamaged(false)
-                  .setConfirmation(entryPosition)
+                  .setConfirmation(position)
                   .build();
           writeRecord();
           onConfirmed.run();
@@ -187,7 +203,7 @@ final class Confirmation implements EntryObserver {
 
   @Override
   public void onTruncated(long index) {
-    if (!entryCommitted && entryIndex >= index) {
+    if (commitPosition == null && entryIndex >= index) {
       entryIndex = 0;
     }
   }

@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.FrontierNotice;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Scheduler;
 
 /**
@@ -112,8 +113,8 @@ final class Frontiers {
   }
 
   void updateConfirmation() {
-    confirmation.confirmThrough(
-        Math.min(commitIndex, log.getDurableIndex()), applyPacer::requestRun);
+    LogPosition committed = log.getPosition(Math.min(commitIndex, log.getDurableIndex()));
+    confirmation.confirmThrough(committed, log.getCurrentTerm(), applyPacer::requestRun);
   }
 
   void runWhenVisible(int stateClass, long index, Runnable action) {

@@ -155,6 +155,40 @@ class DuplicateProcessScenarioTest {
     assertTrue(scenario.getController(3).isRunning());
   }
 
+  /** Two leaders name the same boot of c5. The entry of the earlier term commits. */
+  @Test
+  void uncommittedSecondEntryOfABootDoesNotReplaceThatBoot() {
+    Scenario scenario = new Scenario(5);
+    long lastIndex = scenario.getStatus(1).lastIndex();
+    scenario.network.setDropFilter((_, _, message) -> Scenario.carriesEntries(message));
+    scenario.restartControllers(List.of(5), SimulatedController::crash);
+    scenario.waitUntil(() -> scenario.getStatus(1).lastIndex() > lastIndex);
+
+    // c2 wins the next term, and its entries reach only c5.
+    scenario.network.partition(List.of(1));
+    scenario.network.setDropFilter((senderId, receiverId, message) ->
+        (message.hasVoteRequest() && senderId != 2)
+            || (Scenario.carriesEntries(message) && receiverId != 5));
+    scenario.waitUntil(() -> scenario.getStatus(2).lastIndex() >= lastIndex + 2);
+
+    // c1 wins the term after that, and commits its entry for c5.
+    scenario.network.partition(List.of(2));
+    scenario.network.setDropFilter(
+        (senderId, _, message) -> message.hasVoteRequest() && senderId != 1);
+    scenario.awaitLeader(List.of(1));
+    scenario.waitUntil(scenario.getController(5).getLog()::isReady);
+
+    scenario.network.setDropFilter(null);
+    scenario.network.partition(List.of(2, 5));
+    scenario.runFor(1000);
+    assertTrue(scenario.getController(5).isRunning());
+    scenario.restartControllers(List.of(5), SimulatedController::killProcess);
+    scenario.runFor(1000);
+    assertTrue(scenario.getStatus(5).confirmed());
+    assertEquals(List.of(), scenario.getStatus(2).duplicateIds());
+    scenario.assertRecovers();
+  }
+
   /** Cuts {@code isolatedIds} off, and lets a clone of the last of them join the other side. */
   private static void replaceBehindPartition(Scenario scenario, List<Integer> isolatedIds) {
     scenario.network.partition(isolatedIds);

@@ -74,7 +74,7 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MonotonicFrontiers
           never confirm after a snapshot ~ LeaderRole \
           ~ ack.getVerifiedIndex() >= peer.confirmationIndex ~ peer.confirmationIndex == 0 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ Liveness
+          ~ RestartScenarioTest.bootWhoseEntryIsCoveredByASnapshotGetsAnother ~ Liveness
           judge a rejection by its hint ~ Replicator \
           ~ rejection.getRound(), nextIndex ~ rejection.getRound(), hintIndex + 1 \
           ~ ReplicationScenarioTest.followerWhoseTermsAlternateWithTheLeadersCatchesUp ~ timed out
@@ -144,6 +144,9 @@ class MutationTest {
           let a dead boot replace its successor ~ LeaderRole \
           ~ ack.getVerifiedIndex() >= replacementIndex ~ true \
           ~ DuplicateProcessScenarioTest.delayedAckOfADeadBootDoesNotReplaceItsSuccessor ~ NoFalseAlarms
+          order a boot by its own entry ~ Confirmation \
+          ~ replaced ? entryPosition : commitPosition ~ entryPosition \
+          ~ DuplicateProcessScenarioTest.uncommittedSecondEntryOfABootDoesNotReplaceThatBoot ~ NoFalseAlarms
           give every term the same id ~ LeaderRole \
           ~ setTermId(replica.random().nextLong()) ~ setTermId(0 * replica.random().nextLong()) \
           ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit

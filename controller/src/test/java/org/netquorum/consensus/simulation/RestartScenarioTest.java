@@ -40,6 +40,19 @@ class RestartScenarioTest {
   }
 
   @Test
+  void bootWhoseEntryIsCoveredByASnapshotGetsAnother() {
+    Scenario scenario = new Scenario(3);
+    long lastIndex = scenario.getStatus(1).lastIndex();
+    scenario.network.setDropFilter(
+        (_, receiverId, message) -> receiverId == 3 && Scenario.carriesEntries(message));
+    scenario.restartControllers(List.of(3), SimulatedController::crash);
+    scenario.waitUntil(() -> scenario.getStatus(1).lastIndex() > lastIndex);
+    scenario.runTraffic(1, 2, 3000);
+    assertTrue(scenario.getStatus(3).snapshotIndex() > lastIndex);
+    scenario.assertRecovers();
+  }
+
+  @Test
   void restartedProcessInheritsNoLease() {
     Scenario scenario = new Scenario(3);
     scenario.resize(3, 1);
