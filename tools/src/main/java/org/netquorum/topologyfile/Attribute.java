@@ -23,6 +23,7 @@ enum Attribute {
   SOURCE_SWITCH("source_switch", "node1"),
   LINK_SPEED_UNITS("LinkSpeedUnits"),
   LINK_LABEL("LinkLabel"),
+  LINK_TYPE("LinkType"),
   DIRECTED("directed");
 
   private static final Map<String, Attribute> BY_KEY = new HashMap<>();

@@ -3,11 +3,15 @@ package org.netquorum.topologyfile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Link;
+import org.netquorum.config.InvalidFileException;
 
 /** Merges the edges of a file that describe the same link. */
 final class EdgeMerger {
@@ -15,16 +19,43 @@ final class EdgeMerger {
   static final class Edge {
     final Link.Builder link;
     final Element element;
+
+    /** Whether {@code link} runs from the element's target to its source. */
+    private final boolean isSwapped;
+
     private boolean lacksReverse;
 
     Edge(Link.Builder link, Element element, boolean isDirected) {
       this.link = link;
       this.element = element;
+      isSwapped = !link.getSource().equals(element.findText(Attribute.SOURCE));
       lacksReverse = isDirected;
+    }
+
+    /** Returns the ends in the direction that the file states. */
+    private Key createKey(List<Long> values) {
+      Key key = new Key(Port.getSource(link), Port.getTarget(link), values);
+      return isSwapped ? key.reverseEnds() : key;
     }
   }
 
-  private record Key(Port source, Port target, List<Long> values) {}
+  private record Key(Port source, Port target, List<Long> values) {
+    Key reverseEnds() {
+      return new Key(/* source= */ target, /* target= */ source, values);
+    }
+
+    Key selectPorts(boolean keepsSourcePort, boolean keepsTargetPort) {
+      return new Key(
+          keepsSourcePort ? source : new Port(source.switchId(), 0),
+          keepsTargetPort ? target : new Port(target.switchId(), 0),
+          values);
+    }
+
+    boolean hasCompatiblePorts(Key other) {
+      return selectPorts(other.source.number() != 0, other.target.number() != 0)
+          .equals(other.selectPorts(source.number() != 0, target.number() != 0));
+    }
+  }
 
   private final ImportSummary summary;
 
@@ -33,32 +64,78 @@ final class EdgeMerger {
   }
 
   /** Returns one edge per link, in file order. */
-  List<Edge> mergeEdges(List<Edge> edges, boolean isMultigraph) {
+  List<Edge> mergeEdges(List<Edge> edges, boolean isMultigraph, boolean portsAsWritten)
+      throws InvalidFileException {
     // Parallel links need not be listed in the same order in both directions, so edges with equal
     // values are paired first.
-    List<Edge> merged =
-        pairEdges(edges, link -> List.of(link.getCapacityMbps(), link.getDelayUs()));
-    merged = pairEdges(merged, link -> List.of(link.getCapacityMbps()));
-    merged = pairEdges(merged, link -> List.of(link.getDelayUs()));
-    merged = pairEdges(merged, _ -> List.of());
+    List<Function<Link.Builder, List<Long>>> valueSelectors =
+        List.of(
+            link -> List.of(link.getCapacityMbps(), link.getDelayUs()),
+            link -> List.of(link.getCapacityMbps()),
+            link -> List.of(link.getDelayUs()),
+            _ -> List.of());
+    List<Edge> merged = edges;
+    for (boolean needsEqualPorts : List.of(true, false)) {
+      for (Function<Link.Builder, List<Long>> getValues : valueSelectors) {
+        merged =
+            pairEdges(
+                merged,
+                edge ->
+                    edge.createKey(getValues.apply(edge.link))
+                        .selectPorts(needsEqualPorts, needsEqualPorts));
+      }
+    }
+    if (!portsAsWritten) {
+      refuseCopiedPorts(merged);
+    }
     merged.stream()
         .filter(edge -> edge.lacksReverse)
         .forEach(_ -> summary.count("directed edges without a reverse edge, made bidirectional"));
     return isMultigraph ? merged : mergeRepeatedEdges(merged);
   }
 
-  private List<Edge> pairEdges(List<Edge> edges, Function<Link.Builder, List<Long>> getValues) {
+  /** NetworkX's to_directed gives both directions the same source_port and target_port. */
+  private static void refuseCopiedPorts(List<Edge> edges) throws InvalidFileException {
+    Set<List<Port>> unpairedEnds = new HashSet<>();
+    for (Edge edge : edges) {
+      if (!edge.lacksReverse || edge.element.findText(Attribute.SOURCE_SWITCH) != null) {
+        continue;
+      }
+      Link.Builder link = edge.link;
+      if (unpairedEnds.contains(
+          List.of(
+              new Port(link.getTarget(), link.getSourcePort()),
+              new Port(link.getSource(), link.getTargetPort())))) {
+        throw LinkImporter.createOrientationException(
+            edge.element, link, "the reverse edge has the same source_port and target_port");
+      }
+      unpairedEnds.add(List.of(Port.getSource(link), Port.getTarget(link)));
+    }
+  }
+
+  /**
+   * Removes and returns the first candidate with no port that contradicts those of {@code edge}.
+   */
+  private static @Nullable Edge removeReverse(ArrayDeque<Edge> candidates, Edge edge) {
+    Key expected = edge.createKey(List.of()).reverseEnds();
+    for (Iterator<Edge> iterator = candidates.iterator(); iterator.hasNext(); ) {
+      Edge candidate = iterator.next();
+      if (expected.hasCompatiblePorts(candidate.createKey(List.of()))) {
+        iterator.remove();
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  private List<Edge> pairEdges(List<Edge> edges, Function<Edge, Key> createKey) {
     List<Edge> merged = new ArrayList<>(edges.size());
     Map<Key, ArrayDeque<Edge>> unpaired = new HashMap<>();
     for (Edge edge : edges) {
       if (edge.lacksReverse) {
-        Key key =
-            new Key(
-                Port.getSource(edge.link), Port.getTarget(edge.link), getValues.apply(edge.link));
-        ArrayDeque<Edge> candidates =
-            unpaired.get(
-                new Key(/* source= */ key.target(), /* target= */ key.source(), key.values()));
-        Edge reverse = candidates == null ? null : candidates.poll();
+        Key key = createKey.apply(edge);
+        ArrayDeque<Edge> candidates = unpaired.get(key.reverseEnds());
+        Edge reverse = candidates == null ? null : removeReverse(candidates, edge);
         if (reverse != null) {
           reverse.lacksReverse = false;
           mergeValues(reverse.link, edge.link, "pairs of directed edges");
@@ -89,6 +166,13 @@ final class EdgeMerger {
   }
 
   private void mergeValues(Link.Builder link, Link.Builder other, String description) {
+    boolean isReversed = !link.getSource().equals(other.getSource());
+    if (link.getSourcePort() == 0) {
+      link.setSourcePort(isReversed ? other.getTargetPort() : other.getSourcePort());
+    }
+    if (link.getTargetPort() == 0) {
+      link.setTargetPort(isReversed ? other.getSourcePort() : other.getTargetPort());
+    }
     if (other.hasCapacityMbps()
         && (!link.hasCapacityMbps() || other.getCapacityMbps() < link.getCapacityMbps())) {
       link.setCapacityMbps(other.getCapacityMbps());

@@ -59,6 +59,14 @@ final class Element {
     }
   }
 
+  /** Adds the value unless this element has one for {@code key}. */
+  void addDefault(String key, String value) throws InvalidFileException {
+    if (!values.containsKey(Attribute.find(key))
+        && otherFields.stream().noneMatch(field -> field.key().equals(key))) {
+      addValue(key, value, false);
+    }
+  }
+
   /** Data frames write NaN for absent values. */
   private static boolean isNotANumber(String value) {
     return value.equalsIgnoreCase("NaN");

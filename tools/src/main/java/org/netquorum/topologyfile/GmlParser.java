@@ -64,6 +64,7 @@ final class GmlParser {
     List<Element> edges = new ArrayList<>();
     boolean directed = false;
     boolean isMultigraph = true;
+    Element attributes = new Element(file, tokenLine, tokenColumn);
     readListStart("graph");
     for (String key = readKey(); key != null; key = readKey()) {
       switch (key.toLowerCase(Locale.ROOT)) {
@@ -71,22 +72,25 @@ final class GmlParser {
         case "edge" -> edges.add(parseElement(key));
         case "directed" -> directed = readFlag(key);
         case "multigraph" -> isMultigraph = readFlag(key);
-        default -> readValue(null, key, 0);
+        default -> readValue(attributes, "graph." + key, 0);
       }
     }
     return new ParsedGraph(
-        nodes, edges, directed, isMultigraph, text.contains("\n  node [\n    id 0\n    label "));
+            nodes, edges, directed, isMultigraph, text.contains("\n  node [\n    id 0\n    label "))
+        .applyDefaults(attributes);
   }
 
   private Element parseElement(String listKey) throws InvalidFileException {
     Element element = new Element(file, tokenLine, tokenColumn);
     readListStart(listKey);
+    int positionCount = 0;
     for (String key = readKey(); key != null; key = readKey()) {
       if (key.equalsIgnoreCase("node") || key.equalsIgnoreCase("edge")) {
         throw createException(
             "expected \"]\" to close the " + listKey + " of line " + element.getLine());
       }
-      readValue(element, key, 0);
+      // NetworkX writes a list as a repeated key.
+      readValue(element, key.equals("pos") ? "pos." + positionCount++ : key, 0);
     }
     return element;
   }

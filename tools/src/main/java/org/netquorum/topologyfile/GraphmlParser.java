@@ -1,6 +1,7 @@
 package org.netquorum.topologyfile;
 
 import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,11 +24,16 @@ final class GraphmlParser {
   private record Key(
       String name, boolean isNumeric, String domain, @Nullable String defaultValue) {}
 
+  /** Python's XML writers, which NetworkX uses, put single quotes in the declaration. */
+  private static final String PYTHON_DECLARATION = "<?xml version='1.0' encoding='";
+
   private final Path file;
+  private final boolean hasPythonDeclaration;
   private final XMLStreamReader reader;
   private final Map<String, Key> keys = new LinkedHashMap<>();
 
-  private GraphmlParser(Path file, XMLStreamReader reader) {
+  private GraphmlParser(Path file, XMLStreamReader reader, boolean hasPythonDeclaration) {
+    this.hasPythonDeclaration = hasPythonDeclaration;
     this.file = file;
     this.reader = reader;
   }
@@ -39,9 +45,17 @@ final class GraphmlParser {
     // Without a DTD these limits count only predefined entities such as &amp; (0 is no limit).
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
+    String header =
+        new String(
+            content,
+            0,
+            Math.min(content.length, PYTHON_DECLARATION.length()),
+            StandardCharsets.UTF_8);
     try {
       return new GraphmlParser(
-              file, factory.createXMLStreamReader(new ByteArrayInputStream(content)))
+              file,
+              factory.createXMLStreamReader(new ByteArrayInputStream(content)),
+              header.equals(PYTHON_DECLARATION))
           .parseDocument();
     } catch (XMLStreamException e) {
       String cause = String.valueOf(e.getMessage()).replaceFirst("(?s).*Message: ", "");
@@ -100,8 +114,7 @@ final class GraphmlParser {
             new ArrayList<>(),
             getAttribute("edgedefault", "undirected").equals("directed"),
             true,
-            // NetworkX numbers its keys, and declares the last one first.
-            List.copyOf(keys.keySet()).indexOf("d0") == keys.size() - 1 && !keys.isEmpty());
+            hasNetworkxKeys());
     while (advanceToChild()) {
       switch (reader.getLocalName()) {
         case "node" -> graph.nodes().add(parseElement("node"));
@@ -111,6 +124,15 @@ final class GraphmlParser {
       }
     }
     return graph;
+  }
+
+  /** NetworkX numbers its keys and declares the last one first, or uses their names as ids. */
+  private boolean hasNetworkxKeys() {
+    return !keys.isEmpty()
+        && (List.copyOf(keys.keySet()).getLast().equals("d0")
+            || (hasPythonDeclaration
+                && keys.entrySet().stream()
+                    .allMatch(entry -> entry.getKey().equals(entry.getValue().name()))));
   }
 
   private Element parseElement(String domain) throws XMLStreamException, InvalidFileException {

@@ -16,7 +16,7 @@ import org.netquorum.topologyfile.NodeImporter.ImportedNode;
 /** Turns a file's edges into links, and gives new links the values that the file omits. */
 final class LinkImporter {
   private static final Pattern PORT_KEY =
-      Pattern.compile("\\b(ports\\b|ofport|port( no| number)? ?$)");
+      Pattern.compile("\\b(ports\\b|ofport|[sd]port$|port( no| number| [abz]| src| dst)? ?$)");
 
   private final Map<String, ImportedNode> nodes;
 
@@ -63,7 +63,8 @@ final class LinkImporter {
       Optional.ofNullable(values.readDelayMicros(element)).ifPresent(link::setDelayUs);
       edges.add(new Edge(link, element, isDirected));
     }
-    edges = new EdgeMerger(summary).mergeEdges(edges, graph.isMultigraph());
+    edges =
+        new EdgeMerger(summary).mergeEdges(edges, graph.isMultigraph(), defaults.portsAsWritten());
     ports.assignPorts(edges);
     edges.stream()
         .map(edge -> edge.link)
@@ -78,9 +79,13 @@ final class LinkImporter {
     String source = edge.getText(Attribute.SOURCE);
     String target = edge.getText(Attribute.TARGET);
     String portOwner = edge.findText(Attribute.SOURCE_SWITCH);
-    boolean isSwapped = target.equals(portOwner);
-    if (portOwner != null && !isSwapped && !source.equals(portOwner)) {
-      throw edge.createValueException(Attribute.SOURCE_SWITCH, "is neither source nor target");
+    boolean isSwapped = portOwner != null && hasName(target, portOwner);
+    if (portOwner != null && isSwapped == hasName(source, portOwner) && !source.equals(target)) {
+      throw edge.createValueException(
+          Attribute.SOURCE_SWITCH,
+          isSwapped
+              ? "is the id or label of both source and target"
+              : "is neither source nor target");
     }
     Link.Builder link =
         Link.newBuilder()
@@ -92,6 +97,13 @@ final class LinkImporter {
       edge.refuseUnreadField(PORT_KEY, "source_port or target_port");
     }
     return link;
+  }
+
+  /** In GML, NetworkX numbers the nodes and writes their names as labels. */
+  private boolean hasName(String switchId, String name) {
+    ImportedNode node = nodes.get(switchId);
+    return name.equals(switchId)
+        || (node != null && name.equals(node.element().findText(Attribute.LABEL)));
   }
 
   private int getSwitchIndex(Element edge, Attribute attribute) throws InvalidFileException {
@@ -123,11 +135,17 @@ final class LinkImporter {
     if (link.getSourcePort() != link.getTargetPort()
         && edge.findText(Attribute.SOURCE_SWITCH) == null
         && !ports.isStored(link)) {
-      throw edge.createValueException(
-          Attribute.SOURCE_PORT,
-          "may belong to \"%s\" or \"%s\", since NetworkX reorders the ends of undirected edges; add source_switch to name its switch, or pass --ports-as-written to topology load or convert"
-              .formatted(link.getSource(), link.getTarget()));
+      throw createOrientationException(
+          edge, link, "NetworkX reorders the ends of undirected edges");
     }
+  }
+
+  static InvalidFileException createOrientationException(
+      Element edge, Link.Builder link, String cause) {
+    return edge.createValueException(
+        link.getSourcePort() == 0 ? Attribute.TARGET_PORT : Attribute.SOURCE_PORT,
+        "may belong to \"%s\" or \"%s\", since %s; add source_switch to name the switch of source_port, or pass --ports-as-written to topology load or convert"
+            .formatted(link.getSource(), link.getTarget(), cause));
   }
 
   private void applyDefaults(Link.Builder link) {

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class LinkValues {
           "capacity_mbps",
           MAX_CAPACITY_MBPS,
           Pattern.compile(
-              "(?:link)?(?:capacity|bandwidth|bw|speed|rate)(raw|[kmgt]?(?:bps|bits?))?"),
+              "(?:link)?(?:capacity|bandwidth|bw|speed|rate|throughput)(raw|[kmgt]?(?:bps|bits?))?"),
           Map.of(
               "raw", "1e-6", "bps", "1e-6", "kbps", "1e-3", "mbps", "1", "gbps", "1e3", "tbps",
               "1e6"),
@@ -64,9 +65,10 @@ final class LinkValues {
 
   private static final Pattern CAPACITY_KEY =
       Pattern.compile(
-          "capacity|bandwidth|speed|\\b(cap|bw|rate|bitrate|[kmgt]?bps|[kmgt]bits?)\\b");
+          "capacity|bandwidth|speed|throughput|\\b(cap|bw|rate|bitrate|[kmgt]?bps|[kmgt]bits?)\\b");
   private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(rtt|[num]s)\\b");
-  private static final Pattern DISTANCE_KEY = Pattern.compile("distance|\\b(dist|km|miles)\\b");
+  private static final Pattern DISTANCE_KEY = Pattern.compile("distance|\\b(dist|km|mi|miles)\\b");
+  private static final Pattern DISTANCE_UNIT_KEY = Pattern.compile("(dist|distance|length) unit");
   private static final Pattern NUMBER_AND_UNIT = Pattern.compile("([-+0-9.eE]+)\\s*(.*)");
 
   /** "MB/s" and "MBps" may mean bytes, so they do not match. */
@@ -74,15 +76,22 @@ final class LinkValues {
 
   private static final Pattern RATE_UNIT_PATTERN = Pattern.compile(RATE_UNIT);
 
-  /** A rate, a range of rates, or a SONET or SDH level, as in the Topology Zoo's link labels. */
+  /**
+   * A rate, a range of rates, or a SONET, SDH or PDH level, as in the Topology Zoo's link labels.
+   */
   private static final Pattern LABEL_RATE =
       Pattern.compile(
           "(?<![0-9.,])([0-9]{1,9}(?:\\.[0-9]{1,9})?)(?: ?- ?[0-9.]+)? ?"
               + RATE_UNIT
-              + "E?\\b|\\b(OC|STM)-?([0-9]{1,4})");
+              + "E?\\b|\\b(OC|STM)[- ]?([0-9]{1,4})|\\b(T|DS|E)-?([13])\\b");
 
-  private static final BigDecimal OC1_MBPS = new BigDecimal("51.84");
-  private static final BigDecimal STM1_MBPS = new BigDecimal("155.52");
+  /** Also matches the rates that {@link #LABEL_RATE} cannot read, such as "2,5 Gbit/s". */
+  private static final Pattern RATE_MENTION = Pattern.compile("(?i)[0-9] ?[kmgt]b");
+
+  private static final Map<String, String> LEVEL_MBPS =
+      Map.of(
+          "OC", "51.84", "STM", "155.52", "T1", "1.544", "DS1", "1.544", "T3", "44.736", "DS3",
+          "44.736", "E1", "2.048", "E3", "34.368");
 
   private final ImportSummary summary;
 
@@ -95,7 +104,10 @@ final class LinkValues {
     BigDecimal mbps = readQuantity(edge, CAPACITY);
     if (mbps == null) {
       edge.refuseUnreadField(CAPACITY_KEY, CAPACITY.standardKey());
-      mbps = readLabelMbps(edge);
+      mbps = readLabelMbps(edge, Attribute.LINK_LABEL);
+    }
+    if (mbps == null) {
+      mbps = readLabelMbps(edge, Attribute.LINK_TYPE);
     }
     return mbps == null
         ? null
@@ -114,15 +126,17 @@ final class LinkValues {
       edge.refuseUnreadField(DISTANCE_KEY, DISTANCE.standardKey());
       return null;
     }
+    edge.refuseUnreadField(DISTANCE_UNIT_KEY, "part of the key, as in length_km");
     summary.count("links with delay from dist, at 5 us/km");
     return Math.round(kilometers.doubleValue() * Coordinates.MICROS_PER_KILOMETER);
   }
 
   private @Nullable BigDecimal readQuantity(Element edge, Quantity quantity)
       throws InvalidFileException {
+    String standardKey = Attribute.normalizeKey(quantity.standardKey());
     BigDecimal result = null;
     for (Field field : edge.getOtherFields()) {
-      if (field.key().strip().equalsIgnoreCase(quantity.standardKey())) {
+      if (Attribute.normalizeKey(field.key()).equals(standardKey)) {
         BigDecimal value = checkRange(edge, field, Element.parseNumber(field.value()), quantity);
         result = result == null ? value : quantity.selectSafer().apply(result, value);
       }
@@ -180,27 +194,35 @@ final class LinkValues {
   }
 
   /** Returns the lowest rate that the label names, or null if it names none. */
-  private @Nullable BigDecimal readLabelMbps(Element edge) throws InvalidFileException {
-    String label = edge.findText(Attribute.LINK_LABEL);
+  private @Nullable BigDecimal readLabelMbps(Element edge, Attribute attribute)
+      throws InvalidFileException {
+    String label = Objects.requireNonNullElse(edge.findText(attribute), "");
     BigDecimal mbps =
-        label == null
-            ? null
-            : LABEL_RATE
-                .matcher(label)
-                .results()
-                .map(rate ->
-                    rate.group(1) == null
-                        ? new BigDecimal(rate.group(4))
-                            .multiply(rate.group(3).equals("OC") ? OC1_MBPS : STM1_MBPS)
-                        : new BigDecimal(rate.group(1))
-                            .multiply(Objects.requireNonNull(findFactor(CAPACITY, rate.group(2)))))
-                .reduce(BigDecimal::min)
-                .orElse(null);
-    if (label == null || mbps == null) {
+        LABEL_RATE
+            .matcher(label)
+            .results()
+            .map(LinkValues::convertLabelRate)
+            .reduce(BigDecimal::min)
+            .orElse(null);
+    if (mbps == null) {
+      if (RATE_MENTION.matcher(label).find()) {
+        throw edge.createValueException(attribute, "is not read; state it as capacity_mbps");
+      }
       return null;
     }
-    summary.count("links with capacity from LinkLabel");
-    return checkRange(edge, new Field("LinkLabel", label), mbps, CAPACITY);
+    summary.count("links with capacity from " + attribute);
+    return checkRange(edge, new Field(attribute.toString(), label), mbps, CAPACITY);
+  }
+
+  /** Returns the Mbit/s of a match of {@link #LABEL_RATE}. */
+  private static BigDecimal convertLabelRate(MatchResult rate) {
+    if (rate.group(1) != null) {
+      return new BigDecimal(rate.group(1))
+          .multiply(Objects.requireNonNull(findFactor(CAPACITY, rate.group(2))));
+    }
+    return rate.group(3) != null
+        ? new BigDecimal(LEVEL_MBPS.get(rate.group(3))).multiply(new BigDecimal(rate.group(4)))
+        : new BigDecimal(LEVEL_MBPS.get(rate.group(5) + rate.group(6)));
   }
 
   private static BigDecimal checkRange(

@@ -91,7 +91,7 @@ final class NodeImporter {
                 defaults.regions().stream()));
     for (ImportedNode imported : nodes) {
       String conflict = regions.describeConflict(imported.node().getRegion());
-      if (conflict != null) {
+      if (conflict != null && !defaults.regions().contains(imported.node().getRegion())) {
         throw imported.element().createValueException(Attribute.REGION, conflict);
       }
     }

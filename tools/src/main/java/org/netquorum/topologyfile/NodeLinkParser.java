@@ -40,9 +40,13 @@ final class NodeLinkParser {
     List<Element> edges = null;
     boolean directed = false;
     boolean isMultigraph = true;
+    Element attributes = new Element(file, 1, 1);
+    List<String> keys = new ArrayList<>();
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       parser.nextToken();
+      keys.add(key);
       switch (key) {
+        case "graph" -> parseValue(attributes, key);
         case "nodes" -> nodes = parseElements(key);
         case "links", "edges" -> {
           if (edges != null) {
@@ -60,7 +64,12 @@ final class NodeLinkParser {
       throw createException("the key \"links\" (or \"edges\") is required");
     }
     JsonFiles.requireEnd(file, parser);
-    return new ParsedGraph(nodes, edges, directed, isMultigraph, hasNetworkxLayout);
+    // Python's sort_keys and jq -S erase the order of an edge's keys.
+    hasNetworkxLayout |=
+        keys.containsAll(List.of("directed", "graph", "multigraph"))
+            && keys.equals(keys.stream().sorted().toList());
+    return new ParsedGraph(nodes, edges, directed, isMultigraph, hasNetworkxLayout)
+        .applyDefaults(attributes);
   }
 
   private List<Element> parseElements(String listKey) throws IOException {

@@ -1,6 +1,7 @@
 package org.netquorum.topologyfile;
 
 import java.util.List;
+import org.netquorum.config.InvalidFileException;
 
 /**
  * The content of a topology file in any format, before validation.
@@ -13,4 +14,28 @@ record ParsedGraph(
     List<Element> edges,
     boolean directed,
     boolean isMultigraph,
-    boolean hasNetworkxLayout) {}
+    boolean hasNetworkxLayout) {
+
+  /**
+   * Applies the graph attributes node_default and edge_default, in which NetworkX keeps the key
+   * defaults of a GraphML file that it has read.
+   *
+   * @param attributes the graph's attributes, under keys that start with "graph."
+   */
+  ParsedGraph applyDefaults(Element attributes) throws InvalidFileException {
+    addDefaults(attributes, "graph.node_default.", nodes);
+    addDefaults(attributes, "graph.edge_default.", edges);
+    return this;
+  }
+
+  private static void addDefaults(Element attributes, String keyPrefix, List<Element> elements)
+      throws InvalidFileException {
+    for (Element.Field field : attributes.getOtherFields()) {
+      if (field.key().startsWith(keyPrefix)) {
+        for (Element element : elements) {
+          element.addDefault(field.key().substring(keyPrefix.length()), field.value());
+        }
+      }
+    }
+  }
+}

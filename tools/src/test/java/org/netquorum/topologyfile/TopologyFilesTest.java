@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
@@ -199,6 +200,10 @@ class TopologyFilesTest {
           'capacity_mbps': 9000, 'speed': 10, 'delay_us': 7, 'rtt': 1 | 9000 | 7
           'speed_gbps': 10, 'bandwidth_mbps': 40, 'length_km': 10 | 40 | 50
           'LinkLabel': '2-34 Mbit/s' | 2 | 1000
+          'LinkLabel': 'E1' | 2 | 1000
+          'LinkLabel': 'leased', 'LinkType': 'DS-3' | 44 | 1000
+          'throughput_mbps': 34 | 34 | 1000
+          'capacity_mbps': 1000, 'capacityMbps': 10 | 10 | 1000
           'LinkLabel': 'OC12/STM4' | 622 | 1000
           'LinkLabel': 'Lit Fibre', 'weight': 3, 'transport': 'fiber', 'bw': null | 10000 | 1000
           """)
@@ -219,6 +224,11 @@ class TopologyFilesTest {
           'capacity': '10 MB/s' | capacity "10 MB/s" has no known unit
           'LinkSpeed': '34' | LinkSpeed "34" has no known unit
           'delay': 20 | delay "20" has no known unit; state it as delay_us
+          'LinkLabel': '2,5 Gbit/s' | LinkLabel "2,5 Gbit/s" is not read
+          'length_mi': 2000 | length_mi "2000" is not read
+          'dist': 63, 'dist_unit': 'miles' | dist_unit "miles" is not read
+          'sport': 3, 'dport': 4 | sport "3" is not read
+          'port_a': 3, 'port_b': 4 | port_a "3" is not read
           'capcity_mbps': 5 | capcity_mbps "5" is not read
           'data': {'maxBandwidth': 5} | data.maxBandwidth "5" is not read
           'dist': 5, 'rtt_ms': 4 | rtt_ms "4" is not read
@@ -276,6 +286,81 @@ class TopologyFilesTest {
 
     path = writeEdges("", "{'source_switch': 'b', 'source_port': 5, 'target_port': 7, A_B}");
     assertEquals(List.of("b:5 a:7 10000 Mbit/s 1000 us"), describeLinks(TopologyFiles.read(path)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{A_B, 'source_port': 3}, {B_A, 'source_port': 4}",
+        "{A_B, 'source_port': 3, 'target_port': 4}, {B_A}",
+        "{A_B}, {B_A, 'source_port': 4, 'target_port': 3}",
+        "{A_B, 'node1': 'a', 'port1': 3, 'port2': 4}, {B_A, 'node1': 'a', 'port1': 3, 'port2': 4}"
+      })
+  void directedEdgesWithCompatiblePortsAreOneLink(String edges) throws IOException {
+    assertEquals(
+        List.of("a:3 b:4 10000 Mbit/s 1000 us"),
+        describeLinks(TopologyFiles.read(writeEdges("'directed': true,", edges))));
+  }
+
+  @Test
+  void directedEdgesWithCopiedPortsAreRefused() throws IOException {
+    Path path =
+        writeEdges(
+            "'directed': true,",
+            "{A_B, 'source_port': 3, 'target_port': 4}, {B_A, 'source_port': 3, 'target_port': 4}");
+
+    assertRefused(path, "the reverse edge has the same source_port and target_port");
+    assertEquals(
+        List.of("a:3 b:4 1 Mbit/s 1 us", "b:3 a:4 1 Mbit/s 1 us"),
+        describeLinks(TopologyFiles.read(path, new ImportDefaults(1, 1, List.of("r"), true))));
+  }
+
+  @Test
+  void networkxFilesWithSortedOrNamedKeysAreRecognized() throws IOException {
+    assertRefused(
+        writeFile(
+            "t.json",
+            """
+            {'directed': false, 'edges': [{'source': 'a', 'source_port': 5, 'target': 'b', 'target_port': 7}],
+             'graph': {}, 'multigraph': false, 'nodes': [{'id': 'a'}, {'id': 'b'}]}
+            """),
+        "NetworkX reorders");
+    assertRefused(
+        Files.writeString(
+            directory.resolve("t.graphml"),
+            """
+            <?xml version='1.0' encoding='utf-8'?>
+            <graphml><key id="target_port" for="edge" attr.name="target_port" attr.type="long"/>
+            <graph edgedefault="undirected"><node id="a"/><node id="b"/>
+            <edge source="a" target="b"><data key="target_port">5</data></edge></graph></graphml>
+            """),
+        "target_port \"5\" may belong to");
+  }
+
+  @Test
+  void networkxGmlHasNamesAsLabelsAndPositionsAsRepeatedKeys() throws IOException {
+    Path path =
+        writeFile(
+            "t.gml",
+            """
+            graph [ edge_default [ capacity_mbps 100 ]
+              node [ id 0 label 'a' pos -105.0 pos 39.7 ] node [ id 1 label 'b' pos -74.0 pos 40.7 ]
+              edge [ source 0 target 1 source_switch 'b' source_port 5 target_port 7 ] ]
+            """);
+
+    assertEquals(List.of("1:5 0:7 100 Mbit/s 13108 us"), describeLinks(TopologyFiles.read(path)));
+  }
+
+  @Test
+  void edgeDefaultsOfTheGraphApply() throws IOException {
+    Path path =
+        writeEdges(
+            "'graph': {'name': 'n', 'edge_default': {'capacity_mbps': 100}},",
+            "{A_B}, {A_B, 'capacity_mbps': 500}");
+
+    assertEquals(
+        List.of("a:1 b:1 100 Mbit/s 1000 us", "a:2 b:2 500 Mbit/s 1000 us"),
+        describeLinks(TopologyFiles.read(path)));
   }
 
   @Test
