@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -89,7 +90,9 @@ public final class InventoryLoader implements CommandListener {
   }
 
   public void loadTopology(Topology topology, CompletableFuture<InventoryUpdate> reply) {
-    Load load = new Load(base -> TopologyMerger.computeChange(base, topology), reply);
+    List<String> memberRegions = log.getMemberRegions();
+    Load load =
+        new Load(base -> TopologyMerger.computeChange(base, topology, memberRegions), reply);
     load.isDryRun = topology.getDryRun();
     startLoad(load);
   }

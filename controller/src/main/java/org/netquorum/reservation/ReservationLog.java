@@ -1,10 +1,12 @@
 package org.netquorum.reservation;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.wire.Command;
@@ -62,6 +64,10 @@ final class ReservationLog {
       lastReadyNanos = scheduler.getNanos();
     }
     return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS;
+  }
+
+  List<String> getMemberRegions() {
+    return log.getMembers().stream().map(Member::region).toList();
   }
 
   boolean isOverloaded() {

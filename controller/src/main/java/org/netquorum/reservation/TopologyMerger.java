@@ -2,7 +2,9 @@ package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
@@ -36,7 +38,8 @@ final class TopologyMerger {
    * Throws {@code INVALID_ARGUMENT}, naming the element and value, if the topology does not fit
    * {@code base}.
    */
-  static InventoryChange computeChange(Inventory base, Topology topology) {
+  static InventoryChange computeChange(
+      Inventory base, Topology topology, List<String> memberRegions) {
     TopologyMerger merger = new TopologyMerger(base);
     for (int position = 0; position < topology.getNodesCount(); position++) {
       merger.addNode("nodes[" + position + "].", topology.getNodes(position));
@@ -49,19 +52,22 @@ final class TopologyMerger {
     // The second pass drops the listed elements that are unchanged.
     Inventory merged = InventoryChanges.applyChange(base, merger.change.build(), 0);
     InventoryChange change = InventoryChanges.computeChange(base, merged);
-    checkRegionSpellings(merged, change);
+    checkRegionSpellings(merged, change, memberRegions);
     return change;
   }
 
-  private static void checkRegionSpellings(Inventory merged, InventoryChange change) {
+  private static void checkRegionSpellings(
+      Inventory merged, InventoryChange change, List<String> memberRegions) {
     RegionNames regions =
         new RegionNames(
-            IntStream.range(0, merged.getSwitchCount())
-                .filter(index -> !merged.isSwitchRemoved(index))
-                .mapToObj(index -> merged.getSwitch(index).region()));
+            Stream.concat(
+                memberRegions.stream(),
+                IntStream.range(0, merged.getSwitchCount())
+                    .filter(index -> !merged.isSwitchRemoved(index))
+                    .mapToObj(index -> merged.getSwitch(index).region())));
     for (int position = 0; position < change.getRegionsCount(); position++) {
       String conflict = regions.describeConflict(change.getRegions(position));
-      if (conflict != null) {
+      if (conflict != null && !memberRegions.contains(change.getRegions(position))) {
         throw Arguments.createError(
             "region \"%s\" of switch \"%s\" %s"
                 .formatted(change.getRegions(position), change.getSwitchIds(position), conflict));

@@ -17,6 +17,7 @@ import org.netquorum.config.InvalidFileException;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
+import org.netquorum.model.RegionNames;
 import org.netquorum.security.PrivateFiles;
 
 /** Writes one self-contained directory per controller, and never replaces an existing one. */
@@ -36,6 +37,7 @@ public final class ClusterInitializer {
   public static List<Path> initialize(
       Path directory, List<Member> members, boolean secure, InitialState state) throws IOException {
     validateMembers(members);
+    checkRegionSpellings(members, members);
     requireAbsent(directory, ClusterCredentials.AUTHORITY_DIRECTORY);
     requireAbsent(directory, ClusterCredentials.SWITCH_DIRECTORY);
     requireAbsent(directory, ClusterCredentials.CLIENT_DIRECTORY);
@@ -68,6 +70,7 @@ public final class ClusterInitializer {
     List<Member> members = description.appendMembers(newest.members());
     validateMembers(members);
     List<Member> added = members.subList(newest.members().size(), members.size());
+    checkRegionSpellings(members, added);
     for (Member member : added) {
       requireAbsent(directory, Member.formatId(member.id()));
     }
@@ -141,6 +144,18 @@ public final class ClusterInitializer {
           "controller count " + members.size() + " must be in the range 1 to " + Member.MAX_ID);
     }
     Addresses.validateDistinct(members);
+  }
+
+  private static void checkRegionSpellings(List<Member> members, List<Member> added) {
+    RegionNames regions = new RegionNames(members.stream().map(Member::region));
+    for (Member member : added) {
+      String conflict = regions.describeConflict(member.region());
+      if (conflict != null) {
+        throw new IllegalArgumentException(
+            "region \"%s\" of %s %s"
+                .formatted(member.region(), Member.formatId(member.id()), conflict));
+      }
+    }
   }
 
   private static void requireAbsent(Path directory, String name) throws InvalidFileException {

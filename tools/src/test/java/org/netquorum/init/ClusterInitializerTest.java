@@ -68,6 +68,26 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void secondSpellingOfARegionIsRefused() throws IOException {
+    ClusterDescription added =
+        new ClusterDescription(
+            List.of(new ClusterDescription.Host("127.0.0.1", "Denver", null, null, null)));
+    String expected =
+        "region \"Denver\" of c3 is another spelling of the region \"denver\"; use one";
+
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> ClusterInitializer.initialize(directory, added.appendMembers(MEMBERS), false));
+    ClusterInitializer.initialize(directory, MEMBERS, false);
+    assertEquals(
+        expected,
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> ClusterInitializer.addControllers(directory, added))
+            .getMessage());
+  }
+
+  @Test
   void peersAndSwitchesAreAcceptedOnlyInTheirOwnRole() throws IOException {
     List<Credentials> cluster = createCluster("a");
     SslContext peerServer = TlsContexts.createPeerServer(cluster.get(0));

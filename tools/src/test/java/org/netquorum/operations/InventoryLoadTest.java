@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.Link;
@@ -47,6 +48,20 @@ class InventoryLoadTest {
       assertContains(
           "another spelling",
           putInventory(cluster, "", "{'nodes': [{'id': 'a', 'region': 'East'}]}"));
+      assertContains(
+          "another spelling",
+          putInventory(
+              cluster,
+              "",
+              expected.getNodesList().stream()
+                  .map(node -> "{'id': '" + node.getId() + "', 'region': 'East'}")
+                  .collect(Collectors.joining(",", "{'nodes': [", "]}"))));
+      assertContains(
+          "without leading zeros",
+          putInventory(
+              cluster,
+              "",
+              "{'nodes': [{'id': 'f', 'dpid': '0000000000000010', 'region': 'east'}]}"));
 
       Path file =
           Files.writeString(

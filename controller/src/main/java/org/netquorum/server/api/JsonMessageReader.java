@@ -133,6 +133,10 @@ final class JsonMessageReader {
   }
 
   private static Object parseScalar(FieldDescriptor field, String path, String text) {
+    // Switches print a dpid in hexadecimal with leading zeros, as in "0000000000000010".
+    if (field.getType() == FieldDescriptor.Type.UINT64 && text.matches("0+[1-9][0-9]+")) {
+      throw createError(path, "a decimal integer without leading zeros", quoteText(text));
+    }
     Object value =
         switch (field.getJavaType()) {
           // Protobuf would encode an unpaired surrogate as "?", which merges distinct ids.
