@@ -241,6 +241,7 @@ public final class Controller {
             reservationState::getInventory,
             view.getLinkStates(),
             view.getSwitchStates(),
+            readiness::isReady,
             logThread::getNanos);
     status =
         new StatusReporter(

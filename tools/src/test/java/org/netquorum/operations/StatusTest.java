@@ -33,7 +33,9 @@ class StatusTest {
 
       cluster.injectFault(Fault.KILL, "c1", "c2");
       cluster.startController("c1", List.of());
-      assertFalse(waitForProblem(cluster, "c1", "are unknown until").getCaughtUp());
+      ClusterStatus status = waitForProblem(cluster, "c1", "are unknown until");
+      assertFalse(status.getCaughtUp());
+      assertTrue(status.getViewAgeMs() >= 500, status::toString);
       CommandResult.runCommand("status", "--url", cluster.getUrl("c1"))
           .assertFailure("reservations  unknown");
       assertTrue(sendGet(cluster, "c1", "/metrics").body().contains("netquorum_reservations NaN"));
@@ -55,10 +57,25 @@ class StatusTest {
                       "netquorum_faulty_element{element=\"e\",fault=\"switch_unreachable\"} 1.0"));
       waitForLogLine(cluster, id, "links that are down: .*new: a:1 to b:1");
     }
+    checkIsolatedControllers(cluster);
     emulators.setLinkUp("a", 1, true).get();
     emulators.setSwitchUp("e", true).get();
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     waitForLogLine(cluster, "c1", "links that are down: .*no longer: a:1 to b:1");
+  }
+
+  /** Even the owner of the failed switch e cannot know that no other controller reaches it. */
+  private static void checkIsolatedControllers(TestCluster cluster) throws Exception {
+    cluster.injectFault(Fault.PARTITION, "c1");
+    cluster.injectFault(Fault.PARTITION, "c2");
+    for (String id : TestCluster.CONTROLLERS) {
+      waitUntil(cluster.connect(id)::getStatus, status -> status.getUnreachableSwitchCount() == 0);
+      waitForLogLine(cluster, id, "cannot reach: 0; now unknown: e");
+    }
+    cluster.injectFault(Fault.HEAL, "c1", "c2", "c3");
+    waitUntil(
+        () -> Files.readString(cluster.getLogFile("c1")),
+        log -> log.lastIndexOf("new: a:1") > log.lastIndexOf("now unknown: a:1"));
   }
 
   private static void checkEditedConfigFile(TestCluster cluster) throws Exception {
@@ -93,6 +110,7 @@ class StatusTest {
     assertFalse(waitForProblem(cluster, "c1", "reservation writes wait").getReady());
     waitUntil(() -> sendGet(cluster, "c1", "/readyz").statusCode(), code -> code == 503);
     assertEquals(200, sendGet(cluster, "c1", "/healthz").statusCode());
+    waitForLogLine(cluster, "c1", "stalled by the pinned write quorum");
   }
 
   private static ClusterStatus waitForProblem(TestCluster cluster, String id, String text)

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -53,12 +54,14 @@ public final class NetworkMonitor {
   private final Supplier<Inventory> inventories;
   private final LinkStateTable links;
   private final SwitchStateTable switches;
+  private final BooleanSupplier isReady;
   private final LongSupplier clock;
 
   /** By switch index; valid for the switches that are stale in {@link #scan}. */
   private long[] staleSinceNanos = new long[0];
 
   private long scannedChangeCount;
+  private boolean wasReady;
   private Scan scan;
   private Scan describedScan;
 
@@ -66,10 +69,12 @@ public final class NetworkMonitor {
       Supplier<Inventory> inventories,
       LinkStateTable links,
       SwitchStateTable switches,
+      BooleanSupplier isReady,
       LongSupplier clock) {
     this.inventories = inventories;
     this.links = links;
     this.switches = switches;
+    this.isReady = isReady;
     this.clock = clock;
     scan = scanNetwork(Inventory.EMPTY, _ -> false);
     describedScan = scan;
@@ -78,7 +83,11 @@ public final class NetworkMonitor {
   public synchronized Scan getScan() {
     long changeCount = switches.getChangeCount() + links.getChangeCount();
     Inventory inventory = inventories.get();
-    if (changeCount != scannedChangeCount || !inventory.equals(scan.inventory())) {
+    boolean ready = isReady.getAsBoolean();
+    if (ready != wasReady
+        || changeCount != scannedChangeCount
+        || !inventory.equals(scan.inventory())) {
+      wasReady = ready;
       scannedChangeCount = changeCount;
       scan = scanNetwork(inventory, scan.getElements(NetworkFault.SWITCH_STALE)::get);
     }
@@ -117,9 +126,26 @@ public final class NetworkMonitor {
     return switch (fault) {
       case LINK_DOWN -> links.getState(index) == LinkState.DOWN;
       case PORT_TOO_SLOW -> isPortTooSlow(inventory, index) || isPortTooSlow(inventory, index ^ 1);
-      case SWITCH_UNREACHABLE -> switches.getSwitchState(index) == SwitchState.UNREACHABLE;
-      case SWITCH_STALE -> switches.getSwitchState(index) == SwitchState.STALE;
+      case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.UNREACHABLE;
+      case SWITCH_STALE -> getSwitchState(index) == SwitchState.STALE;
       case SWITCH_CONDITION -> !switches.getConditions(index).isEmpty();
+    };
+  }
+
+  /** Without a quorum, the owner that reports a switch as unreachable may have been replaced. */
+  private SwitchState getSwitchState(int index) {
+    SwitchState state = switches.getSwitchState(index);
+    return state == SwitchState.UNREACHABLE && !wasReady ? SwitchState.STALE : state;
+  }
+
+  /** Returns whether the view can neither confirm nor exclude the fault. */
+  private boolean isUnknown(NetworkFault fault, int index) {
+    return switch (fault) {
+      case LINK_DOWN ->
+          links.getState(index) == LinkState.STALE
+              || links.getState(index) == LinkState.UNREACHABLE;
+      case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.STALE;
+      case PORT_TOO_SLOW, SWITCH_STALE, SWITCH_CONDITION -> false;
     };
   }
 
@@ -148,12 +174,15 @@ public final class NetworkMonitor {
     List<String> lines = new ArrayList<>();
     for (NetworkFault fault : NetworkFault.values()) {
       if (!current.getElements(fault).equals(describedScan.getElements(fault))) {
+        IntPredicate isUnknown = index -> isUnknown(fault, index);
         lines.add(
             fault.description
                 + ": "
                 + current.getCount(fault)
-                + describeDifference("; new: ", fault, current, describedScan)
-                + describeDifference("; no longer: ", fault, describedScan, current));
+                + describeDifference("; new: ", fault, current, describedScan, _ -> true)
+                + describeDifference(
+                    "; no longer: ", fault, describedScan, current, isUnknown.negate())
+                + describeDifference("; now unknown: ", fault, describedScan, current, isUnknown));
       }
     }
     describedScan = current;
@@ -161,8 +190,9 @@ public final class NetworkMonitor {
   }
 
   private String describeDifference(
-      String prefix, NetworkFault fault, Scan included, Scan excluded) {
-    BitSet indexes = (BitSet) included.getElements(fault).clone();
+      String prefix, NetworkFault fault, Scan included, Scan excluded, IntPredicate filter) {
+    BitSet indexes = new BitSet();
+    included.getElements(fault).stream().filter(filter).forEach(indexes::set);
     indexes.andNot(excluded.getElements(fault));
     return indexes.isEmpty() ? "" : prefix + listElements(included.inventory(), fault, indexes);
   }

@@ -39,7 +39,8 @@ public final class Readiness {
     }
     if (isReady != ready) {
       ready = isReady;
-      String problem = log.getLeaderId() == 0 ? "not ready" : "stalled by the local disk";
+      String stallCause = log.isReady() ? "the pinned write quorum" : "the local disk";
+      String problem = log.getLeaderId() == 0 ? "not ready" : "stalled by " + stallCause;
       LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());
     }
   }

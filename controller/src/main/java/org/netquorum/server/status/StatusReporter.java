@@ -34,6 +34,7 @@ public final class StatusReporter {
   private final StateLimit stateLimit;
   private final Readiness readiness;
   private final Scheduler logThread;
+  private final long startNanos;
 
   public StatusReporter(
       ControllerConfig config,
@@ -59,6 +60,7 @@ public final class StatusReporter {
     this.readiness = readiness;
     this.logThread = logThread;
     this.stateLimit = stateLimit;
+    startNanos = logThread.getNanos();
     quorum = new QuorumProblems(log, health);
   }
 
@@ -77,7 +79,7 @@ public final class StatusReporter {
             .setClusterId(config.clusterId())
             .setController(Member.formatId(config.id()))
             .setReady(quorum.isReady())
-            .setCaughtUp(log.isReady() || readiness.hasCaughtUp())
+            .setCaughtUp(hasCaughtUp())
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
             .setAppliedIndex(log.getAppliedIndex())
@@ -139,10 +141,15 @@ public final class StatusReporter {
             member.openflowPort());
   }
 
+  private boolean hasCaughtUp() {
+    return log.isReady() || readiness.hasCaughtUp();
+  }
+
   private double getViewAgeMillis(NetworkMonitor.Scan scan) {
-    return scan.getCount(NetworkFault.SWITCH_STALE) == 0
+    long staleSinceNanos = hasCaughtUp() ? scan.staleSinceNanos() : startNanos;
+    return hasCaughtUp() && scan.getCount(NetworkFault.SWITCH_STALE) == 0
         ? view.getAgeMillis()
-        : (NetworkView.MAX_AGE_NANOS + logThread.getNanos() - scan.staleSinceNanos()) / 1e6;
+        : (NetworkView.MAX_AGE_NANOS + logThread.getNanos() - staleSinceNanos) / 1e6;
   }
 
   private void addNetworkProblems(ClusterStatus.Builder status, NetworkMonitor.Scan scan) {
