@@ -30,6 +30,12 @@ final class CommandWriter {
   private static final long GROW_BELOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Below the timeouts of a barrier and of a probe, which may be queued behind the commands. */
+  private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** What a switch with 5 commands/s executes in {@code MAX_LATENCY_NANOS}. */
+  private static final int MIN_MEASURED_CAPACITY = 4;
+
   /** The time for a barrier reply, before the extension for the commands of its batch. */
   private static final int BARRIER_TIMEOUT_TICKS = 50;
 
@@ -77,6 +83,13 @@ final class CommandWriter {
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final RefusalTracker refusals;
   private int window = INITIAL_WINDOW;
+
+  /**
+   * The number of commands that the switch executes in {@code MAX_LATENCY_NANOS}, extrapolated from
+   * its fastest batch since the last late one. It caps {@code window}.
+   */
+  private int measuredCapacity = MIN_MEASURED_CAPACITY;
+
   private int inFlightCount;
   private long batchCount;
 
@@ -205,7 +218,7 @@ final class CommandWriter {
   }
 
   private void send(boolean includeExpired) {
-    int limit = window - inFlightCount;
+    int limit = Math.min(window, measuredCapacity) - inFlightCount;
     List<SentCommand> commands = new ArrayList<>();
     // Deletions get a quarter of a contended window, so their backlog stays bounded.
     takeQueuedCommands(limit - Math.min(expired.size(), limit / 4), commands);
@@ -300,13 +313,23 @@ final class CommandWriter {
     if (!batch.backlog()) {
       markDifferenceWritten();
     }
-    long latencyNanos = nowNanos - batch.sentNanos();
+    adaptWindow(batch, nowNanos - batch.sentNanos());
+    monitor.onProbeAnswered(batch.sentNanos());
+    scheduleFlush();
+  }
+
+  private void adaptWindow(Batch batch, long latencyNanos) {
+    int capacity =
+        Math.clamp(
+            batch.commands().size() * MAX_LATENCY_NANOS / Math.max(1, latencyNanos),
+            MIN_MEASURED_CAPACITY,
+            MAX_WINDOW);
+    measuredCapacity =
+        latencyNanos > MAX_LATENCY_NANOS ? capacity : Math.max(measuredCapacity, capacity);
     if (latencyNanos > SHRINK_ABOVE_NANOS) {
       window = Math.max(MIN_WINDOW, window - Math.ceilDiv(batch.commands().size(), 2));
     } else if (latencyNanos < GROW_BELOW_NANOS && batch.backlog()) {
       window = Math.min(MAX_WINDOW, window + batch.commands().size());
     }
-    monitor.onProbeAnswered(batch.sentNanos());
-    scheduleFlush();
   }
 }

@@ -167,7 +167,7 @@ final class IngressEntry extends TableEntry {
             && !hasLegacyPriority()
             && (rule.isDropRule()
                 || (!installed.isDropRule() && installed.createdIndex() == rule.createdIndex()));
-    return takesNoNewPackets || table.getIngressOrder().awaitNarrowerRules(this)
+    return takesNoNewPackets || table.getIngressOrder().awaitNarrowerRules(this, hasDropRule())
         ? new AddRule(rule)
         : null;
   }
@@ -178,7 +178,7 @@ final class IngressEntry extends TableEntry {
    */
   private boolean settleInactiveClaims(boolean keepsDropRule) {
     Claim holder = findHolder();
-    boolean drops = installed != null && installed.isDropRule();
+    boolean drops = hasDropRule();
     boolean unclaimed = drops ? !keepsDropRule : installed != null && holder == null;
     boolean obsolete = unclaimed;
     for (Claim claim : claims) {
@@ -308,6 +308,10 @@ final class IngressEntry extends TableEntry {
     return table.getMeters().getRate(meterId) == MeterTable.ABSENT
         ? new AddMeter(meterId, rateKbps, burstKilobits)
         : new ModifyMeter(meterId, rateKbps, burstKilobits);
+  }
+
+  private boolean hasDropRule() {
+    return installed != null && installed.isDropRule();
   }
 
   private boolean hasLegacyPriority() {

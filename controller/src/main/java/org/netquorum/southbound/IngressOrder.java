@@ -15,7 +15,8 @@ import java.util.TreeMap;
 final class IngressOrder {
   /**
    * After a restart all matches are uncovered, and comparing each pair would take quadratic time.
-   * Beyond this count an uncovered match is assumed to overlap.
+   * Beyond this count an uncovered match is assumed to overlap. The replacement of a drop rule is
+   * exempt, because it succeeds in a full table, where unrelated matches stay uncovered.
    */
   private static final int MAX_COMPARISON_COUNT = 256;
 
@@ -58,12 +59,12 @@ final class IngressOrder {
   /**
    * Returns whether {@code entry} may add its rule; if not, wakes it when that may have changed.
    */
-  boolean awaitNarrowerRules(IngressEntry entry) {
+  boolean awaitNarrowerRules(IngressEntry entry, boolean replacesDropRule) {
     int comparisonCount = 0;
     // The entries that will be covered last come first, which keeps the number of wake-ups low.
     for (var entries : uncovered.tailMap(entry.getMatch().getPriority(), false).values()) {
       for (var narrower : entries.reversed().entrySet()) {
-        if (++comparisonCount > MAX_COMPARISON_COUNT
+        if ((!replacesDropRule && ++comparisonCount > MAX_COMPARISON_COUNT)
             || narrower.getKey().getMatch().overlaps(entry.getMatch())) {
           if (narrower.getValue().isEmpty()) {
             narrower

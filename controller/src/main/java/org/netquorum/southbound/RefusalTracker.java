@@ -71,7 +71,8 @@ final class RefusalTracker {
     owned.raiseCondition(condition, "refused " + subject + " with " + error);
     retryNanos = refused.isEmpty() ? nowNanos + retryDelayNanos : retryNanos;
     refused.put(entry, condition);
-    metersDiffer |= error.isMeterMismatch();
+    // A full meter table refuses the probe indefinitely, and a listing would find no difference.
+    metersDiffer |= error.isMeterMismatch() && !(entry instanceof Probe && error.isInvalidMeter());
   }
 
   void tick(long nowNanos) {
@@ -142,6 +143,16 @@ final class RefusalTracker {
     @Override
     @Nullable Command getNextCommand() {
       return nextCommand;
+    }
+
+    /** A lower meter id may have become free since the last attempt. */
+    @Override
+    boolean onRefused() {
+      if (nextCommand instanceof AddMeter add) {
+        table.getMeters().free(add.meterId());
+        nextCommand = createMeterCommand();
+      }
+      return false;
     }
 
     @Override

@@ -28,8 +28,6 @@ final class SwitchSession implements SwitchConnection.Handler {
 
   private enum State {
     AWAITING_HELLO,
-    /** The description selects the dialect of all rules on this connection. */
-    AWAITING_DESCRIPTION,
     AWAITING_FEATURES,
     IDENTIFIED,
     CLOSED
@@ -57,6 +55,7 @@ final class SwitchSession implements SwitchConnection.Handler {
   private long dpid;
   private long lastReadGeneration = UNDEFINED_GENERATION;
   private int lastXid;
+  private int descriptionXid;
   private int generationQueryXid;
   private int slaveRequestXid;
   private int idleSeconds;
@@ -209,7 +208,7 @@ final class SwitchSession implements SwitchConnection.Handler {
       connection.flush();
     }
     if (state != State.IDENTIFIED) {
-      continueHandshake(message);
+      continueHandshake(xid, message);
       return;
     }
     idleSeconds = 0;
@@ -240,21 +239,17 @@ final class SwitchSession implements SwitchConnection.Handler {
     return null;
   }
 
-  private void continueHandshake(SwitchMessage message) {
+  private void continueHandshake(int xid, SwitchMessage message) {
     if (state == State.AWAITING_HELLO && message instanceof SwitchMessage.Hello hello) {
       if (hello.compatible()) {
-        state = State.AWAITING_DESCRIPTION;
-        sendNow(Request.DESCRIPTION);
+        state = State.AWAITING_FEATURES;
+        // The description selects the connection's dialect; without one it is the standard dialect.
+        descriptionXid = send(Request.DESCRIPTION);
+        sendNow(Request.FEATURES);
       } else {
         sendNow(Request.HELLO_FAILED);
         close("the switch does not support OpenFlow 1.3");
       }
-    } else if (state == State.AWAITING_DESCRIPTION
-        && (message instanceof SwitchMessage.Description
-            || (message instanceof SwitchMessage.ErrorReply error
-                && error.isUnsupportedRequest()))) {
-      state = State.AWAITING_FEATURES;
-      sendNow(Request.FEATURES);
     } else if (state == State.AWAITING_FEATURES
         && message instanceof SwitchMessage.Features features) {
       if (features.auxiliaryId() != 0) {
@@ -267,7 +262,8 @@ final class SwitchSession implements SwitchConnection.Handler {
       if (master == null) {
         becomeStandby();
       }
-    } else if (message instanceof SwitchMessage.ErrorReply error) {
+    } else if (message instanceof SwitchMessage.ErrorReply error
+        && (state == State.AWAITING_HELLO || xid != descriptionXid)) {
       close("the handshake failed with " + error);
     }
   }

@@ -61,10 +61,15 @@ final class FakeSwitch {
   int restartCount;
   int listingCount;
   boolean silent;
+  boolean refusesDescription;
   boolean refusesStatistics;
   boolean ignoresStatistics;
   long statisticsDelayNanos;
   long nanosPerCommand;
+
+  /** Whether an echo request bypasses the queued commands, as on a switch with a separate agent. */
+  boolean prioritizesEchoes;
+
   Predicate<Command> refusal = _ -> false;
   Runnable commandListener = () -> {};
   private final DataPlaneFixture fixture;
@@ -241,7 +246,13 @@ final class FakeSwitch {
       fixture.events.schedule(
           MILLISECOND,
           () -> {
-            messages.forEach(sent -> backlog.add(() -> process(sent.xid(), sent.message())));
+            for (Sent sent : messages) {
+              if (prioritizesEchoes && sent.message() == Request.ECHO) {
+                process(sent.xid(), sent.message());
+              } else {
+                backlog.add(() -> process(sent.xid(), sent.message()));
+              }
+            }
             processBacklog();
           });
     }
@@ -321,7 +332,12 @@ final class FakeSwitch {
         case HELLO_FAILED -> close();
         case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
             mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
-        case DESCRIPTION -> reply(xid, new SwitchMessage.Description(Dialect.STANDARD));
+        case DESCRIPTION ->
+            reply(
+                xid,
+                refusesDescription
+                    ? refusalError
+                    : new SwitchMessage.Description(Dialect.STANDARD));
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {

@@ -119,6 +119,22 @@ class OverlappingMatchesTest {
   }
 
   @Test
+  void fullTableDoesNotBlockTheRestorationOfAMatchThatNoRefusedRuleOverlaps() {
+    int otherPort = fixture.reserve(new TrafficMatch(8, 0, 0, 0, 0, 0, 10), 100, 0, 2);
+    fixture.deactivate(otherPort, Phase.DOWN);
+    awaitConvergence();
+    source.refusal =
+        command -> command instanceof AddRule add && !source.rules.containsKey(add.rule().match());
+    // More matches than IngressOrder compares for a new rule.
+    for (int vlan = 1; vlan <= 300; vlan++) {
+      reserveVlan(vlan, 0, 1);
+    }
+    fixture.reroute(otherPort, 100, 0, 3, 2);
+    fixture.events.runFor(1000);
+    assertTrue(fixture.records.get(otherPort).isSettled());
+  }
+
+  @Test
   void legacyRulesAreConvertedWithoutAGapAlsoIfTheOwnerChanges() {
     int narrow = reserveVlan(7, 0, 1);
     int down = reserveVlan(8, 0, 1);

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
@@ -60,6 +62,72 @@ class SwitchConditionTest {
     assertConditionPersists("s2 REFUSED_METER");
     faulty.refusal = _ -> false;
     assertConditionsAfter(5000);
+    fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void meterProbeAboveTheHighestMeterIdCausesNoListingAndUsesAFreedId() {
+    faulty.refusalError = new ErrorReply(12, 2); // OFPMMFC_INVALID_METER
+    faulty.refusal =
+        command -> command instanceof AddMeter add && add.meterId() > fixture.firstMeterId;
+    int accepted = fixture.reserve(null, 100, 2, 1);
+    int refused = fixture.reserve(null, 100, 2, 1);
+    assertConditionsAfter(50, "s2 REFUSED_METER");
+    fixture.deactivate(refused, Phase.RELEASED);
+    assertConditionsAfter(5000, "s2 REFUSED_METER");
+    int listingCount = faulty.listingCount;
+    assertConditionPersists("s2 REFUSED_METER");
+    assertEquals(listingCount, faulty.listingCount);
+    fixture.deactivate(accepted, Phase.RELEASED);
+    assertConditionsAfter(10_000);
+    fixture.invariants.checkConverged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true", "5, false", "50, true", "50, false", "2000, true", "2000, false"})
+  void slowSwitchIsNeitherReportedNorDisconnected(
+      int commandsPerSecond, boolean prioritizesEchoes) {
+    faulty.nanosPerCommand = 1_000_000_000 / commandsPerSecond;
+    faulty.prioritizesEchoes = prioritizesEchoes;
+    owner.observations.clear();
+    int reservationCount = 300;
+    for (int count = 0; count < reservationCount; count++) {
+      fixture.reserve(null, 1, 2, 1);
+    }
+    // Each reservation needs a meter and a rule.
+    for (int step = 0; step < 25 * reservationCount / commandsPerSecond + 5; step++) {
+      assertConditionsAfter(100);
+      assertEquals(List.of(), owner.observations);
+    }
+    fixture.invariants.checkConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void switchThatBecomesSlowConvergesAfterOneReconnection(boolean prioritizesEchoes) {
+    fixture.reserve(null, 1, 2, 1);
+    fixture.events.runFor(100);
+    faulty.nanosPerCommand = 200_000_000;
+    faulty.prioritizesEchoes = prioritizesEchoes;
+    for (int count = 0; count < 300; count++) {
+      fixture.reserve(null, 1, 2, 1);
+    }
+    fixture.events.runFor(20_000);
+    fixture.connectAll();
+    assertConditionsAfter(150_000);
+    fixture.invariants.checkConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void switchWithoutADescriptionIsProgrammed(boolean ignoresRequest) {
+    faulty.refusesDescription = true;
+    faulty.refusalError = new ErrorReply(1, 5); // OFPBRC_EPERM
+    faulty.messageLoss = message -> ignoresRequest && message == Request.DESCRIPTION;
+    faulty.restart();
+    fixture.connectAll();
+    fixture.reserve(null, 100, 0, 2, 1);
+    assertConditionsAfter(1000);
     fixture.invariants.checkConverged();
   }
 

@@ -65,6 +65,11 @@ public sealed interface SwitchMessage {
       return type == ROLE_REQUEST_FAILED && code == 0;
     }
 
+    /** OFPMMFC_INVALID_METER, which refuses the addition of a meter whose id is too high. */
+    public boolean isInvalidMeter() {
+      return type == METER_MOD_FAILED && code == 2;
+    }
+
     /** OFPMMFC_METER_EXISTS, OFPMMFC_INVALID_METER or OFPMMFC_UNKNOWN_METER. */
     public boolean isMeterMismatch() {
       return type == METER_MOD_FAILED && code >= 1 && code <= 3;
