@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,10 +128,7 @@ abstract class DatapathContract {
   void waitUntilBothPathsAreUsable() throws Exception {
     for (URI url : apiUrls) {
       NetquorumClient target = client.withController(url);
-      waitUntil(
-          () -> target.getTopology(ViewRequest.getDefaultInstance()).getLinksList(),
-          links -> links.stream().allMatch(link -> link.getState() == LinkStatus.State.UP));
-      waitUntil(() -> target.getStatus().getProblemsList(), List::isEmpty);
+      waitUntilHealthy(target);
       // A link that was down is damped for a while, during which paths avoid it.
       waitUntil(() -> findPreferredPath(target), SHORT_PATH::equals);
     }
@@ -138,9 +136,10 @@ abstract class DatapathContract {
   }
 
   @AfterEach
-  void repairNetworkAndReleaseReservations() {
+  void releaseReservationsAndExpectEmptyTables() throws Exception {
     undoChanges();
     client.forEachReservation(reservation -> releaseReservation(client, reservation.getId()));
+    waitUntil(network::listAllRules, List::isEmpty);
   }
 
   @Test
@@ -208,6 +207,53 @@ abstract class DatapathContract {
     undoChanges();
     waitUntilInstalled("narrow", SHORT_PATH);
     assertDelivered("h2", createFrame(VLAN_7));
+  }
+
+  @Test
+  void restartedSwitchGivesNoFrameOfANarrowMatchToAWiderOne() throws Exception {
+    reservePath("wide", 1, TO_H3);
+    // Several wider matches make it unlikely that an arbitrary order starts with the narrow one.
+    for (int prefixLength = 22; prefixLength < 28; prefixLength++) {
+      reservePath(
+          "prefix" + prefixLength,
+          1,
+          TO_H3.toBuilder().setIpv4Destination("198.51.100.0/" + prefixLength).build());
+    }
+    reservePath(
+        "narrow", 1, VLAN_7_TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
+    network.purgeFlowCaches();
+    try (FrameStream stream = startConformingStream(createFrame(VLAN_7))) {
+      // The table accepts only the first rule, so a wrong order would misdeliver persistently.
+      limitRuleCount("s1", 1);
+      network.killSwitchDaemon("s1");
+      network.startSwitchDaemon("s1");
+      waitUntilReported("s1", "refused a rule");
+      List<String> rules = network.runOfctl("s1", "--no-stats dump-flows s1");
+      assertTrue(rules.size() == 1 && rules.getFirst().contains("dl_vlan=7"), rules.toString());
+
+      undoChanges();
+      waitUntilHealthy(client);
+      for (String id : List.of("narrow", "wide")) {
+        waitUntil(() -> getReservation(client, id).getState(), ReservationState.INSTALLED::equals);
+      }
+      assertDelivered("h3", createFrame(VLAN_8));
+      int receivedCount = stream.countFrames().getReceivedCount("h2");
+      waitUntil(stream::countFrames, counts -> counts.getReceivedCount("h2") > receivedCount);
+      assertEquals(Set.of("h2"), stream.countFrames().receivedCounts().keySet());
+    }
+  }
+
+  @Test
+  void meterLimitsFramesToTheBandwidthOfADecrease() throws Exception {
+    reservePath("metered", 30, H4_TO_H3);
+    resizeReservation("metered", 1);
+    network.purgeFlowCaches();
+    long startNanos = System.nanoTime();
+    try (FrameStream stream =
+        testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
+      waitUntilSent(stream, 1200);
+      assertWithinRate(stream, 1, 1, startNanos);
+    }
   }
 
   @Test
@@ -286,10 +332,7 @@ abstract class DatapathContract {
 
   @Test
   void switchThatRefusesRulesIsRoutedAround() throws Exception {
-    changeNetwork(
-        "s2",
-        "ovs-vsctl --id=@table create flow_table flow_limit=0 overflow_policy=refuse -- set bridge s2 flow_tables:0=@table",
-        "ovs-vsctl clear bridge s2 flow_tables");
+    limitRuleCount("s2", 0);
     client.reserve(
         createRequest("first", 1).setMatch(TO_H2).setWaitFor(ReservationState.COMMITTED).build());
     waitUntilInstalled("first", LONG_PATH);
@@ -461,6 +504,22 @@ abstract class DatapathContract {
               problems.stream()
                   .anyMatch(text -> text.contains(switchId) && text.contains(keyword)));
     }
+  }
+
+  private static void waitUntilHealthy(NetquorumClient target) throws Exception {
+    waitUntil(
+        () -> target.getTopology(ViewRequest.getDefaultInstance()).getLinksList(),
+        links -> links.stream().allMatch(link -> link.getState() == LinkStatus.State.UP));
+    waitUntil(() -> target.getStatus().getProblemsList(), List::isEmpty);
+  }
+
+  /** The switch keeps the rules that it has, and refuses new ones above {@code maxRuleCount}. */
+  private void limitRuleCount(String switchId, int maxRuleCount) {
+    changeNetwork(
+        switchId,
+        "ovs-vsctl --id=@table create flow_table flow_limit=%d overflow_policy=refuse -- set bridge %s flow_tables:0=@table"
+            .formatted(maxRuleCount, switchId),
+        "ovs-vsctl clear bridge %s flow_tables".formatted(switchId));
   }
 
   private void addForeignRule(String switchId, String rule) {
