@@ -30,6 +30,21 @@ Replies were matched only against the oldest batch, so one lost barrier blocked 
 the commands were lost too, so the tables are listed again. Closing the connection is the last step, because it moves the switch to another owner. My first version
 forgot the condition there, which would have let a switch without barrier replies attract paths for 4 s of every 6. A new owner now inherits the published conditions.
 
+## Slow switches
+
+The barrier timeout allows 5 ms per command, and a new connection sent 256 commands at once. In virtual time, with 300 new reservations at one ingress, a healthy switch
+at 50 or 5 commands/s was reported if it answered echoes meanwhile, and unreachable if it did not. At 5 commands/s the next connection failed in the same way.
+
+| Option | Result |
+|---|---|
+| Allow 200 ms per command | A lost barrier after 256 commands would be noticed only after 52 s |
+| Shrink the window after a timeout | Each connection and each owner first raises one false alarm |
+| Lower the initial and minimum window | The window grows only below 100 ms, so a distant fast switch would stay at the minimum |
+| Cap the window at what the measured rate executes in 800 ms, starting at 4 | Chosen: no report and no reconnection at 5, 50 or 2,000 commands/s |
+
+The cap costs a round trip if the first burst of a connection exceeds 4 commands, and more at a distance: at 70 ms it grows elevenfold per round trip. One command answered in 3 ms lifts it above 256.
+A switch that becomes slow after fast batches still loses its connection once.
+
 ## Foreign rules
 
 OpenFlow 1.3 does not announce an added rule. Listing 1.8 million rules every 5 s would cost each of 48 controllers about 8 Mbit/s (an estimate), and the
