@@ -130,7 +130,9 @@ final class LoadReader {
     } else {
       // An owner may change during the wait.
       freshnessGate.runWhenRecent(
-          read.scope(), () -> gate.runWhenSatisfied(read.token(), () -> startAttempt(attempt)));
+          read.scope(),
+          clock.getTick(),
+          () -> gate.runWhenSatisfied(read.token(), () -> startAttempt(attempt)));
     }
   }
 

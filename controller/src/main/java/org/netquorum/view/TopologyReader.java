@@ -15,10 +15,15 @@ import org.netquorum.model.PortState;
 final class TopologyReader {
   private static final int MAX_CONSULTED_OWNERS = 12;
 
+  /** A feed that catches up at the end of its timeout can still bring unmatched failures. */
+  private static final long WAIT_TIMEOUT_TICKS =
+      FreshnessGate.TIMEOUT_TICKS + ViewClock.MAX_AGE_TICKS;
+
   /** What a read may still do if its scope is late. */
   enum RetryMode {
     CONSULT_OWNERS_AND_WAIT,
     CONSULT_OWNERS,
+    WAIT,
     NONE
   }
 
@@ -76,6 +81,15 @@ final class TopologyReader {
     gate.runWhenSatisfied(read.token(), () -> completeRead(read, startTick, retryMode));
   }
 
+  private void retryRead(ViewRead<TopologySnapshot> read, long startTick, RetryMode retryMode) {
+    if (retryMode == RetryMode.WAIT) {
+      freshnessGate.runWhenRecent(
+          read.scope(), startTick, () -> resumeRead(read, startTick, retryMode));
+    } else {
+      resumeRead(read, startTick, retryMode);
+    }
+  }
+
   private void completeRead(ViewRead<TopologySnapshot> read, long startTick, RetryMode retryMode) {
     ViewScope scope = read.scope();
     if (!budget.isAvailable(scope)) {
@@ -89,6 +103,7 @@ final class TopologyReader {
     BitSet staleSwitches = new BitSet();
     IntArrayList awaitedLinks = new IntArrayList();
     long verifiedNanos = clock.getNanos();
+    long oldestRecentNanos = freshnessGate.getOldestRecentNanos(startTick);
     boolean complete = true;
     for (int position = 0; position < links.length; position++) {
       int link = links[position];
@@ -102,7 +117,7 @@ final class TopologyReader {
       } else if (linkNanos < verifiedNanos) {
         flags[position] = PortFlags.STALE;
       }
-      if (isAwaited(link, linkNanos)) {
+      if (isAwaited(link, linkNanos, oldestRecentNanos)) {
         awaitedLinks.add(link);
       }
       if (PortFlags.getLinkState(flags[position]) == LinkState.STALE) {
@@ -111,10 +126,11 @@ final class TopologyReader {
         complete &= !sourceStale && scope.borderLinks().get(position);
       }
     }
-    if (!awaitedLinks.isEmpty() && clock.getTicksSince(startTick) < ViewClock.MAX_AGE_TICKS) {
+    long timeoutTicks = retryMode == RetryMode.WAIT ? WAIT_TIMEOUT_TICKS : ViewClock.MAX_AGE_TICKS;
+    if (!awaitedLinks.isEmpty() && clock.getTicksSince(startTick) < timeoutTicks) {
       waiters.waitUntil(
-          () -> removeVerifiedLinks(awaitedLinks, read.token()),
-          _ -> resumeRead(read, startTick, retryMode));
+          () -> removeVerifiedLinks(awaitedLinks, read.token(), startTick),
+          _ -> retryRead(read, startTick, retryMode));
       return;
     }
     Sources sources = collectSources(scope, verifiedNanos);
@@ -123,11 +139,12 @@ final class TopologyReader {
         !complete
             || (mayWait
                 && clock.getNanos() - sources.vouchedNanos() > FreshnessGate.RECENT_AGE_NANOS);
-    if (isLate && !read.partial() && retryMode != RetryMode.NONE) {
-      Runnable retry = () -> resumeRead(read, startTick, RetryMode.NONE);
+    if (isLate && !read.partial() && (mayWait || retryMode == RetryMode.CONSULT_OWNERS)) {
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
-          mayWait ? () -> freshnessGate.runWhenRecent(scope, retry) : retry);
+          mayWait
+              ? () -> retryRead(read, clock.getTick(), RetryMode.WAIT)
+              : () -> retryRead(read, startTick, RetryMode.NONE));
       return;
     }
     ReplyLabel label = createLabel(read, sources, staleSwitches);
@@ -138,16 +155,16 @@ final class TopologyReader {
     }
   }
 
-  private boolean isAwaited(int directedLink, long verifiedNanos) {
-    return verifiedNanos != Long.MAX_VALUE
-        && clock.getNanos() - verifiedNanos > FreshnessGate.RECENT_AGE_NANOS
-        && evaluator.isVerificationPending(directedLink);
+  private boolean isAwaited(int directedLink, long verifiedNanos, long oldestRecentNanos) {
+    return verifiedNanos < oldestRecentNanos && evaluator.isVerificationPending(directedLink);
   }
 
   /** Removes links from the end until one is still awaited, and returns whether none is left. */
-  private boolean removeVerifiedLinks(IntArrayList links, SessionToken token) {
+  private boolean removeVerifiedLinks(IntArrayList links, SessionToken token, long startTick) {
+    long oldestRecentNanos = freshnessGate.getOldestRecentNanos(startTick);
     while (!links.isEmpty()
-        && !isAwaited(links.topInt(), evaluator.getVerifiedNanos(links.topInt(), token))) {
+        && !isAwaited(
+            links.topInt(), evaluator.getVerifiedNanos(links.topInt(), token), oldestRecentNanos)) {
       links.popInt();
     }
     return links.isEmpty();

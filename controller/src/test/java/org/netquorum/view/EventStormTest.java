@@ -109,6 +109,26 @@ class EventStormTest {
         ageMillis.getMaxValue());
   }
 
+  /** The reports that end a pause contain outages whose earliest possible time is already stale. */
+  @Test
+  void pausesOfOwnersDuringAStormRefuseNoRead() {
+    SimulatedViews cluster = new SimulatedViews(1, 3, 2, 20);
+    SimulatedNetwork network = cluster.network;
+    network.runMillis(1000);
+    network.repeatEvent(
+        MILLISECOND, () -> cluster.toggleLink(network.random.nextInt(cluster.switchCount)));
+    ViewRequest.Builder request = TopologyViewTest.createRequest();
+    for (int pauseMillis = 600; pauseMillis <= 1600; pauseMillis += 50) {
+      network.runMillis(1000);
+      network.getNode(1).pause(pauseMillis * MILLISECOND);
+      network.runMillis(500);
+      TopologyView reply = cluster.readTopology(4, request);
+      request.setSessionToken(reply.getSessionToken());
+      assertEquals(cluster.switchCount, reply.getLinksCount());
+      assertTrue(cluster.isAgeTruthful(reply), "pauseMillis " + pauseMillis);
+    }
+  }
+
   @Test
   void onlyPortChangesCountAsEvents() {
     SimulatedViews cluster = new SimulatedViews(1, 2, 3, 10);
