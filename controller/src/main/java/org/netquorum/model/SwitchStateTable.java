@@ -30,4 +30,10 @@ public interface SwitchStateTable {
 
   /** Returns a counter that increases after the conditions of any switch change. */
   long getConditionChangeCount();
+
+  /**
+   * Returns a counter that increases after any speed or condition changes, but not after a link
+   * event.
+   */
+  long getDetailChangeCount();
 }

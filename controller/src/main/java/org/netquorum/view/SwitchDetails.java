@@ -3,11 +3,13 @@ package org.netquorum.view;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchPort;
@@ -78,6 +80,18 @@ final class SwitchDetails {
 
   Map<SwitchCondition, String> getConditions() {
     return conditions;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SwitchDetails details
+        && Arrays.equals(portRanges, details.portRanges)
+        && conditions.equals(details.conditions);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(portRanges) + conditions.hashCode();
   }
 
   private PortRange findRange(int port) {

@@ -1,5 +1,7 @@
 package org.netquorum.view;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +20,10 @@ final class SwitchTable implements SwitchStateTable {
 
   private final TopologyTable topology;
   private final AtomicLong conditionChangeCount = new AtomicLong();
+  private final AtomicLong detailChangeCount = new AtomicLong();
+
+  /** Most switches have equal details. Shared, they stay in the CPU cache for every reply. */
+  private final Interner<Entry> sharedEntries = Interners.newWeakInterner();
 
   /** An increment of the topology's change counter publishes each change of an element. */
   private volatile @Nullable Entry[] entries = new Entry[0];
@@ -65,6 +71,11 @@ final class SwitchTable implements SwitchStateTable {
     return conditionChangeCount.get();
   }
 
+  @Override
+  public long getDetailChangeCount() {
+    return detailChangeCount.get();
+  }
+
   void applyDetails(int switchIndex, long epoch, SwitchDetails details) {
     Entry previous = getEntry(switchIndex);
     if (epoch < previous.epoch()) {
@@ -74,11 +85,12 @@ final class SwitchTable implements SwitchStateTable {
     if (switchIndex >= current.length) {
       current = Arrays.copyOf(current, Math.max(switchIndex + 1, 2 * current.length));
     }
-    current[switchIndex] = new Entry(epoch, details);
+    current[switchIndex] = sharedEntries.intern(new Entry(epoch, details));
     entries = current;
     if (!details.getConditions().equals(previous.details().getConditions())) {
       conditionChangeCount.incrementAndGet();
     }
+    detailChangeCount.incrementAndGet();
     topology.recordChange();
   }
 

@@ -100,6 +100,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   }
 
   @Override
+  public long getDetailChangeCount() {
+    return changeCount;
+  }
+
+  @Override
   public long getConditionChangeCount() {
     return changeCount;
   }

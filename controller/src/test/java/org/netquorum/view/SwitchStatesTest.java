@@ -19,6 +19,8 @@ import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.server.status.NetworkFault;
+import org.netquorum.server.status.NetworkMonitor;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Controller 1 owns switch 0, and controller 3, in another region, reads it. */
@@ -96,6 +98,31 @@ class SwitchStatesTest {
     network.runMillis(100);
     assertFalse(states.hasCondition(0, DUPLICATE_DPID));
     assertEquals(3, states.getConditionChangeCount());
+  }
+
+  @Test
+  void monitorFollowsDetailsAndKeepsThemAcrossLinkEvents() {
+    NetworkView view = cluster.getView(3);
+    var monitor =
+        new NetworkMonitor(
+            view::getInventory, view.getLinkStates(), states, () -> true, network::getTrueNanos);
+    assertEquals(0, monitor.getScan().getCount(NetworkFault.PORT_TOO_SLOW));
+    owner.onPortChanged(0, new SwitchPort(1, PortState.UP, 10));
+    owner.onConditionRaised(0, REFUSED_RULE, "has a full table");
+    network.runMillis(100);
+    assertEquals(1, monitor.getScan().getCount(NetworkFault.PORT_TOO_SLOW));
+
+    long detailChangeCount = states.getDetailChangeCount();
+    cluster.toggleLink(4);
+    network.runMillis(100);
+    assertEquals(detailChangeCount, states.getDetailChangeCount());
+    assertEquals(1, monitor.getScan().getCount(NetworkFault.LINK_DOWN));
+    assertEquals(1, monitor.getScan().getCount(NetworkFault.PORT_TOO_SLOW));
+    assertEquals(1, monitor.getScan().getCount(NetworkFault.SWITCH_CONDITION));
+
+    owner.onPortChanged(0, createPort(1, true));
+    network.runMillis(100);
+    assertEquals(0, monitor.getScan().getCount(NetworkFault.PORT_TOO_SLOW));
   }
 
   @Test

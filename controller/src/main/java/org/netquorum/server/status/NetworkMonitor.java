@@ -3,6 +3,8 @@ package org.netquorum.server.status;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,6 +27,10 @@ import org.netquorum.model.SwitchStateTable;
  */
 public final class NetworkMonitor {
   private static final int MAX_NAMES_PER_LINE = 10;
+
+  /** These take most of the time of a full scan, and link events do not affect them. */
+  private static final List<NetworkFault> DETAIL_FAULTS =
+      List.of(NetworkFault.PORT_TOO_SLOW, NetworkFault.SWITCH_CONDITION);
 
   /**
    * The result of one scan.
@@ -61,6 +67,7 @@ public final class NetworkMonitor {
   private long[] staleSinceNanos = new long[0];
 
   private long scannedChangeCount;
+  private long scannedDetailChangeCount;
   private boolean wasReady;
   private Scan scan;
   private Scan describedScan;
@@ -76,7 +83,7 @@ public final class NetworkMonitor {
     this.switches = switches;
     this.isReady = isReady;
     this.clock = clock;
-    scan = scanNetwork(Inventory.EMPTY, _ -> false);
+    scan = scanNetwork(Inventory.EMPTY, Map.of(), _ -> false);
     describedScan = scan;
   }
 
@@ -89,14 +96,22 @@ public final class NetworkMonitor {
         || !inventory.equals(scan.inventory())) {
       wasReady = ready;
       scannedChangeCount = changeCount;
-      scan = scanNetwork(inventory, scan.getElements(NetworkFault.SWITCH_STALE)::get);
+      long detailChangeCount = switches.getDetailChangeCount();
+      Map<NetworkFault, BitSet> unchanged =
+          detailChangeCount == scannedDetailChangeCount && inventory.equals(scan.inventory())
+              ? Maps.toMap(DETAIL_FAULTS, scan::getElements)
+              : Map.of();
+      scannedDetailChangeCount = detailChangeCount;
+      scan = scanNetwork(inventory, unchanged, scan.getElements(NetworkFault.SWITCH_STALE)::get);
     }
     return scan;
   }
 
-  private Scan scanNetwork(Inventory inventory, IntPredicate wasStale) {
+  private Scan scanNetwork(
+      Inventory inventory, Map<NetworkFault, BitSet> unchanged, IntPredicate wasStale) {
     Map<NetworkFault, BitSet> elements = new EnumMap<>(NetworkFault.class);
-    for (NetworkFault fault : NetworkFault.values()) {
+    elements.putAll(unchanged);
+    for (NetworkFault fault : Sets.complementOf(unchanged.keySet(), NetworkFault.class)) {
       BitSet indexes = new BitSet();
       int count =
           fault.concernsLink ? inventory.getDirectedLinkCount() : inventory.getSwitchCount();
