@@ -56,12 +56,15 @@ class StatusTest {
                   && metrics.contains(
                       "netquorum_faulty_element{element=\"e\",fault=\"switch_unreachable\"} 1.0"));
       waitForLogLine(cluster, id, "links that are down: .*new: a:1 to b:1");
+      waitForLogLine(cluster, id, "cannot reach: .*new: e");
     }
     checkIsolatedControllers(cluster);
     emulators.setLinkUp("a", 1, true).get();
     emulators.setSwitchUp("e", true).get();
+    cluster.injectFault(Fault.HEAL, "c1", "c2", "c3");
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     waitForLogLine(cluster, "c1", "links that are down: .*no longer: a:1 to b:1");
+    waitForLogLine(cluster, "c1", "cannot reach: .*no longer: [a-d, ]*e");
   }
 
   /** Even the owner of the failed switch e cannot know that no other controller reaches it. */
@@ -72,10 +75,6 @@ class StatusTest {
       waitUntil(cluster.connect(id)::getStatus, status -> status.getUnreachableSwitchCount() == 0);
       waitForLogLine(cluster, id, "cannot reach: 0; now unknown: e");
     }
-    cluster.injectFault(Fault.HEAL, "c1", "c2", "c3");
-    waitUntil(
-        () -> Files.readString(cluster.getLogFile("c1")),
-        log -> log.lastIndexOf("new: a:1") > log.lastIndexOf("now unknown: a:1"));
   }
 
   private static void checkEditedConfigFile(TestCluster cluster) throws Exception {

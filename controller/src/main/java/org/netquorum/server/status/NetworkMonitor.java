@@ -66,6 +66,9 @@ public final class NetworkMonitor {
   /** By switch index; valid for the switches that are stale in {@link #scan}. */
   private long[] staleSinceNanos = new long[0];
 
+  /** The elements whose fault was described, but not yet their recovery. */
+  private final Map<NetworkFault, BitSet> unrecoveredElements = new EnumMap<>(NetworkFault.class);
+
   private long scannedChangeCount;
   private long scannedDetailChangeCount;
   private boolean wasReady;
@@ -116,10 +119,7 @@ public final class NetworkMonitor {
       int count =
           fault.concernsLink ? inventory.getDirectedLinkCount() : inventory.getSwitchCount();
       for (int index = 0; index < count; index += fault.concernsLink ? 2 : 1) {
-        if (hasFault(inventory, fault, index)
-            && !(fault.concernsLink
-                ? inventory.isLinkRemoved(index)
-                : inventory.isSwitchRemoved(index))) {
+        if (hasFault(inventory, fault, index) && !isRemoved(inventory, fault, index)) {
           indexes.set(index);
         }
       }
@@ -135,6 +135,10 @@ public final class NetworkMonitor {
         inventory,
         elements,
         stale.stream().mapToLong(index -> staleSinceNanos[index]).min().orElse(nowNanos));
+  }
+
+  private static boolean isRemoved(Inventory inventory, NetworkFault fault, int index) {
+    return fault.concernsLink ? inventory.isLinkRemoved(index) : inventory.isSwitchRemoved(index);
   }
 
   private boolean hasFault(Inventory inventory, NetworkFault fault, int index) {
@@ -154,14 +158,15 @@ public final class NetworkMonitor {
   }
 
   /** Returns whether the view can neither confirm nor exclude the fault. */
-  private boolean isUnknown(NetworkFault fault, int index) {
-    return switch (fault) {
-      case LINK_DOWN ->
-          links.getState(index) == LinkState.STALE
-              || links.getState(index) == LinkState.UNREACHABLE;
-      case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.STALE;
-      case PORT_TOO_SLOW, SWITCH_STALE, SWITCH_CONDITION -> false;
-    };
+  private boolean isUnknown(Inventory inventory, NetworkFault fault, int index) {
+    return !isRemoved(inventory, fault, index)
+        && switch (fault) {
+          case LINK_DOWN ->
+              links.getState(index) == LinkState.STALE
+                  || links.getState(index) == LinkState.UNREACHABLE;
+          case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.STALE;
+          case PORT_TOO_SLOW, SWITCH_STALE, SWITCH_CONDITION -> false;
+        };
   }
 
   private boolean isPortTooSlow(Inventory inventory, int link) {
@@ -188,28 +193,36 @@ public final class NetworkMonitor {
     Scan current = getScan();
     List<String> lines = new ArrayList<>();
     for (NetworkFault fault : NetworkFault.values()) {
-      if (!current.getElements(fault).equals(describedScan.getElements(fault))) {
-        IntPredicate isUnknown = index -> isUnknown(fault, index);
-        lines.add(
-            fault.description
-                + ": "
-                + current.getCount(fault)
-                + describeDifference("; new: ", fault, current, describedScan, _ -> true)
-                + describeDifference(
-                    "; no longer: ", fault, describedScan, current, isUnknown.negate())
-                + describeDifference("; now unknown: ", fault, describedScan, current, isUnknown));
+      BitSet faulty = current.getElements(fault);
+      BitSet previous = describedScan.getElements(fault);
+      BitSet unrecovered = unrecoveredElements.computeIfAbsent(fault, _ -> new BitSet());
+      BitSet added = selectElements(faulty, index -> !previous.get(index));
+      BitSet recovered =
+          selectElements(
+              unrecovered,
+              index -> !faulty.get(index) && !isUnknown(current.inventory(), fault, index));
+      BitSet unknown =
+          selectElements(previous, index -> !faulty.get(index) && !recovered.get(index));
+      unrecovered.andNot(recovered);
+      unrecovered.or(faulty);
+      String changes =
+          describeElements("; new: ", current, fault, added)
+              + describeElements("; no longer: ", current, fault, recovered)
+              + describeElements("; now unknown: ", current, fault, unknown);
+      if (!changes.isEmpty()) {
+        lines.add(fault.description + ": " + current.getCount(fault) + changes);
       }
     }
     describedScan = current;
     return lines;
   }
 
-  private String describeDifference(
-      String prefix, NetworkFault fault, Scan included, Scan excluded, IntPredicate filter) {
-    BitSet indexes = new BitSet();
-    included.getElements(fault).stream().filter(filter).forEach(indexes::set);
-    indexes.andNot(excluded.getElements(fault));
-    return indexes.isEmpty() ? "" : prefix + listElements(included.inventory(), fault, indexes);
+  private static BitSet selectElements(BitSet indexes, IntPredicate condition) {
+    return indexes.stream().filter(condition).collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
+  private String describeElements(String prefix, Scan current, NetworkFault fault, BitSet indexes) {
+    return indexes.isEmpty() ? "" : prefix + listElements(current.inventory(), fault, indexes);
   }
 
   private String listElements(Inventory inventory, NetworkFault fault, BitSet indexes) {
