@@ -17,7 +17,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -97,12 +96,17 @@ final class ConnectionPool {
   }
 
   private Endpoint createEndpoint(
-      URI url, InetAddress address, ChannelCredentials tls, @Nullable String token) {
+      URI url, InetSocketAddress address, ChannelCredentials tls, @Nullable String token) {
     ChannelCredentials credentials =
         url.getScheme().equals("https") ? tls : InsecureChannelCredentials.create();
     EventLoop eventLoop = eventLoops.next();
+    // gRPC applies the proxy settings only to an address that it resolves itself.
+    NettyChannelBuilder builder =
+        address.isUnresolved()
+            ? NettyChannelBuilder.forAddress(url.getHost(), url.getPort(), credentials)
+            : NettyChannelBuilder.forAddress(address, credentials);
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(new InetSocketAddress(address, url.getPort()), credentials)
+        builder
             .overrideAuthority(url.getHost() + ":" + url.getPort())
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .keepAliveTime(KEEPALIVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)

@@ -2,6 +2,9 @@ package org.netquorum.client;
 
 import com.google.common.net.InetAddresses;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.LinkedHashMap;
@@ -12,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The endpoints of one URL: one for each address of its host. */
+/** The endpoints of one URL: one for each address of its host, or a single one through a proxy. */
 final class EndpointGroup {
   private static final long RESOLUTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long UNHEALTHY_RESOLUTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -24,24 +27,38 @@ final class EndpointGroup {
 
   private final URI url;
   private final Resolver resolver;
-  private final Function<InetAddress, Endpoint> endpointFactory;
-  private final boolean hasLiteralAddress;
+  private final Function<InetSocketAddress, Endpoint> endpointFactory;
+  private final boolean resolvesHost;
   private final Map<InetAddress, Endpoint> endpointsByAddress = new LinkedHashMap<>();
   private volatile List<Endpoint> endpoints = List.of();
   private volatile CompletableFuture<?> resolution = CompletableFuture.completedFuture(true);
   private long lastResolutionNanos;
   private boolean closed;
 
-  EndpointGroup(URI url, Resolver resolver, Function<InetAddress, Endpoint> endpointFactory) {
+  EndpointGroup(URI url, Resolver resolver, Function<InetSocketAddress, Endpoint> endpointFactory) {
     this.url = url;
     this.resolver = resolver;
     this.endpointFactory = endpointFactory;
-    hasLiteralAddress = InetAddresses.isUriInetAddress(url.getHost());
-    if (hasLiteralAddress) {
-      setAddresses(List.of(InetAddresses.forUriString(url.getHost())));
-    } else {
+    boolean hasProxy = hasProxy(url);
+    resolvesHost = !hasProxy && !InetAddresses.isUriInetAddress(url.getHost());
+    if (resolvesHost) {
       startResolution();
+    } else if (hasProxy) {
+      endpoints =
+          List.of(
+              endpointFactory.apply(
+                  InetSocketAddress.createUnresolved(url.getHost(), url.getPort())));
+    } else {
+      setAddresses(List.of(InetAddresses.forUriString(url.getHost())));
     }
+  }
+
+  /** gRPC uses the HTTPS proxy for plaintext connections too. */
+  private static boolean hasProxy(URI url) {
+    ProxySelector selector = ProxySelector.getDefault();
+    return selector != null
+        && selector.select(URI.create("https://" + url.getRawAuthority())).getFirst().type()
+            == Proxy.Type.HTTP;
   }
 
   URI getUrl() {
@@ -73,7 +90,7 @@ final class EndpointGroup {
   /** Probes the endpoints, and resolves the host again if that is due. Called periodically. */
   void checkHealth() {
     endpoints.forEach(Endpoint::checkHealth);
-    if (hasLiteralAddress || !resolution.isDone()) {
+    if (!resolvesHost || !resolution.isDone()) {
       return;
     }
     long intervalNanos =
@@ -105,7 +122,9 @@ final class EndpointGroup {
     if (closed) {
       return;
     }
-    addresses.forEach(address -> endpointsByAddress.computeIfAbsent(address, endpointFactory));
+    addresses.forEach(address ->
+        endpointsByAddress.computeIfAbsent(
+            address, _ -> endpointFactory.apply(new InetSocketAddress(address, url.getPort()))));
     Map.copyOf(endpointsByAddress)
         .forEach((address, endpoint) -> {
           if (!addresses.contains(address) && endpoint.isSuspended()) {

@@ -1,11 +1,14 @@
 package org.netquorum.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
@@ -160,6 +163,34 @@ class AddressFailoverTest {
     assertEquals("127.0.0.1", getAnsweringAddress(client));
     generation.incrementAndGet();
     assertEquals("127.0.0.1", getAnsweringAddress(client));
+  }
+
+  @Test
+  void httpsProxyResolvesTheHostAndCarriesTheCalls() throws Exception {
+    InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
+    startController("127.0.0.1");
+    ServerSocket proxy = new ServerSocket(0, 0, loopback);
+    proxy.setSoTimeout(30_000);
+    resources.add(proxy);
+    resources.add(() -> System.clearProperty("https.proxyHost"));
+    resources.add(() -> System.clearProperty("https.proxyPort"));
+    System.setProperty("https.proxyHost", "127.0.0.1");
+    System.setProperty("https.proxyPort", Integer.toString(proxy.getLocalPort()));
+    var reply = createClient("c1.test").reserveAsync(ReserveRequest.getDefaultInstance());
+
+    Socket downstream = proxy.accept();
+    Socket upstream = new Socket(loopback, port);
+    resources.addAll(List.of(downstream, upstream));
+    List<String> requestLines =
+        new BufferedReader(new InputStreamReader(downstream.getInputStream(), US_ASCII))
+            .lines()
+            .takeWhile(line -> !line.isEmpty())
+            .toList();
+    assertEquals("CONNECT c1.test:" + port + " HTTP/1.1", requestLines.getFirst());
+    downstream.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
+    Thread.startVirtualThread(() -> forwardData(downstream, upstream, () -> true));
+    Thread.startVirtualThread(() -> forwardData(upstream, downstream, () -> true));
+    assertEquals("127.0.0.1", reply.get().getId());
   }
 
   private static void forwardData(Socket source, Socket target, BooleanSupplier isForwarding) {
