@@ -294,6 +294,21 @@ public final class NetquorumClient implements AutoCloseable {
   }
 
   /**
+   * Like {@link #getStatus}, but does not wait for restarted controllers to verify their tokens.
+   * Their {@code NO_QUORUM} error names the cause.
+   */
+  public ClusterStatus probeStatus() {
+    return await(
+            new RetryingCall<>(
+                    settings,
+                    ClusterServiceGrpc.getGetStatusMethod(),
+                    GetStatusRequest.getDefaultInstance(),
+                    RetryingCall.Kind.PROBE)
+                .start())
+        .value();
+  }
+
+  /**
    * Passes all reservations to {@code consumer}. Each page is linearizable by itself, and is
    * requested before {@code consumer} gets the previous one.
    */

@@ -31,10 +31,16 @@ final class RetryingCall<Q, R> {
 
   enum Kind {
     READ,
+    /** A read that ends once a controller has answered NO_QUORUM and no other is healthy. */
+    PROBE,
     /** A write with a request_id, of which at most one attempt takes effect. */
     IDEMPOTENT_WRITE,
     /** A write that is never repeated after an attempt with an unknown outcome. */
-    WRITE
+    WRITE;
+
+    boolean isWrite() {
+      return this == IDEMPOTENT_WRITE || this == WRITE;
+    }
   }
 
   record Settings(
@@ -96,7 +102,7 @@ final class RetryingCall<Q, R> {
 
   private void handleFailure(@Nullable Endpoint endpoint, NetquorumException failure) {
     Reason reason = failure.getReason();
-    outcomeUnknown |= reason == Reason.OUTCOME_UNKNOWN && kind != Kind.READ;
+    outcomeUnknown |= reason == Reason.OUTCOME_UNKNOWN && kind.isWrite();
     // Quick retries suit a failed controller, but would add to an overload.
     long baseMillis =
         reason == Reason.OVERLOADED ? OVERLOAD_BACKOFF_MILLIS : FAILOVER_BACKOFF_MILLIS;
@@ -113,13 +119,14 @@ final class RetryingCall<Q, R> {
             ThreadLocalRandom.current().nextLong(maxBackoffMillis / 2, maxBackoffMillis));
     // An attempt that the deadline cuts off would turn a definite refusal into an unknown outcome.
     long requiredNanos =
-        failure.equals(lastRefusal) && kind != Kind.READ && !outcomeUnknown
+        failure.equals(lastRefusal) && kind.isWrite() && !outcomeUnknown
             ? backoffNanos + (System.nanoTime() - attemptStartNanos)
             : backoffNanos;
     boolean retry =
         isTransient(reason)
             && !settings.singleAttempt()
             && !(outcomeUnknown && kind == Kind.WRITE)
+            && !isProbeAnswered(endpoint)
             && !settings.pool().isClosed()
             && !result.isDone()
             && deadlineNanos - System.nanoTime() > 2 * requiredNanos
@@ -131,6 +138,14 @@ final class RetryingCall<Q, R> {
     } else {
       result.completeExceptionally(getFinalFailure(failure));
     }
+  }
+
+  private boolean isProbeAnswered(@Nullable Endpoint endpoint) {
+    return kind == Kind.PROBE
+        && lastRefusal != null
+        && lastRefusal.getReason() == Reason.NO_QUORUM
+        && endpoint != null
+        && !settings.selector().hasAlternative(endpoint);
   }
 
   private NetquorumException getFinalFailure(NetquorumException failure) {
@@ -236,7 +251,7 @@ final class RetryingCall<Q, R> {
       handleFailure(
           endpoint,
           new NetquorumException(
-              transmitted && kind != Kind.READ ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
+              transmitted && kind.isWrite() ? Reason.OUTCOME_UNKNOWN : Reason.NO_QUORUM,
               "no answer from %s: %s".formatted(endpoint.getUrl(), describeStatus(status)),
               endpoint.getUrl()));
     }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 final class StatusCommand extends ClientCommand<ClusterStatus> {
   @Override
   ClusterStatus sendRequest(NetquorumClient client) {
-    return client.getStatus();
+    return client.probeStatus();
   }
 
   @Override
