@@ -53,7 +53,8 @@ record TokenModule(@Nullable TokenSource source, TokenGrpcService service) {
     }
     TokenLog tokenLog = new OwnershipTokenLog(log);
     TokenReplica replica =
-        new TokenReplica(log.getLocalId(), logThread, tokenLog, state, channel, health, store);
+        new TokenReplica(
+            log.getLocalId(), logThread, tokenLog, state, channel, health, store, random);
     replica.start();
     log.addListener(
         new ReplicatedLog.Listener() {

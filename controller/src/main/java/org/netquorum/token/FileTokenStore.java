@@ -15,7 +15,6 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.OutputFiles;
-import org.netquorum.security.TokenFile;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenState;
 import org.slf4j.Logger;
@@ -51,7 +50,7 @@ public final class FileTokenStore implements TokenStore {
     if (Files.exists(file)) {
       initialTable = readStoredTable(file);
     } else if (hadLog) {
-      initialTable = TokenTable.convertFile(TokenFile.read(tokenFile));
+      initialTable = TokenTable.readFile(tokenFile);
     } else {
       writeMessage(file, TokenState.getDefaultInstance());
       initialTable = null;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
@@ -16,6 +17,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenMessage;
 import org.netquorum.token.wire.TokenMessage.Query;
 import org.netquorum.token.wire.TokenMessage.Report;
@@ -50,6 +52,7 @@ public final class TokenReplica implements TokenSource {
   private final PeerChannel channel;
   private final PeerHealth health;
   private final TokenStore store;
+  private final RandomGenerator random;
   private final Map<Integer, Report> reportsById = new HashMap<>();
 
   /** The peers whose tables {@code knownTable} includes. */
@@ -59,7 +62,11 @@ public final class TokenReplica implements TokenSource {
   private long storedRevision;
   private long tickCount;
   private boolean caughtUp;
-  private boolean readInProgress;
+  private long lastReadyNanos;
+
+  /** The command that must be applied before this controller is current again. */
+  private @Nullable TokenCommand barrier;
+
   private volatile @Nullable TokenTable verifiedTable;
   private volatile long lastCurrentNanos;
   private volatile String unverifiedCause = "it is reading its disk";
@@ -71,7 +78,8 @@ public final class TokenReplica implements TokenSource {
       TokenStateMachine stateMachine,
       PeerChannel channel,
       PeerHealth health,
-      TokenStore store) {
+      TokenStore store,
+      RandomGenerator random) {
     this.localId = localId;
     this.scheduler = scheduler;
     this.log = log;
@@ -79,6 +87,7 @@ public final class TokenReplica implements TokenSource {
     this.channel = channel;
     this.health = health;
     this.store = store;
+    this.random = random;
     knownTable = store.getInitialTable();
     lastCurrentNanos = scheduler.getNanos() - MAX_AGE_NANOS;
   }
@@ -86,6 +95,7 @@ public final class TokenReplica implements TokenSource {
   public void start() {
     channel.setReceiver(this::receiveMessage);
     stateMachine.addListener(this::adoptAppliedTable);
+    stateMachine.setIgnoredCommandListener(this::onIgnoredCommand);
     scheduler.repeat(TICK_NANOS, this::onTick);
   }
 
@@ -156,24 +166,31 @@ public final class TokenReplica implements TokenSource {
       return;
     }
     if (!caughtUp) {
-      if (stateMachine.getTable().getRevision() > 0 || canImport()) {
-        caughtUp = true;
-        adoptAppliedTable();
-        lastCurrentNanos = nowNanos;
-        warnOfOmittedTokens();
-        scheduler.execute(this::proposeImport);
+      if (stateMachine.getTable().getRevision() == 0 && !canImport()) {
+        return;
       }
-    } else if (isCurrent()) {
+      caughtUp = true;
+      adoptAppliedTable();
+      warnOfOmittedTokens();
+      scheduler.execute(this::proposeImport);
+    } else if (nowNanos - lastReadyNanos >= MAX_AGE_NANOS) {
+      // After a pause or a partition, the log is ready before it has applied what it missed. A read
+      // would wait for a pinned write quorum, and so block the request that removes the pin.
+      barrier =
+          TokenCommand.newBuilder().setBaseRevision(-1).setCommandId(random.nextLong()).build();
+    }
+    lastReadyNanos = nowNanos;
+    if (barrier == null) {
       lastCurrentNanos = nowNanos;
-    } else if (!readInProgress) {
-      // After a pause or a partition, the log is ready before it has applied what it missed.
-      readInProgress = true;
-      log.readTokens(confirmed -> {
-        readInProgress = false;
-        if (confirmed) {
-          lastCurrentNanos = scheduler.getNanos();
-        }
-      });
+    } else {
+      log.proposeCommand(barrier);
+    }
+  }
+
+  private void onIgnoredCommand(TokenCommand command) {
+    if (command.equals(barrier)) {
+      barrier = null;
+      scheduler.execute(this::updateFreshness);
     }
   }
 

@@ -2,6 +2,7 @@ package org.netquorum.token;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenState;
 import org.slf4j.Logger;
@@ -15,6 +16,7 @@ public final class TokenStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenStateMachine.class);
 
   private final List<Runnable> listeners = new ArrayList<>();
+  private Consumer<TokenCommand> ignoredCommandListener = _ -> {};
   private TokenTable table = TokenTable.EMPTY;
 
   public TokenTable getTable() {
@@ -25,8 +27,14 @@ public final class TokenStateMachine {
     listeners.add(listener);
   }
 
+  /** {@code listener} receives the commands whose {@code base_revision} does not match. */
+  void setIgnoredCommandListener(Consumer<TokenCommand> listener) {
+    ignoredCommandListener = listener;
+  }
+
   public void applyCommand(long index, TokenCommand command) {
     if (command.getBaseRevision() != table.getRevision()) {
+      ignoredCommandListener.accept(command);
       return;
     }
     table = table.applyCommand(index, command);

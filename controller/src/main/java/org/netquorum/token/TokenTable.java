@@ -1,7 +1,9 @@
 package org.netquorum.token;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +37,11 @@ public final class TokenTable {
       tokensByHash.put(token.getSha256(), token);
       tokensByName.put(token.getName(), token);
     }
+  }
+
+  /** Reads a {@link TokenFile} as revision 0. */
+  public static TokenTable readFile(Path file) throws IOException {
+    return convertFile(TokenFile.read(file));
   }
 
   /** Returns revision 0. A token without a valid and unique name is named after its hash. */

@@ -64,7 +64,7 @@ final class SimulatedTokenCluster {
     Node(int id) {
       this.id = id;
       initialTable = disks.get(id);
-      replica = new TokenReplica(id, scheduler, this, stateMachine, this, this, this);
+      replica = new TokenReplica(id, scheduler, this, stateMachine, this, this, this, random);
       manager = new TokenManager(scheduler, this, stateMachine, replica, this, random);
       replica.start();
       scheduler.repeat(

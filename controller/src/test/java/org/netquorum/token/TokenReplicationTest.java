@@ -89,9 +89,11 @@ class TokenReplicationTest {
     assertEquals("[3]", awaitOutcome(getNode(1).manager.revokeToken("b")));
     assertEquals("operator", getNode(3).authenticateSecret("a", false));
     forbidSecret("b", true, 3);
-    // The log is now ready, but receives no entry until a read asks for it.
+    // The log is now ready, but receives no entry yet.
     getNode(3).isolated = false;
     getNode(3).lagging = true;
+    cluster.advanceMillis(1_000);
+    getNode(3).lagging = false;
     cluster.advanceMillis(1_000);
     assertResults("a", "operator");
   }

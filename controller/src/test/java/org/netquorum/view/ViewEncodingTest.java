@@ -116,6 +116,7 @@ class ViewEncodingTest {
             "127.0.0.1",
             0,
             null,
+            null,
             List.of(() ->
                 ViewGrpcService.bindMethods(
                     (request, observer) -> {

@@ -14,7 +14,7 @@ public final class StartupTraining {
 
   /** Takes a temporary directory. */
   public static void main(String[] arguments) throws IOException {
-    try (ApiServer _ = TrainingServer.startServer(Path.of(arguments[0]), null, null)) {
+    try (ApiServer _ = TrainingServer.startPlaintextServer(Path.of(arguments[0]))) {
       ClientTraining.runCommands(arguments[0]);
     }
     System.exit(0);

@@ -35,6 +35,8 @@ import org.netquorum.security.PemFiles;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.server.api.ApiServer;
+import org.netquorum.token.TokenSource;
+import org.netquorum.token.TokenTable;
 
 /** A loopback API server with placeholder responses, for the training runs of the AOT caches. */
 public final class TrainingServer {
@@ -51,7 +53,7 @@ public final class TrainingServer {
     List<String> command = new ArrayList<>(List.of(arguments).subList(1, arguments.length));
     command.addAll(List.of(plaintextDirectory.toString(), tlsDirectory.toString()));
     int exitCode;
-    try (ApiServer _ = startServer(plaintextDirectory, null, null);
+    try (ApiServer _ = startPlaintextServer(plaintextDirectory);
         ApiServer _ = startTlsServer(tlsDirectory)) {
       exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
     }
@@ -59,8 +61,8 @@ public final class TrainingServer {
   }
 
   /** Starts a server, and writes its {@code cluster.json} to {@code directory}. */
-  static ApiServer startServer(
-      Path directory, @Nullable Credentials credentials, @Nullable String tokenFile)
+  private static ApiServer startServer(
+      Path directory, @Nullable Credentials credentials, @Nullable TokenSource tokens)
       throws IOException {
     List<BindableService> services =
         Stream.of(
@@ -73,11 +75,13 @@ public final class TrainingServer {
             .map(TrainingServer::createService)
             .toList();
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    ApiServer server = new ApiServer("127.0.0.1", 0, credentials, services, registry, () -> true);
+    ApiServer server =
+        new ApiServer("127.0.0.1", 0, credentials, tokens, services, registry, () -> true);
     server.start();
     String url = (credentials == null ? "http" : "https") + "://127.0.0.1:" + server.getPort();
     var controller = new ClusterFile.ControllerEntry("c1", "region", url, "unused:1", 0, null);
     String authorityFile = credentials == null ? null : PemFiles.AUTHORITY;
+    String tokenFile = tokens == null ? null : "token";
     try {
       new ClusterFile(
               List.of(controller), List.of(), "unused", null, authorityFile, tokenFile, null)
@@ -87,6 +91,10 @@ public final class TrainingServer {
       throw failure;
     }
     return server;
+  }
+
+  static ApiServer startPlaintextServer(Path directory) throws IOException {
+    return startServer(directory, null, null);
   }
 
   static ApiServer startTlsServer(Path directory) throws IOException, GeneralSecurityException {
@@ -105,7 +113,8 @@ public final class TrainingServer {
             Files.writeString(
                 directory.resolve("tokens.json"), TokenFile.format(Map.of(Role.OPERATOR, token))),
             authorityFile);
-    return startServer(directory, credentials, "token");
+    TokenTable table = TokenTable.readFile(credentials.tokens());
+    return startServer(directory, credentials, _ -> table);
   }
 
   private static BindableService createService(ServiceDescriptor descriptor) {

@@ -32,7 +32,7 @@ class LauncherTest {
     assertEquals(0, createLauncher("--version").start().waitFor());
     servers =
         List.of(
-            TrainingServer.startServer(plaintextDirectory, null, null),
+            TrainingServer.startPlaintextServer(plaintextDirectory),
             TrainingServer.startTlsServer(tlsDirectory));
   }
 

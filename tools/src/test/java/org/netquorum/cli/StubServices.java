@@ -30,6 +30,7 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.server.api.ApiServer;
+import org.netquorum.token.TokenTable;
 
 /** API services that give fixed answers of a 48-controller cluster, and record their requests. */
 final class StubServices {
@@ -57,11 +58,13 @@ final class StubServices {
                 ReservationServiceGrpc.getGetReservationMethod(),
                 request -> createReservation(request.getId())),
             bindMethod(ReservationServiceGrpc.getListReservationsMethod(), this::listReservations));
+    TokenTable tokens = credentials == null ? null : TokenTable.readFile(credentials.tokens());
     ApiServer server =
         new ApiServer(
             "127.0.0.1",
             0,
             credentials,
+            tokens == null ? null : _ -> tokens,
             services,
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> hasQuorum);

@@ -28,7 +28,6 @@ import org.netquorum.model.Member;
 import org.netquorum.security.Role;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.security.TokenFile;
-import org.netquorum.token.TokenSource;
 import org.netquorum.token.TokenTable;
 
 class ClusterInitializerTest {
@@ -122,7 +121,7 @@ class ClusterInitializerTest {
   @Test
   void controllersRecognizeEachTokenWithoutStoringIt() throws IOException {
     Path tokenFile = createCluster("a").getFirst().tokens();
-    TokenTable tokens = TokenSource.readFile(tokenFile).getTable(true);
+    TokenTable tokens = TokenTable.readFile(tokenFile);
 
     for (Role role : Role.values()) {
       String token =

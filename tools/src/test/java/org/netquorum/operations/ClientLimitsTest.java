@@ -7,6 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpRequestWriter;
+import com.linecorp.armeria.common.RequestHeaders;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -22,6 +29,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +45,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.ListReservationsRequest;
@@ -254,6 +263,32 @@ class ClientLimitsTest {
             + " ".repeat(6_000_000);
     for (int count = 0; count < 40; count++) {
       sendWithoutReading(member.apiPort(), request);
+    }
+    assertEquals(reservationCount, TestCluster.listReservations(createClient()).size());
+  }
+
+  @Test
+  void unfinishedCallBatchesLeaveMemoryForOtherClients() throws Exception {
+    // A gRPC message that lacks its last 5 bytes.
+    byte[] partialMessage = ByteBuffer.allocate(1_000_000).putInt(1, 1_000_000).array();
+    ClientFactory connections = ClientFactory.builder().build();
+    resources.add(connections);
+    WebClient client =
+        WebClient.builder("h2c://" + cluster.getUrl("c1").getAuthority())
+            .factory(connections)
+            .responseTimeoutMillis(0)
+            .build();
+    for (int count = 0; count < 2 * HEAP_MEBIBYTES; count++) {
+      HttpRequestWriter request =
+          HttpRequest.streaming(
+              RequestHeaders.of(
+                  HttpMethod.POST,
+                  "/" + CallServiceGrpc.getMultiplexCallsMethod().getFullMethodName(),
+                  "content-type",
+                  "application/grpc"));
+      request.write(HttpData.wrap(partialMessage));
+      CompletableFuture<?> response = client.execute(request).aggregate();
+      CompletableFuture.anyOf(request.whenConsumed(), response).exceptionally(_ -> null).join();
     }
     assertEquals(reservationCount, TestCluster.listReservations(createClient()).size());
   }

@@ -1,5 +1,6 @@
 package org.netquorum.operations;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.netquorum.operations.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -101,6 +102,13 @@ final class SecuredCluster implements AutoCloseable {
         .map(Process::destroyForcibly)
         .toList()
         .forEach(process -> process.onExit().join());
+  }
+
+  void pauseProcess(String name, Duration duration) throws Exception {
+    String script =
+        "kill -STOP %1$d && sleep %2$d && kill -CONT %1$d"
+            .formatted(processesByName.get(name).pid(), duration.toSeconds());
+    assertEquals(0, new ProcessBuilder("bash", "-c", script).start().waitFor());
   }
 
   void waitUntilReady(List<String> ids, String token) throws Exception {

@@ -3,6 +3,7 @@ package org.netquorum.operations;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 import static org.netquorum.operations.TestCluster.CONTROLLERS;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +142,9 @@ class TokenTest {
     waitUntil(
         () -> cluster.sendRequest("c3", newSecret, "GET", "status", "").get("message").asText(),
         message -> message.endsWith("no answer from c1, c2"));
+    // Retries would last for the command's timeout, 60 s.
+    assertTimeout(Duration.ofSeconds(45), () -> cluster.runCommand("c3", newSecret, "status"))
+        .assertFailure("no answer from c1, c2");
     cluster.killProcesses(List.of("c3"));
 
     // Two rebooted controllers of three elect no leader by themselves.
@@ -151,6 +156,24 @@ class TokenTest {
     cluster.startControllers(List.of("c3"));
     assertNeverAccepted("c3", secrets, "UNAUTHENTICATED");
     runCommand("token", "revoke", "second-operator").assertSuccess();
+  }
+
+  @Test
+  void pausedControllerAdmitsTheRemovalOfAPinThatStallsOwnership() throws Exception {
+    runCommand("quorum", "ownership", "--write-quorum=3", "--read-quorum=1").assertSuccess();
+    cluster.killProcesses(List.of("c3"));
+    // The log commits this change, and no read of the tokens completes until it is visible.
+    JsonNode reply = sendRequest("PUT", "tokens/stalled", "{\"role\": \"reader\"}");
+    assertEquals("OUTCOME_UNKNOWN", reply.path("reason").asText());
+    cluster.pauseProcess("c1", Duration.ofSeconds(2));
+    try {
+      waitUntil(
+          () -> sendRequest("PUT", "quorums/ownership", "{\"adaptive\": true}"),
+          quorum -> quorum.path("adaptive").asBoolean());
+      cluster.connect("c1", cluster.operatorToken).listTokens();
+    } finally {
+      cluster.startControllers(List.of("c3"));
+    }
   }
 
   @Test

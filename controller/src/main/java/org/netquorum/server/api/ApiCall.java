@@ -27,6 +27,7 @@ public final class ApiCall {
   private final ClientId client;
   private volatile boolean hasLargeReply;
   private long heldBytes;
+  private long requestBytes;
   private int lastDataBytes;
   private boolean finished;
 
@@ -40,8 +41,11 @@ public final class ApiCall {
     this.largeReplies = largeReplies;
     connection = account.connection;
     InetSocketAddress remote = context.remoteAddress();
-    String token = context.request().headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    client = new ClientId(31 * token.hashCode() + remote.getAddress().hashCode(), remote.getPort());
+    String token =
+        Authorizer.parseToken(context.request().headers().get(HttpHeaderNames.AUTHORIZATION));
+    client =
+        new ClientId(
+            31 * Objects.hashCode(token) + remote.getAddress().hashCode(), remote.getPort());
     context.setAttr(KEY, this);
     connection.addCalls(1);
     addBytes(OVERHEAD_BYTES);
@@ -76,6 +80,18 @@ public final class ApiCall {
       heldBytes += byteCount;
     }
     account.addBytes(byteCount);
+  }
+
+  /** Runs on the event loop. */
+  void onRequestData(HttpData data) {
+    requestBytes += data.length();
+    addBytes(data.length());
+  }
+
+  /** Returns the memory of the request data that a stream has consumed. Runs on the event loop. */
+  void releaseRequestData() {
+    addBytes(-requestBytes);
+    requestBytes = 0;
   }
 
   /** Runs on the event loop, which takes the next data only when the previous is written. */

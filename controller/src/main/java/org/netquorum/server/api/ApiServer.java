@@ -68,25 +68,6 @@ public final class ApiServer implements AutoCloseable {
   private final int port;
   private final Server server;
 
-  /** Creates a server outside a cluster, with the fixed tokens of {@code credentials}. */
-  public ApiServer(
-      String address,
-      int port,
-      @Nullable Credentials credentials,
-      List<? extends BindableService> services,
-      PrometheusMeterRegistry registry,
-      BooleanSupplier ready)
-      throws IOException {
-    this(
-        address,
-        port,
-        credentials,
-        credentials == null ? null : TokenSource.readFile(credentials.tokens()),
-        services,
-        registry,
-        ready);
-  }
-
   /**
    * Creates a server that is not yet listening.
    *
@@ -128,7 +109,7 @@ public final class ApiServer implements AutoCloseable {
             // A client that fails over cancels all its calls at once.
             .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1);
     ApiLimits limits = ApiLimits.createForProcess();
-    CallAccounting.applyLimits(builder, limits);
+    CallAccounting.applyLimits(builder, limits, registry);
     if (credentials != null) {
       KeyStore.PrivateKeyEntry identity = TlsContexts.readApiIdentity(credentials);
       builder.tls(

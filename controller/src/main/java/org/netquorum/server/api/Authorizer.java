@@ -94,12 +94,19 @@ final class Authorizer implements ServerInterceptor {
     if (tokens == null) {
       return new Caller(ByteString.EMPTY);
     }
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+    String token = parseToken(authorization);
+    if (token == null) {
       throw new NetquorumException(
           Reason.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
-    return new Caller(TokenFile.computeHash(authorization.substring(SCHEME.length()).strip()));
+    return new Caller(TokenFile.computeHash(token));
+  }
+
+  /** Returns the bearer token of an {@code Authorization} header, or null if it has none. */
+  static @Nullable String parseToken(@Nullable String authorization) {
+    return authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        ? authorization.substring(SCHEME.length()).strip()
+        : null;
   }
 
   Caller getCaller(Metadata headers) {

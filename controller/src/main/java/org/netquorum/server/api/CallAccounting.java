@@ -12,6 +12,7 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.grpc.Status;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
@@ -32,9 +33,12 @@ final class CallAccounting extends SimpleDecoratingHttpService {
   }
 
   /** Applies {@code limits} to all connections and services of a server. */
-  static void applyLimits(ServerBuilder builder, ApiLimits limits) {
+  static void applyLimits(ServerBuilder builder, ApiLimits limits, MeterRegistry registry) {
     CallMemoryLimiter memory = new CallMemoryLimiter(limits.callBytes());
     LargeReplyLimiter largeReplies = new LargeReplyLimiter(limits.largeReplyBytes());
+    registry.gauge("netquorum.api.call.bytes", memory, CallMemoryLimiter::getTotalBytes);
+    registry.gauge(
+        "netquorum.api.large.reply.bytes", largeReplies, LargeReplyLimiter::getTotalBytes);
     builder
         // The acceptor thread can be ahead of the event loops, which evict connections.
         .maxNumConnections(2 * ConnectionLimiter.PROCESS.getLimit(ConnectionLimiter.Listener.API))
@@ -70,8 +74,7 @@ final class CallAccounting extends SimpleDecoratingHttpService {
           ? HttpErrors.createGrpcResponse(Status.Code.RESOURCE_EXHAUSTED, refusal)
           : HttpResponse.ofFailure(refusal);
     }
-    // A call stream has no length limit, since it consumes its messages as they arrive.
-    if (context.maxRequestLength() > 0 && !request.isEmpty()) {
+    if (!request.isEmpty()) {
       context.updateRequest(chargeRequestData(request, call));
       if (!context.sessionProtocol().isMultiplex()) {
         account.connection.setLastUpload(request);
@@ -86,7 +89,7 @@ final class CallAccounting extends SimpleDecoratingHttpService {
       @Override
       protected HttpObject filter(HttpObject object) {
         if (object instanceof HttpData data) {
-          call.addBytes(data.length());
+          call.onRequestData(data);
         }
         return object;
       }

@@ -69,6 +69,10 @@ final class CallMemoryLimiter {
     this.limitBytes = limitBytes;
   }
 
+  long getTotalBytes() {
+    return totalBytes.get();
+  }
+
   Account openAccount(ApiConnection connection) {
     Account account = new Account(connection);
     accounts.add(account);

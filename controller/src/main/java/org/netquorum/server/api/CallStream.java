@@ -86,6 +86,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   @Override
   public void onMessage(CallBatch batch) {
     batchRequested = false;
+    apiCall.releaseRequestData();
     // A call whose cancellation follows in the same batch must not start.
     Long2IntOpenHashMap cancelIndexById = new Long2IntOpenHashMap(0);
     for (int index = 0; index < batch.getCallsCount(); index++) {

@@ -10,6 +10,7 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.stream.StreamMessage;
 import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -37,6 +38,13 @@ final class HttpGateway implements HttpService {
 
   private static final int CHUNK_BYTES = 64 << 10;
 
+  /**
+   * A refusal can precede the end of the request body. An HTTP/2 client discards the refusal if the
+   * stream is then reset at once.
+   */
+  private static final ServiceOptions OPTIONS =
+      ServiceOptions.builder().closeHttp2StreamDelayMillis(2_000).build();
+
   private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Authorizer authorizer;
 
@@ -44,6 +52,11 @@ final class HttpGateway implements HttpService {
   HttpGateway(Map<String, ServerMethodDefinition<?, ?>> methods, Authorizer authorizer) {
     this.methods = methods;
     this.authorizer = authorizer;
+  }
+
+  @Override
+  public ServiceOptions options() {
+    return OPTIONS;
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.linecorp.armeria.common.logging.RequestLogProperty;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -12,8 +13,8 @@ import org.netquorum.fairness.FairQueue;
 
 /**
  * Bounds the memory of large replies, from before they are built until they are written. A reply
- * that does not fit waits in a fair queue. While any waits, a client that does not read its reply
- * loses its connection. Thread-safe.
+ * that does not fit waits in a fair queue. While any waits and stalled replies hold a quarter of
+ * the memory, their clients lose their connections. Thread-safe.
  */
 final class LargeReplyLimiter {
   private static final int CONNECTION_FACTOR = 4;
@@ -31,6 +32,7 @@ final class LargeReplyLimiter {
   private final ClientQuota memory = new ClientQuota(CONNECTION_FACTOR);
   private final ClientQuota waitingCounts = new ClientQuota(CONNECTION_FACTOR);
   private final FairQueue<Reply> waitingReplies = new FairQueue<>();
+  private final AtomicLong stalledBytes = new AtomicLong();
 
   LargeReplyLimiter(int limitBytes) {
     this.limitBytes = limitBytes;
@@ -40,6 +42,10 @@ final class LargeReplyLimiter {
             "large replies that are not yet read fill this client's share of "
                 + (limitBytes >> 20)
                 + " MiB; retry later, or request smaller pages");
+  }
+
+  int getTotalBytes() {
+    return memory.getTotal();
   }
 
   <T> CompletableFuture<T> startReply(
@@ -65,12 +71,15 @@ final class LargeReplyLimiter {
             call.context.eventLoop());
     // The work of a cancelled call still holds its memory.
     CompletableFuture.allOf(result, call.context.log().whenComplete())
-        .whenComplete((_, _) -> {
-          timer.cancel(false);
-          if (!reply.admission.isCompletedExceptionally()) {
-            releaseMemory(reply);
-          }
-        });
+        .whenCompleteAsync(
+            (_, _) -> {
+              timer.cancel(false);
+              reply.clearStall();
+              if (!reply.admission.isCompletedExceptionally()) {
+                releaseMemory(reply);
+              }
+            },
+            call.context.eventLoop());
     return result;
   }
 
@@ -133,11 +142,26 @@ final class LargeReplyLimiter {
       if (!call.context.log().isAvailable(RequestLogProperty.RESPONSE_HEADERS)
           || sentBytes - lastSentBytes >= MIN_PROGRESS_BYTES) {
         lastSentBytes = sentBytes;
-        stalledCheckCount = 0;
-      } else if (++stalledCheckCount >= STALL_CHECK_COUNT && waitingCounts.getTotal() > 0) {
+        clearStall();
+        return;
+      }
+      if (++stalledCheckCount == STALL_CHECK_COUNT) {
+        stalledBytes.addAndGet(sizeBytes);
+      }
+      if (stalledCheckCount >= STALL_CHECK_COUNT
+          && waitingCounts.getTotal() > 0
+          && stalledBytes.get() >= limitBytes / 4) {
         evicted = true;
         call.connection.abort();
       }
+    }
+
+    /** Runs on the event loop of the call. */
+    void clearStall() {
+      if (stalledCheckCount >= STALL_CHECK_COUNT) {
+        stalledBytes.addAndGet(-sizeBytes);
+      }
+      stalledCheckCount = 0;
     }
   }
 }

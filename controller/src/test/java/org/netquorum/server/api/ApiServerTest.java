@@ -53,6 +53,7 @@ class ApiServerTest {
             "127.0.0.1",
             0,
             null,
+            null,
             SERVICES.createServices(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             READY::get);
@@ -287,6 +288,7 @@ class ApiServerTest {
         new ApiServer(
             "127.0.0.1",
             server.getPort(),
+            null,
             null,
             List.of(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),

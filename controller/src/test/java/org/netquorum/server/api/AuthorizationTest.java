@@ -39,6 +39,7 @@ import org.netquorum.security.PemFiles;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.TokenSource;
+import org.netquorum.token.TokenTable;
 
 @Timeout(60)
 class AuthorizationTest {
@@ -73,11 +74,13 @@ class AuthorizationTest {
             directory.resolve(PemFiles.PRIVATE_KEY),
             tokens,
             authorityFile);
+    TokenTable table = TokenTable.readFile(tokens);
     server =
         new ApiServer(
             "127.0.0.1",
             0,
             credentials,
+            _ -> table,
             new EchoServices().createServices(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> true);
@@ -150,15 +153,25 @@ class AuthorizationTest {
   }
 
   @Test
+  void refusalReachesAnHttp2ClientThatIsStillSendingItsBody() throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(url.resolve("/v1/reservations/r1"))
+            .PUT(HttpRequest.BodyPublishers.ofString(" ".repeat(60_000)))
+            .build();
+    for (int count = 0; count < 200; count++) {
+      assertEquals(401, http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode());
+    }
+  }
+
+  @Test
   void tokenThatIsRevokedAfterTheHeadersStartsNoCall(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("tokens.json");
-    TokenSource before =
-        TokenSource.readFile(
+    TokenTable before =
+        TokenTable.readFile(
             Files.writeString(file, TokenFile.format(Map.of(Role.OPERATOR, "operator"))));
-    TokenSource after = TokenSource.readFile(Files.writeString(file, TokenFile.format(Map.of())));
+    TokenTable after = TokenTable.readFile(Files.writeString(file, TokenFile.format(Map.of())));
     AtomicBoolean revoked = new AtomicBoolean();
-    TokenSource tokens =
-        needsQuorum -> (revoked.getAndSet(true) ? after : before).getTable(needsQuorum);
+    TokenSource tokens = _ -> revoked.getAndSet(true) ? after : before;
     try (ApiServer revokingServer =
         new ApiServer(
             "127.0.0.1",

@@ -38,7 +38,8 @@ class CallStreamLimitsTest {
   @BeforeEach
   void openStream() throws Exception {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    server = new ApiServer("127.0.0.1", 0, null, services.createServices(), registry, () -> true);
+    server =
+        new ApiServer("127.0.0.1", 0, null, null, services.createServices(), registry, () -> true);
     server.start();
     channel =
         Grpc.newChannelBuilderForAddress(

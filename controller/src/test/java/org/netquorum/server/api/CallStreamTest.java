@@ -52,6 +52,7 @@ class CallStreamTest {
             "127.0.0.1",
             0,
             null,
+            null,
             services.createServices(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> true);

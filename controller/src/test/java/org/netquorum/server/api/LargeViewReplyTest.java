@@ -19,7 +19,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -33,8 +32,6 @@ import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.model.Inventory;
 import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.PemFiles;
-import org.netquorum.security.Role;
-import org.netquorum.security.TokenFile;
 import org.netquorum.server.service.ViewGrpcService;
 import org.netquorum.view.LinkWriter;
 import org.netquorum.view.ViewReply;
@@ -99,9 +96,7 @@ class LargeViewReplyTest {
     CertificateAuthority.create("authority", authorityDirectory)
         .issueCertificate("c1", List.of("127.0.0.1"), directory);
     Path authorityFile = authorityDirectory.resolve(PemFiles.CERTIFICATE);
-    Path tokens =
-        Files.writeString(
-            directory.resolve("tokens.json"), TokenFile.format(Map.of(Role.READER, "reader")));
+
     server =
         new ApiServer(
             "127.0.0.1",
@@ -110,8 +105,9 @@ class LargeViewReplyTest {
                 authorityFile,
                 directory.resolve(PemFiles.CERTIFICATE),
                 directory.resolve(PemFiles.PRIVATE_KEY),
-                tokens,
+                directory.resolve("unused"),
                 authorityFile),
+            null,
             List.of(() ->
                 ViewGrpcService.bindMethods(
                     LargeViewReplyTest::sendLinks,
