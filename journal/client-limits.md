@@ -24,13 +24,15 @@ ones. Evicting the least recently used connection of the largest address has nei
 evictions, so the library's own cap stays at twice the limit; it reset one of six status requests, during the burst.
 
 **Large replies.** Holding the old 32 permits until the write ends would bound memory, but 32 unread pages would then
-refuse everyone. A reply now reserves its estimated size, and stalled readers are disconnected only while others wait.
+refuse everyone. A reply now reserves its estimated size, and stalled readers are disconnected only while others wait
+and stalled replies hold a quarter of the memory. Without the second condition, one busy client disconnected every paused reader.
 With FIFO order, a reader on the address of the 400 stalled connections still got `OVERLOADED` after 3 s. Memory that an
 eviction frees therefore goes to the newest connection; the reader then waited 0.8 to 1.8 s on a heap of 256 MiB.
 
 **Uploads.** The first version charged request bodies through `peekData`. Armeria fuses that operator with aggregation,
 so it ran only once a body was complete, and 40 unfinished uploads exhausted the heap. The first guess, that closed
-HTTP/1 connections keep their bodies for another second, was not the cause.
+HTTP/1 connections keep their bodies for another second, was not the cause. Call streams were exempt at first, and unfinished
+messages of 1 MB then exhausted direct memory; their data is now charged until its message is complete.
 
 **Watch messages.** Charging the encoded bytes was not enough. Armeria retains the first message of a stream as objects, and 64 watchers
 with 2,000 reservations each exhausted a heap of 168 MiB on a loaded machine. A message now has one change per 2 MiB of heap, up to 2,000.
