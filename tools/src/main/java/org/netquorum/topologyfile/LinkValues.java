@@ -66,7 +66,7 @@ final class LinkValues {
   private static final Pattern CAPACITY_KEY =
       Pattern.compile(
           "capacity|bandwidth|speed|throughput|\\b(cap|bw|rate|bitrate|[kmgt]?bps|[kmgt]bits?)\\b");
-  private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(rtt|[num]s)\\b");
+  private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(lat|rtt|[num]s)\\b");
   private static final Pattern DISTANCE_KEY = Pattern.compile("distance|\\b(dist|km|mi|miles)\\b");
   private static final Pattern DISTANCE_UNIT_KEY = Pattern.compile("(dist|distance|length) unit");
   private static final Pattern NUMBER_AND_UNIT = Pattern.compile("([-+0-9.eE]+)\\s*(.*)");
@@ -108,6 +108,12 @@ final class LinkValues {
     }
     if (mbps == null) {
       mbps = readLabelMbps(edge, Attribute.LINK_TYPE);
+    }
+    // In a plain label, a level such as "E1" is more likely the name of the edge.
+    String label = Objects.requireNonNullElse(edge.findText(Attribute.LABEL), "");
+    if (mbps == null
+        && LABEL_RATE.matcher(label).results().anyMatch(rate -> rate.group(1) != null)) {
+      mbps = readLabelMbps(edge, Attribute.LABEL);
     }
     return mbps == null
         ? null

@@ -199,6 +199,8 @@ class TopologyFilesTest {
           'bw': '100 Mbps', 'delay': '5ms' | 100 | 5000
           'capacity_mbps': 9000, 'speed': 10, 'delay_us': 7, 'rtt': 1 | 9000 | 7
           'speed_gbps': 10, 'bandwidth_mbps': 40, 'length_km': 10 | 40 | 50
+          'label': 'uplink, 100 Mbps' | 100 | 1000
+          'label': 'E1' | 10000 | 1000
           'LinkLabel': '2-34 Mbit/s' | 2 | 1000
           'LinkLabel': 'E1' | 2 | 1000
           'LinkLabel': 'leased', 'LinkType': 'DS-3' | 44 | 1000
@@ -229,6 +231,7 @@ class TopologyFilesTest {
           'dist': 63, 'dist_unit': 'miles' | dist_unit "miles" is not read
           'sport': 3, 'dport': 4 | sport "3" is not read
           'port_a': 3, 'port_b': 4 | port_a "3" is not read
+          'lat': 20 | lat "20" is not read
           'capcity_mbps': 5 | capcity_mbps "5" is not read
           'data': {'maxBandwidth': 5} | data.maxBandwidth "5" is not read
           'dist': 5, 'rtt_ms': 4 | rtt_ms "4" is not read
