@@ -39,10 +39,6 @@ final class SessionTokens {
         later.toBuilder()
             .setInventoryRevision(
                 Math.max(earlier.getInventoryRevision(), later.getInventoryRevision()))
-            .setIssuerStream(
-                earlier.getIssuerStream() == later.getIssuerStream() ? later.getIssuerStream() : 0)
-            .setArrivalFailureCount(
-                Math.max(earlier.getArrivalFailureCount(), later.getArrivalFailureCount()))
             .clearPositions();
     positionsByStream.values().stream().limit(MAX_POSITION_COUNT).forEach(merged::addPositions);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(merged.build().toByteArray());

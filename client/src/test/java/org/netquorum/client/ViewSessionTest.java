@@ -20,32 +20,30 @@ class ViewSessionTest {
 
   @Test
   void readCoversTheWatchMessageThatIsBeingDelivered() throws IOException {
-    startRead().complete(createToken(7, Map.of(1L, 5L, 2L, 9L)));
+    startRead().complete(createToken(Map.of(1L, 5L, 2L, 9L)));
     startWatch(_ -> startRead());
     assertEquals(Map.of(1L, 5L, 2L, 9L), getSentSequences());
-    watchStream.accept(createToken(8, Map.of(1L, 6L, 2L, 3L, 3L, 1L)));
+    watchStream.accept(createToken(Map.of(1L, 6L, 2L, 3L, 3L, 1L)));
     assertEquals(Map.of(1L, 6L, 2L, 9L, 3L, 1L), getSentSequences());
-    assertEquals(0, getSentSession().getIssuerStream());
   }
 
   @Test
   void replyReplacesEarlierWatchTokensButNotConcurrentOnes() throws IOException {
     startWatch(_ -> {});
-    watchStream.accept(createToken(7, Map.of(1L, 1L)));
+    watchStream.accept(createToken(Map.of(1L, 1L)));
     CompletableFuture<String> reply = startRead();
-    watchStream.accept(createToken(7, Map.of(2L, 8L)));
-    reply.complete(createToken(7, Map.of(2L, 7L)));
+    watchStream.accept(createToken(Map.of(2L, 8L)));
+    reply.complete(createToken(Map.of(2L, 7L)));
     startRead().completeExceptionally(new IOException("scripted"));
     startRead();
     assertEquals(Map.of(2L, 8L), getSentSequences());
-    assertEquals(7, getSentSession().getIssuerStream());
   }
 
   @Test
   void longWatchKeepsOnlyTheNewestPositions() throws IOException {
     startWatch(_ -> {});
     for (long stream = 1; stream <= 1000; stream++) {
-      watchStream.accept(createToken(7, Map.of(stream, 1L)));
+      watchStream.accept(createToken(Map.of(stream, 1L)));
     }
     startRead();
     assertEquals(256, getSentSequences().size());
@@ -84,8 +82,8 @@ class ViewSessionTest {
             Collectors.toMap(Session.Position::getStream, Session.Position::getTopologySequence));
   }
 
-  private static String createToken(long issuerStream, Map<Long, Long> sequencesByStream) {
-    Session.Builder token = Session.newBuilder().setIssuerStream(issuerStream);
+  private static String createToken(Map<Long, Long> sequencesByStream) {
+    Session.Builder token = Session.newBuilder();
     sequencesByStream.forEach((stream, sequence) ->
         token.addPositionsBuilder().setStream(stream).setTopologySequence(sequence));
     return Base64.getUrlEncoder().encodeToString(token.build().toByteArray());

@@ -11,7 +11,8 @@ final class FreshnessGate {
   /** Leaves time to encode a reply. The limit rises to the stale age during the wait. */
   static final long RECENT_AGE_NANOS = 400 * ViewClock.MILLISECOND_NANOS;
 
-  static final long TIMEOUT_TICKS = 1500 * ViewClock.MILLISECOND_NANOS / ViewClock.TICK_NANOS;
+  private static final long TIMEOUT_TICKS =
+      1500 * ViewClock.MILLISECOND_NANOS / ViewClock.TICK_NANOS;
 
   /** Leaves half of the read permits to scopes that are fresh. */
   private static final int MAX_WAITER_COUNT = NetworkView.MAX_PENDING_READS / 2;
@@ -33,19 +34,11 @@ final class FreshnessGate {
   }
 
   /**
-   * Runs {@code action} when no switch is worth waiting for, or {@link #TIMEOUT_TICKS} after {@code
-   * startTick}, in a tick that has budget for the read.
+   * Runs {@code action} when no switch is worth waiting for, or at the timeout, in a tick that has
+   * budget for the read.
    */
-  void runWhenRecent(ViewScope scope, long startTick, Runnable action) {
-    admitWaiter(new Waiter(scope, 0, startTick, action));
-  }
-
-  /** Returns the oldest confirmation that satisfies a read waiting since {@code startTick}. */
-  long getOldestRecentNanos(long startTick) {
-    long elapsedTicks = Math.min(clock.getTicksSince(startTick), TIMEOUT_TICKS);
-    return clock.getNanos()
-        - RECENT_AGE_NANOS
-        - (ViewClock.STALE_AGE_NANOS - RECENT_AGE_NANOS) * elapsedTicks / TIMEOUT_TICKS;
+  void runWhenRecent(ViewScope scope, Runnable action) {
+    admitWaiter(new Waiter(scope, 0, clock.getTick(), action));
   }
 
   void onTick() {
@@ -62,8 +55,12 @@ final class FreshnessGate {
       waiters.add(waiter); // The check below costs about as much as the read.
       return;
     }
-    if (clock.getTicksSince(waiter.arrivalTick()) < TIMEOUT_TICKS && mayWait) {
-      long oldestNanos = getOldestRecentNanos(waiter.arrivalTick());
+    long elapsedTicks = clock.getTicksSince(waiter.arrivalTick());
+    if (elapsedTicks < TIMEOUT_TICKS && mayWait) {
+      long oldestNanos =
+          clock.getNanos()
+              - RECENT_AGE_NANOS
+              - (ViewClock.STALE_AGE_NANOS - RECENT_AGE_NANOS) * elapsedTicks / TIMEOUT_TICKS;
       int[] switches = waiter.scope().requiredSwitches();
       for (int step = 0; step < switches.length; step++) {
         int position = (waiter.position() + step) % switches.length;

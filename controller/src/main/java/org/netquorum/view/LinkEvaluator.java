@@ -1,69 +1,80 @@
 package org.netquorum.view;
 
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.model.LinkState;
 
 /**
- * The states of links as reads and watches show them. Path computation uses the topology table
- * directly, since it has no session and states no age.
+ * Decides whether a read or watch may show the state that the topology table has for a link. Path
+ * computation uses the table directly, since it has no session and states no age.
  */
 final class LinkEvaluator {
+  private final ViewClock clock;
   private final TopologyTable table;
   private final ReplicatedState state;
   private final StateVerifier verifier;
 
-  LinkEvaluator(TopologyTable table, ReplicatedState state, StateVerifier verifier) {
+  LinkEvaluator(
+      ViewClock clock, TopologyTable table, ReplicatedState state, StateVerifier verifier) {
+    this.clock = clock;
     this.table = table;
     this.state = state;
     this.verifier = verifier;
   }
 
-  byte getLinkFlags(int directedLink) {
-    byte flags = table.getLinkFlags(directedLink);
-    return findEndedFailure(directedLink, flags) == null ? flags : (byte) (flags | PortFlags.DOWN);
+  /** Returns whether a read with {@code token} must wait before it shows {@code linkState}. */
+  boolean needsConfirmation(int directedLink, LinkState linkState, SessionToken token) {
+    return switch (linkState) {
+      case UP, DAMPED -> mayRepeatOutage(directedLink, token);
+      case UNREACHABLE ->
+          clock.getNanos() - getUnreachableNanos(directedLink) > FreshnessGate.RECENT_AGE_NANOS
+              && !verifier.isOverdue();
+      case DOWN, STALE -> false;
+    };
+  }
+
+  /** Returns a time at or after which the link, which is reported as unreachable, was so. */
+  long getUnreachableNanos(int directedLink) {
+    verifier.requestShortPeriod();
+    return Math.max(
+        getSourceUnreachableNanos(directedLink), getSourceUnreachableNanos(directedLink ^ 1));
   }
 
   /**
-   * Returns a time at or after which the link had the state of {@link #getLinkFlags}, if the
-   * watermarks do not prove that state, and otherwise {@link Long#MAX_VALUE}.
+   * The ends of a link have different feeds, so one can report a whole outage before the other
+   * reports its start. A session that may have seen a failure is therefore shown the recovery only
+   * once both ends have confirmed their ports since (journal/view-sessions.md).
    */
-  long getVerifiedNanos(int directedLink, SessionToken token) {
-    byte flags = table.getLinkFlags(directedLink);
-    if (PortFlags.getLinkState(flags) == LinkState.UNREACHABLE) {
-      verifier.requestShortPeriod();
-      return Math.max(getUnreachableNanos(directedLink), getUnreachableNanos(directedLink ^ 1));
+  private boolean mayRepeatOutage(int directedLink, SessionToken token) {
+    RecentFailures.Failure failure = table.getRecentFailures().findLastFailure(directedLink);
+    while (failure != null
+        && token.getTopologySequence(failure.stream) <= failure.previousSequence) {
+      failure = failure.previous;
     }
-    UnmatchedFailures.Failure failure = findEndedFailure(directedLink, flags);
     if (failure == null) {
-      return Long.MAX_VALUE;
+      return false;
     }
-    // Another controller may already have shown the session the end of this outage.
-    return failure.number > token.getArrivalFailureCount() ? failure.downNanos : ViewClock.NEVER;
-  }
-
-  /** Returns whether {@link #getVerifiedNanos} is likely to advance within the age bound. */
-  boolean isVerificationPending(int directedLink) {
-    return table.getState(directedLink) != LinkState.UNREACHABLE || !verifier.isOverdue();
-  }
-
-  /** Returns the unmatched failure of a link whose ends both report it as up. */
-  private UnmatchedFailures.@Nullable Failure findEndedFailure(int directedLink, byte flags) {
-    return (flags & ~PortFlags.DAMPED) == 0
-        ? table.getUnmatchedFailures().findFailure(directedLink)
-        : null;
+    long confirmedNanos =
+        Math.min(
+            getSourceEntry(directedLink).getVouchedNanos(),
+            getSourceEntry(directedLink ^ 1).getVouchedNanos());
+    // An upper bound is compared with a lower bound, so a clock step confirms nothing.
+    return clock.getAgeNanos(confirmedNanos)
+        > clock.getMinimumElapsedNanos(failure.receivedMonotonicNanos);
   }
 
   /**
    * An owner that was replaced behind a partition keeps reporting its lost connection, so such a
    * report is only as recent as the knowledge that its epoch is the newest.
    */
-  private long getUnreachableNanos(int directedLink) {
-    int switchIndex = table.getInventory().getSource(directedLink);
-    TopologyTable.Entry entry = Objects.requireNonNull(table.findEntry(switchIndex));
-    if (entry.epoch >= state.getEpoch(switchIndex)) {
+  private long getSourceUnreachableNanos(int directedLink) {
+    TopologyTable.Entry entry = getSourceEntry(directedLink);
+    if (entry.epoch >= state.getEpoch(table.getInventory().getSource(directedLink))) {
       entry.epochVerifiedNanos = verifier.getVerifiedNanos();
     }
     return entry.isUnreachable() ? entry.epochVerifiedNanos : ViewClock.NEVER;
+  }
+
+  private TopologyTable.Entry getSourceEntry(int directedLink) {
+    return Objects.requireNonNull(table.findEntry(table.getInventory().getSource(directedLink)));
   }
 }

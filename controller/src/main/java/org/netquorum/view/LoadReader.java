@@ -130,9 +130,7 @@ final class LoadReader {
     } else {
       // An owner may change during the wait.
       freshnessGate.runWhenRecent(
-          read.scope(),
-          clock.getTick(),
-          () -> gate.runWhenSatisfied(read.token(), () -> startAttempt(attempt)));
+          read.scope(), () -> gate.runWhenSatisfied(read.token(), () -> startAttempt(attempt)));
     }
   }
 

@@ -98,7 +98,7 @@ public final class NetworkView implements WeakQuorums {
             table,
             gate,
             quorumReader,
-            new LinkEvaluator(table, state, verifier),
+            new LinkEvaluator(clock, table, state, verifier),
             waiters);
     loadReplica = new LoadReplica(peers, clock, store.getLocalFeed(), poller);
     loadReader =
@@ -184,9 +184,7 @@ public final class NetworkView implements WeakQuorums {
   private <T> CompletableFuture<T> startRead(ViewRequest request, Consumer<ViewRead<T>> reader) {
     SessionToken token;
     try {
-      token =
-          SessionToken.parse(
-              request.getSessionToken(), state.getClusterId(), peers.getLocalStream());
+      token = SessionToken.parse(request.getSessionToken(), state.getClusterId());
     } catch (NetquorumException failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -221,9 +219,7 @@ public final class NetworkView implements WeakQuorums {
     publisher.onTick(scheduler.getHostUtilization());
     publisher.advanceWatermark();
     store.expireFeeds();
-    if (table.getUnmatchedFailures().removeExpired()) {
-      table.recordChange();
-    }
+    table.getRecentFailures().removeExpired();
     verifier.onTick();
     exchange.sendHeartbeats(FLUSH_SPACING_NANOS);
     quorumWriter.onTick();

@@ -95,11 +95,8 @@ final class OwnedSwitch {
     int[] links = table.getLinks(index);
     reportedFlags = ByteArrays.setLength(reportedFlags, links.length);
     for (int position = 0; position < links.length; position++) {
-      int flags = getFlags(inventory.getSourcePort(links[position]));
-      byte previous = reportedFlags[position];
-      boolean failed = (flags & ~previous & PortFlags.DOWN) != 0;
-      int failureCount = (previous >> PortFlags.FAILURE_COUNT_SHIFT) + (failed ? 1 : 0);
-      reportedFlags[position] = (byte) (failureCount << PortFlags.FAILURE_COUNT_SHIFT | flags);
+      byte flags = getFlags(inventory.getSourcePort(links[position]));
+      reportedFlags[position] = PortFlags.addFailureNumber(flags, reportedFlags[position]);
     }
     return SwitchReport.newBuilder()
         .setSwitchIndex(index)

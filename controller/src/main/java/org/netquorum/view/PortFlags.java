@@ -11,17 +11,27 @@ final class PortFlags {
   /** Local only: the end has no report within the age bound. */
   static final byte STALE = 8;
 
-  /**
-   * In a report, the upper bits count the port's failures in the epoch, modulo 16. A feed drops
-   * superseded reports, so a replica may receive none in which the port is down.
-   */
-  static final int FAILURE_COUNT_SHIFT = 4;
+  private static final int FAILURE_NUMBER_SHIFT = 4;
+  private static final int MAX_FAILURE_NUMBER = 15;
 
   private PortFlags() {}
 
-  /** Returns the number of failures between two reports of one epoch. */
-  static int countFailures(byte previousFlags, byte flags) {
-    return ((flags >> FAILURE_COUNT_SHIFT) - (previousFlags >> FAILURE_COUNT_SHIFT)) & 0xf;
+  /**
+   * Returns the upper bits of a reported port: 0 until its first failure in the epoch, and then a
+   * cyclic number that changes with each. A feed drops superseded reports, so a replica may receive
+   * none in which the port is down.
+   */
+  static int getFailureNumber(byte reportedFlags) {
+    return Byte.toUnsignedInt(reportedFlags) >> FAILURE_NUMBER_SHIFT;
+  }
+
+  /** Returns {@code flags} as they are reported after {@code previousReportedFlags}. */
+  static byte addFailureNumber(byte flags, byte previousReportedFlags) {
+    int number = getFailureNumber(previousReportedFlags);
+    if ((flags & ~previousReportedFlags & DOWN) != 0) {
+      number = number % MAX_FAILURE_NUMBER + 1;
+    }
+    return (byte) (number << FAILURE_NUMBER_SHIFT | flags);
   }
 
   static LinkState getLinkState(int flags) {

@@ -30,8 +30,6 @@ final class SessionGate {
           if (!satisfied) {
             token.getPositions().clear();
           }
-          token.recordArrival(
-              store.getLocalFeed().stream, table.getUnmatchedFailures().getReceivedCount());
           action.run();
         });
   }

@@ -21,17 +21,14 @@ final class SessionToken {
   private final Map<Long, Session.Position.Builder> positionsByStream = new TreeMap<>();
   private final int clusterHash;
   private long inventoryRevision;
-  private long issuerStream;
-  private long arrivalFailureCount;
 
-  private SessionToken(int clusterHash, long issuerStream) {
+  private SessionToken(int clusterHash) {
     this.clusterHash = clusterHash;
-    this.issuerStream = issuerStream;
   }
 
   /** Parses {@code text}; the empty string, or a token of another cluster, starts a session. */
-  static SessionToken parse(String text, String clusterId, long localStream) {
-    SessionToken token = new SessionToken(clusterId.hashCode(), localStream);
+  static SessionToken parse(String text, String clusterId) {
+    SessionToken token = new SessionToken(clusterId.hashCode());
     if (text.isEmpty()) {
       return token;
     }
@@ -52,8 +49,6 @@ final class SessionToken {
     if (session.getClusterHash() != 0 && session.getClusterHash() != token.clusterHash) {
       return token;
     }
-    token.issuerStream = session.getIssuerStream();
-    token.arrivalFailureCount = session.getArrivalFailureCount();
     token.inventoryRevision = session.getInventoryRevision();
     for (Session.Position position : session.getPositionsList()) {
       token.positionsByStream.put(position.getStream(), position.toBuilder());
@@ -66,9 +61,7 @@ final class SessionToken {
         Session.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setClusterHash(clusterHash)
-            .setInventoryRevision(inventoryRevision)
-            .setIssuerStream(issuerStream)
-            .setArrivalFailureCount(arrivalFailureCount);
+            .setInventoryRevision(inventoryRevision);
     positionsByStream.values().forEach(session::addPositions);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
   }
@@ -77,21 +70,14 @@ final class SessionToken {
     return inventoryRevision;
   }
 
-  long getArrivalFailureCount() {
-    return arrivalFailureCount;
-  }
-
-  /** Has no effect if the session was already at the process {@code stream}. */
-  void recordArrival(long stream, long failureCount) {
-    if (stream != issuerStream) {
-      issuerStream = stream;
-      arrivalFailureCount = failureCount;
-    }
-  }
-
   /** Returns a modifiable view. */
   Collection<Session.Position.Builder> getPositions() {
     return positionsByStream.values();
+  }
+
+  long getTopologySequence(long stream) {
+    Session.Position.Builder position = positionsByStream.get(stream);
+    return position == null ? 0 : position.getTopologySequence();
   }
 
   long getLoadSequence(long stream) {

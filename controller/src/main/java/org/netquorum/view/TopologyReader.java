@@ -15,10 +15,6 @@ import org.netquorum.model.PortState;
 final class TopologyReader {
   private static final int MAX_CONSULTED_OWNERS = 12;
 
-  /** A feed that catches up at the end of its timeout can still bring unmatched failures. */
-  private static final long WAIT_TIMEOUT_TICKS =
-      FreshnessGate.TIMEOUT_TICKS + ViewClock.MAX_AGE_TICKS;
-
   /** What a read may still do if its scope is late. */
   enum RetryMode {
     CONSULT_OWNERS_AND_WAIT,
@@ -83,8 +79,7 @@ final class TopologyReader {
 
   private void retryRead(ViewRead<TopologySnapshot> read, long startTick, RetryMode retryMode) {
     if (retryMode == RetryMode.WAIT) {
-      freshnessGate.runWhenRecent(
-          read.scope(), startTick, () -> resumeRead(read, startTick, retryMode));
+      freshnessGate.runWhenRecent(read.scope(), () -> resumeRead(read, startTick, retryMode));
     } else {
       resumeRead(read, startTick, retryMode);
     }
@@ -103,33 +98,33 @@ final class TopologyReader {
     BitSet staleSwitches = new BitSet();
     IntArrayList awaitedLinks = new IntArrayList();
     long verifiedNanos = clock.getNanos();
-    long oldestRecentNanos = freshnessGate.getOldestRecentNanos(startTick);
     boolean complete = true;
     for (int position = 0; position < links.length; position++) {
       int link = links[position];
-      flags[position] = evaluator.getLinkFlags(link);
-      if ((flags[position] & ~PortFlags.DAMPED) == 0) {
-        continue;
-      }
-      long linkNanos = evaluator.getVerifiedNanos(link, read.token());
-      if (linkNanos < verifiedNanos && clock.isFresh(linkNanos)) {
-        verifiedNanos = linkNanos;
-      } else if (linkNanos < verifiedNanos) {
-        flags[position] = PortFlags.STALE;
-      }
-      if (isAwaited(link, linkNanos, oldestRecentNanos)) {
+      flags[position] = table.getLinkFlags(link);
+      LinkState state = PortFlags.getLinkState(flags[position]);
+      if (evaluator.needsConfirmation(link, state, read.token())) {
         awaitedLinks.add(link);
       }
+      if (state == LinkState.UNREACHABLE) {
+        long unreachableNanos = evaluator.getUnreachableNanos(link);
+        if (clock.isFresh(unreachableNanos)) {
+          verifiedNanos = Math.min(verifiedNanos, unreachableNanos);
+        } else {
+          flags[position] = PortFlags.STALE;
+        }
+      }
       if (PortFlags.getLinkState(flags[position]) == LinkState.STALE) {
-        boolean sourceStale = markStaleEnds(link, staleSwitches);
+        boolean sourceStale = markStaleSource(link, staleSwitches);
+        markStaleSource(link ^ 1, staleSwitches);
         // A region stays readable when a partition hides the far end of its border links.
         complete &= !sourceStale && scope.borderLinks().get(position);
       }
     }
-    long timeoutTicks = retryMode == RetryMode.WAIT ? WAIT_TIMEOUT_TICKS : ViewClock.MAX_AGE_TICKS;
-    if (!awaitedLinks.isEmpty() && clock.getTicksSince(startTick) < timeoutTicks) {
+    // The failures that the token covers arrived before startTick, so they expire by this timeout.
+    if (!awaitedLinks.isEmpty() && clock.getTicksSince(startTick) < ViewClock.MAX_AGE_TICKS) {
       waiters.waitUntil(
-          () -> removeVerifiedLinks(awaitedLinks, read.token(), startTick),
+          () -> removeConfirmedLinks(awaitedLinks, read.token()),
           _ -> retryRead(read, startTick, retryMode));
       return;
     }
@@ -142,9 +137,7 @@ final class TopologyReader {
     if (isLate && !read.partial() && (mayWait || retryMode == RetryMode.CONSULT_OWNERS)) {
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
-          mayWait
-              ? () -> retryRead(read, clock.getTick(), RetryMode.WAIT)
-              : () -> retryRead(read, startTick, RetryMode.NONE));
+          () -> retryRead(read, startTick, mayWait ? RetryMode.WAIT : RetryMode.NONE));
       return;
     }
     ReplyLabel label = createLabel(read, sources, staleSwitches);
@@ -155,16 +148,10 @@ final class TopologyReader {
     }
   }
 
-  private boolean isAwaited(int directedLink, long verifiedNanos, long oldestRecentNanos) {
-    return verifiedNanos < oldestRecentNanos && evaluator.isVerificationPending(directedLink);
-  }
-
   /** Removes links from the end until one is still awaited, and returns whether none is left. */
-  private boolean removeVerifiedLinks(IntArrayList links, SessionToken token, long startTick) {
-    long oldestRecentNanos = freshnessGate.getOldestRecentNanos(startTick);
+  private boolean removeConfirmedLinks(IntArrayList links, SessionToken token) {
     while (!links.isEmpty()
-        && !isAwaited(
-            links.topInt(), evaluator.getVerifiedNanos(links.topInt(), token), oldestRecentNanos)) {
+        && !evaluator.needsConfirmation(links.topInt(), table.getState(links.topInt()), token)) {
       links.popInt();
     }
     return links.isEmpty();
@@ -188,21 +175,13 @@ final class TopologyReader {
     return new Sources(feeds, vouchedNanos);
   }
 
-  /**
-   * Marks the ends whose ports are unknown, or both if their reports disagree about an outage.
-   * Returns whether the source is marked.
-   */
-  private boolean markStaleEnds(int directedLink, BitSet staleSwitches) {
-    boolean sourceUnknown = table.getSourcePortState(directedLink) == PortState.UNKNOWN;
-    boolean targetUnknown = table.getSourcePortState(directedLink ^ 1) == PortState.UNKNOWN;
-    boolean sourceStale = sourceUnknown || !targetUnknown;
-    if (sourceStale) {
+  /** Marks the source of {@code directedLink} if its port is unknown, and returns whether it is. */
+  private boolean markStaleSource(int directedLink, BitSet staleSwitches) {
+    boolean isUnknown = table.getSourcePortState(directedLink) == PortState.UNKNOWN;
+    if (isUnknown) {
       staleSwitches.set(table.getInventory().getSource(directedLink));
     }
-    if (targetUnknown || !sourceUnknown) {
-      staleSwitches.set(table.getInventory().getTarget(directedLink));
-    }
-    return sourceStale;
+    return isUnknown;
   }
 
   private Set<Integer> findLateOwners(ViewScope scope, BitSet staleSwitches) {

@@ -46,11 +46,6 @@ final class TopologyTable implements LinkStateTable {
     private boolean unreachable;
     private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
-    /** The last reports of the previous epoch can arrive after the first of the next. */
-    private long previousEpoch;
-
-    private byte[] previousEpochPorts = ByteArrays.EMPTY_ARRAY;
-
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVouchedNanos = ViewClock.NEVER;
 
@@ -75,7 +70,7 @@ final class TopologyTable implements LinkStateTable {
   }
 
   private final ViewClock clock;
-  private final UnmatchedFailures unmatchedFailures;
+  private final RecentFailures recentFailures;
   private final IntOpenHashSet freshExcludedSwitches = new IntOpenHashSet();
 
   /** The excluded switches that still have a reported state, oldest report first. */
@@ -109,7 +104,7 @@ final class TopologyTable implements LinkStateTable {
 
   TopologyTable(ViewClock clock) {
     this.clock = clock;
-    unmatchedFailures = new UnmatchedFailures(clock, this::getSourceVouchedNanos);
+    recentFailures = new RecentFailures(clock);
     oldestVouchedNanos = clock.getNanos();
   }
 
@@ -212,13 +207,8 @@ final class TopologyTable implements LinkStateTable {
     return liveBySlot[end >> FLAG_BITS] ? end & FLAG_MASK & ~PortFlags.STALE : getEndFlags(end);
   }
 
-  UnmatchedFailures getUnmatchedFailures() {
-    return unmatchedFailures;
-  }
-
-  private long getSourceVouchedNanos(int directedLink) {
-    Entry entry = findEntry(inventory.getSource(directedLink));
-    return entry == null ? ViewClock.NEVER : entry.getVouchedNanos();
+  RecentFailures getRecentFailures() {
+    return recentFailures;
   }
 
   Inventory getInventory() {
@@ -255,15 +245,16 @@ final class TopologyTable implements LinkStateTable {
       switchFlags = grownFlags;
     }
     Entry entry = entries[switchIndex];
-    recordFailures(entry, report);
+    recordFailures(
+        feed,
+        report,
+        entry != null && entry.epoch == report.epoch ? entry.ports : ByteArrays.EMPTY_ARRAY);
     if (entry == null) {
       entry = new Entry(feed);
       entries[switchIndex] = entry;
     } else if (report.epoch > entry.epoch) {
       recordSupersession(entry.feed, entry.overlapping);
       entry.excludedVouchedNanos = ViewClock.NEVER;
-      entry.previousEpoch = entry.epoch;
-      entry.previousEpochPorts = entry.ports.clone();
     } else if (report.epoch == entry.epoch && report.sequence >= entry.sequence) {
       // A watermark that covered an unreachable switch says nothing about its ports.
       entry.excludedVouchedNanos =
@@ -366,31 +357,15 @@ final class TopologyTable implements LinkStateTable {
     }
   }
 
-  /** Compares {@code report} with the previous one of its epoch, before it is applied. */
-  private void recordFailures(@Nullable Entry entry, Report report) {
-    byte[] previousPorts = ByteArrays.EMPTY_ARRAY;
-    long previousNanos = ViewClock.NEVER;
-    if (entry != null && report.epoch == entry.epoch) {
-      previousPorts = entry.ports;
-      previousNanos = entry.unreachable ? ViewClock.NEVER : entry.getVouchedNanos();
-    } else if (entry != null && report.epoch < entry.epoch) {
-      if (report.epoch == entry.previousEpoch) {
-        previousPorts = entry.previousEpochPorts;
-      }
-      entry.previousEpoch = report.epoch;
-      entry.previousEpochPorts =
-          ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
-    }
+  /** Without {@code previousPorts}, every port that has failed in the epoch counts. */
+  private void recordFailures(Feed feed, Report report, byte[] previousPorts) {
+    long previousSequence = Math.min(feed.sequence, report.sequence - 1);
     int[] links = getLinks(report.switchIndex);
     for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
       byte previous = position < previousPorts.length ? previousPorts[position] : 0;
       byte flags = report.bytes[report.portsOffset + position];
-      int count = PortFlags.countFailures(previous, flags);
-      if (count > 0) {
-        unmatchedFailures.recordFailures(links[position], count, previousNanos);
-      }
-      if ((count > 0 || (previous & PortFlags.DOWN) != 0) && (flags & PortFlags.DOWN) == 0) {
-        unmatchedFailures.recordRecovery(links[position], previousNanos);
+      if (PortFlags.getFailureNumber(flags) != PortFlags.getFailureNumber(previous)) {
+        recentFailures.recordFailure(links[position], feed.stream, previousSequence);
       }
     }
   }

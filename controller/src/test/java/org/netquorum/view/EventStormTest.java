@@ -15,6 +15,8 @@ import org.netquorum.model.LinkState;
 /** 48 controllers in 8 regions, in simulated time with no processing cost. */
 class EventStormTest {
   private static final int MARKER_LINK_COUNT = 48;
+  private static final int VISIBILITY_BUDGET_MILLIS = 75;
+  private static final int AGE_BUDGET_MILLIS = 300;
 
   @Test
   void stormOf40000EventsPerSecondMeetsTheVisibilityAgeAndMessageBudgets() {
@@ -63,17 +65,16 @@ class EventStormTest {
     System.out.println(figures);
     assertEquals(4800, reply.getLinksCount());
     assertTrue(visibleMillis.getTotalCount() > 1000, figures);
-    assertTrue(visibleMillis.getValueAtPercentile(99) <= 75, figures);
-    assertTrue(ageMillis.getValueAtPercentile(99) < 300, figures);
+    assertTrue(visibleMillis.getValueAtPercentile(99) <= VISIBILITY_BUDGET_MILLIS, figures);
+    assertTrue(ageMillis.getValueAtPercentile(99) < AGE_BUDGET_MILLIS, figures);
     assertTrue(stormMessageRate <= 20_000, figures);
     assertTrue(reply.getSessionToken().length() < 1200, figures);
   }
 
-  /** Among thousands of short outages that only one end detects, a few exceed the age bound. */
   @ParameterizedTest
-  @CsvSource({"4800, 0, 0", "480, 10, 0", "4800, 100, 10"})
+  @CsvSource({"4800, 0", "4800, 100", "480, 10"})
   void sessionThatMovesBetweenControllersReadsTheWholeNetworkDuringAStorm(
-      int flappingLinkCount, int oneSidedPercent, int maxStaleLinkCount) {
+      int flappingLinkCount, int oneSidedPercent) {
     SimulatedViews cluster = new SimulatedViews(1, 8, 2, 300);
     SimulatedNetwork network = cluster.network;
     network.runMillis(1000);
@@ -91,13 +92,12 @@ class EventStormTest {
     network.runMillis(500);
     Histogram latencyMillis = new Histogram(3);
     Histogram ageMillis = new Histogram(3);
-    ViewRequest.Builder request =
-        TopologyViewTest.createRequest().setPartial(maxStaleLinkCount > 0);
+    ViewRequest.Builder request = TopologyViewTest.createRequest();
     for (int readCount = 0; readCount < 20; readCount++) {
       long startNanos = network.getTrueNanos();
       TopologyView reply = cluster.readTopology(network.chooseControllerId(), request);
       request.setSessionToken(reply.getSessionToken());
-      assertEquals(4800, reply.getLinksCount(), maxStaleLinkCount);
+      assertEquals(4800, reply.getLinksCount());
       latencyMillis.recordValue((network.getTrueNanos() - startNanos) / MILLISECOND);
       ageMillis.recordValue((long) reply.getAgeMs());
     }
@@ -107,6 +107,11 @@ class EventStormTest {
         oneSidedPercent,
         latencyMillis.getValueAtPercentile(50),
         ageMillis.getMaxValue());
+    // A read waits for the events of its token, and then for confirmations that follow them.
+    assertTrue(
+        latencyMillis.getMaxValue() < VISIBILITY_BUDGET_MILLIS + AGE_BUDGET_MILLIS,
+        "latency " + latencyMillis.getMaxValue());
+    assertTrue(ageMillis.getMaxValue() < AGE_BUDGET_MILLIS, "age " + ageMillis.getMaxValue());
   }
 
   /** The reports that end a pause contain outages whose earliest possible time is already stale. */

@@ -52,6 +52,13 @@ class SessionSimulationTest {
     assertTrue(notFoundCount > 10 * SEED_COUNT, "NOT_FOUND " + notFoundCount);
   }
 
+  /** In this seed, an outage that one end detects is followed by another 200 ms later. */
+  @Test
+  void consecutiveOutagesOfOneLinkAreEachReadOnce() {
+    new Run(1134).runScenario();
+    assertEquals(Map.of(), seedsByViolation);
+  }
+
   @Test
   void checkFailsWithoutTokens() {
     runSeeds(2, run -> run.sendsTokens = false);

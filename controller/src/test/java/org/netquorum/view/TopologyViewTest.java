@@ -429,6 +429,28 @@ class TopologyViewTest {
   }
 
   @Test
+  void onlyARecoveryFromAFailureThatTheTokenCoversDelaysARead() {
+    ViewRequest.Builder beforeFailure = continueSessionWithoutDelay(createRequest());
+    // The neighbors of a failed switch detect the failure alone.
+    cluster.disconnectSwitch(5);
+    cluster.toggleLinkAtSource(2 * 4);
+    cluster.toggleLinkAtSource(2 * 5 + 1);
+    cluster.toggleLinkAtSource(2 * 8);
+    network.runMillis(20);
+    ViewRequest.Builder duringFailure = continueSessionWithoutDelay(beforeFailure);
+    continueSessionWithoutDelay(duringFailure);
+
+    cluster.toggleLinkAtSource(2 * 8);
+    network.runMillis(20);
+    continueSessionWithoutDelay(beforeFailure);
+    continueSessionWithoutDelay(duringFailure.clone().setSwitch("s1"));
+    var delayedRead = cluster.getView(1).readTopology(duringFailure.build());
+    network.runMillis(1);
+    assertFalse(delayedRead.isDone());
+    assertEquals(cluster.switchCount, cluster.awaitResult(delayedRead).getLinkCount());
+  }
+
+  @Test
   void minorityServesLinkStatesButNothingThatNeedsTheLog() {
     network.setPartition(id -> id <= 3);
     cluster.replaceOwner(1, 4);
@@ -475,6 +497,14 @@ class TopologyViewTest {
 
   static void assertRefused(Reason expected, Executable read) {
     assertEquals(expected, assertThrows(NetquorumException.class, read).getReason());
+  }
+
+  /** Returns the next request of the session. */
+  private ViewRequest.Builder continueSessionWithoutDelay(ViewRequest.Builder request) {
+    long startNanos = network.getTrueNanos();
+    String token = cluster.readTopology(1, request).getSessionToken();
+    assertEquals(MILLISECOND, network.getTrueNanos() - startNanos);
+    return createRequest().setSessionToken(token);
   }
 
   /** Reads {@code link} in one session, and returns its states without repetitions. */
