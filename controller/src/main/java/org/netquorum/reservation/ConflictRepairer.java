@@ -30,8 +30,8 @@ import org.netquorum.routing.PathResult;
  *
  * <p>The state machine checks a repaired proposal like any other, and the search obeys the same
  * freshness rules on the leader's view. A first candidate that loses to the alternative is removed,
- * because the hop owners install the first candidate before the commit. A prompt attempt of a write
- * that keeps losing is exempted from the fence of its id (journal/abandoned-writes.md).
+ * because the hop owners install the first candidate before the commit. Any other proposal is
+ * appended unchanged.
  */
 final class ConflictRepairer implements ReservationTable.Listener {
   /** Searches run on the log thread, and get a quarter of its time. */
@@ -45,9 +45,6 @@ final class ConflictRepairer implements ReservationTable.Listener {
   private static final long FIRST_ATTEMPT_CREDIT_NANOS = 0;
   private static final long LATER_ATTEMPT_CREDIT_NANOS = -SEARCH_BURST_NANOS / 2;
 
-  private static final int MAX_FENCED_ATTEMPTS = 2;
-
-  private final RecentAppends appends = new RecentAppends();
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final PathPlanner planner;
@@ -77,7 +74,6 @@ final class ConflictRepairer implements ReservationTable.Listener {
     }
     Projection projection = currentProjection;
     projection.startEntry(index, state.getLastIndex());
-    appends.recordAppend(index, scheduler.getNanos());
     Command command;
     try {
       command = Command.parseFrom(proposal);
@@ -86,15 +82,7 @@ final class ConflictRepairer implements ReservationTable.Listener {
       return proposal;
     }
     if (command.hasRequest()) {
-      Request request = command.getRequest();
-      Request repaired = repairRequest(projection, request);
-      // Otherwise a stream of writes near the leader would supersede every attempt from far away.
-      if (request.getFirstAttemptIndex() > 0
-          && request.getAttempt() > MAX_FENCED_ATTEMPTS
-          && appends.isRecent(request.getCheckedIndex())) {
-        repaired =
-            (repaired == null ? request : repaired).toBuilder().setIgnoresFence(true).build();
-      }
+      Request repaired = repairRequest(projection, command.getRequest());
       if (repaired != null) {
         return command.toBuilder().setRequest(repaired).build().toByteString();
       }

@@ -47,6 +47,7 @@ final class WriteCoordinator implements CommandListener {
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ProposalProgress progress;
+  private final ContendedIds contendedIds;
 
   WriteCoordinator(
       ReservationLog log,
@@ -76,6 +77,7 @@ final class WriteCoordinator implements CommandListener {
     pauses = new PauseDetector(scheduler, log::getAppliedIndex);
     appliedIndexes = new AppliedIndexHistory(scheduler, log::getAppliedIndex);
     progress = new ProposalProgress(scheduler.getNanos());
+    contendedIds = new ContendedIds(scheduler);
     scheduler.repeat(100_000_000L, () -> checkTimeouts(false));
     log.addLeaderListener(() -> checkTimeouts(true));
   }
@@ -141,6 +143,10 @@ final class WriteCoordinator implements CommandListener {
     if (!isActive(write) || !requireLeader(write, () -> startAttempt(write))) {
       return;
     }
+    if (write.firstAttemptIndex == 0
+        && contendedIds.deferIfContended(write.request.id(), () -> startAttempt(write))) {
+      return;
+    }
     if (!write.awaitedCancellation && mayHaveUnreadCancellation(write)) {
       write.awaitedCancellation = true;
       scheduler.schedule(CANCELLATION_NANOS, () -> startAttempt(write));
@@ -182,6 +188,11 @@ final class WriteCoordinator implements CommandListener {
               new NetquorumException(
                   Reason.OVERLOADED, "the log's proposal queue is full; retry later"));
     }
+  }
+
+  @Override
+  public void onAnyRequestApplied(Request attempt, Outcome outcome) {
+    contendedIds.recordAttempt(attempt, outcome);
   }
 
   @Override
@@ -270,6 +281,7 @@ final class WriteCoordinator implements CommandListener {
   }
 
   private void checkTimeouts(boolean leaderChanged) {
+    contendedIds.removeExpired();
     for (PendingWrite write : List.copyOf(writes.values())) {
       if (getAgeNanos(write) > TIMEOUT_NANOS) {
         write.fail(

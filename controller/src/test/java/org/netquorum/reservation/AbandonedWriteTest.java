@@ -2,9 +2,13 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,22 +94,50 @@ class AbandonedWriteTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"50, 10", "400, 900"})
-  void thirdAttemptPassesAStreamOfFasterWritesUnlessItIsDelayed(
-      long delayMillis, long expectedMbps) {
+  @CsvSource({"RESIZE, 1", "RESIZE, 2", "RELEASE, 2"})
+  void abandonedRetryDoesNotOverwriteALaterWrite(Request.Kind kind, int supersededCount) {
     cluster.leaderRepairs = true;
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     cluster.replicas.getFirst().withholdsProposals = true;
-    cluster.submit(1, Request.Kind.RESIZE, "r", 0, 10, null);
-    for (int attempt = 1; attempt <= 3; attempt++) {
-      cluster.advanceMillis(attempt == 3 ? delayMillis : 50);
-      cluster.await(cluster.resize("r", 900));
-      long index = cluster.getState().getLastIndex() + 1;
-      cluster.commit(
-          cluster.getState().reviseProposal(index, cluster.withheldProposals.removeFirst()));
-      assertEquals(
-          attempt == 3 ? expectedMbps : 900, cluster.getState().findRecord("r").bandwidthMbps());
+    var abandoned = cluster.submit(1, kind, "r", 0, 10, null);
+    for (int count = 0; count < supersededCount; count++) {
+      cluster.await(cluster.resize("r", 500));
+      commitWithheldProposal();
+      cluster.advanceMillis(50);
     }
+    abandoned.cancel(false);
+    cluster.await(cluster.resize("r", 900));
+
+    commitWithheldProposal();
+    cluster.advanceMillis(1000);
+    assertEquals(900, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void streamOfFasterWritesDoesNotStarveADistantWriteAndResumesAfterIt() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    List<CompletableFuture<?>> fasterWrites = new ArrayList<>();
+    cluster.scheduler.repeat(7_000_000, () -> fasterWrites.add(cluster.resize("r", 900)));
+    cluster.replicas.getFirst().withholdsProposals = true;
+    var distant = cluster.submit(1, Request.Kind.RESIZE, "r", 0, 10, null);
+    int attemptCount = 0;
+    cluster.advanceMillis(150);
+    while (!cluster.withheldProposals.isEmpty()) {
+      cluster.commit(cluster.withheldProposals.removeFirst());
+      attemptCount++;
+      cluster.advanceMillis(150);
+    }
+
+    assertEquals(10, cluster.await(distant).orElseThrow().record().bandwidthMbps());
+    assertTrue(attemptCount <= 4, attemptCount + " attempts");
+    // All but the writes of the last 70 ms have succeeded.
+    fasterWrites.subList(0, fasterWrites.size() - 10).forEach(CompletableFuture::resultNow);
+  }
+
+  private void commitWithheldProposal() {
+    long index = cluster.getState().getLastIndex() + 1;
+    cluster.commit(
+        cluster.getState().reviseProposal(index, cluster.withheldProposals.removeFirst()));
   }
 
   @Test

@@ -9,6 +9,9 @@ import org.netquorum.reservation.wire.Restore;
 public interface CommandListener {
   default void onRequestApplied(long index, Request request, Outcome outcome) {}
 
+  /** Unlike the other methods, this one also receives the requests of other controllers. */
+  default void onAnyRequestApplied(Request request, Outcome outcome) {}
+
   default void onRestoreApplied(Restore restore) {}
 
   /** {@code refusal} is null if the chunk took effect. */

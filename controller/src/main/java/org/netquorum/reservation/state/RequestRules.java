@@ -41,10 +41,7 @@ final class RequestRules {
     Outcome outcome =
         cancelledReserves.contains(request.getId(), request.getCallerRequestId())
             ? Outcome.CANCELLED
-            : recordRules.applyRequest(
-                index,
-                request,
-                request.getCheckedIndex() < fenceIndex && !request.getIgnoresFence());
+            : recordRules.applyRequest(index, request, request.getCheckedIndex() < fenceIndex);
     if (outcome.isFinal()) {
       recordOutcome(index, request, outcome, idKey, fenceIndex);
     } else if (request.getVersion() > 0) {

@@ -63,8 +63,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   private void applyRequest(long index, int originId, Request request) {
     Outcome outcome = state.rules.applyRequest(index, request);
-    if (originId == localId) {
-      commandListeners.forEach(listener -> listener.onRequestApplied(index, request, outcome));
+    for (CommandListener listener : commandListeners) {
+      listener.onAnyRequestApplied(request, outcome);
+      if (originId == localId) {
+        listener.onRequestApplied(index, request, outcome);
+      }
     }
   }
 
