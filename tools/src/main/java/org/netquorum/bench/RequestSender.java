@@ -245,6 +245,8 @@ final class RequestSender {
               .setKind(kind)
               .setId(operation.id())
               .setReason(getReason(failure))
+              .setAppliedBeforeRelease(
+                  failure != null && failure.toString().contains("has since been released"))
               .setController(controllerUrl == null ? "" : clients.getControllerId(controllerUrl))
               .setBandwidthMbps(operation.bandwidthMbps());
       if (kind == Call.Kind.RESERVE) {

@@ -20,8 +20,8 @@ import org.netquorum.history.wire.ReservationValue;
  *
  * <p>The value is the request body with the current bandwidth. Path, state and revision are not
  * part of it, because restoration changes them at any time. A write with an unknown outcome takes
- * effect at most once, at any time after its start. A reserve or resize whose retry got {@code
- * NOT_FOUND} may have taken effect during the call, before a concurrent release.
+ * effect at most once, at any time after its start. A retry that gets {@code NOT_FOUND} took effect
+ * only if its error says so.
  */
 final class LinearizabilitySearch {
   enum Verdict {
@@ -66,7 +66,7 @@ final class LinearizabilitySearch {
 
   private record Configuration(BitSet linearized, Value value) {}
 
-  // Steps that may not have happened come first; the others follow in order of their start.
+  // Steps with an unknown outcome come first; the others follow in order of their start.
   private final List<Step> steps = new ArrayList<>();
   private int unknownCount;
   private Value initialValue = ABSENT;
@@ -116,13 +116,10 @@ final class LinearizabilitySearch {
         }
       }
       case NOT_FOUND -> {
-        Step write = new Step(entry.getStartUs(), entry.getEndUs(), false, precondition, effect);
-        if (call.getKind() == Call.Kind.RESERVE) {
-          steps.add(write);
-        } else if (call.getKind() == Call.Kind.RESIZE) {
-          steps.add(unknownCount++, write);
+        if (call.getAppliedBeforeRelease()) {
+          steps.add(new Step(entry.getStartUs(), entry.getEndUs(), false, precondition, effect));
         }
-        addRead(entry, call.getKind() == Call.Kind.RESERVE, isAbsent);
+        addRead(entry, call.getAppliedBeforeRelease(), isAbsent);
       }
       case ALREADY_EXISTS -> addRead(entry, false, precondition.negate());
       case NO_PATH, NO_CAPACITY ->
@@ -183,8 +180,7 @@ final class LinearizabilitySearch {
           break;
         }
       } else if ((!step.followsPrevious() || linearized.get(index - 1))
-          && step.precondition().test(current.value())
-          && (index >= unknownCount || !hasEnded(step, linearized))) {
+          && step.precondition().test(current.value())) {
         if (step.effect() == null) {
           return new int[] {index};
         }
@@ -192,11 +188,5 @@ final class LinearizabilitySearch {
       }
     }
     return enabled.toIntArray();
-  }
-
-  /** Returns whether one of the {@code linearized} steps started after the end of {@code step}. */
-  private boolean hasEnded(Step step, BitSet linearized) {
-    int lastIndex = linearized.length() - 1;
-    return lastIndex >= 0 && steps.get(lastIndex).startMicros() > step.endMicros();
   }
 }

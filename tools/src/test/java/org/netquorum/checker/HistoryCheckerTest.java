@@ -24,6 +24,7 @@ import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.history.History;
 import org.netquorum.history.HistoryFile;
+import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.ReservationValue;
 
@@ -109,24 +110,29 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void writeThatGotNotFoundMayTakeEffectOnlyBeforeAConcurrentRelease() {
+  void writeThatGotNotFoundTookEffectOnlyIfItsErrorSaysSoAndBeforeAConcurrentRelease() {
+    Call.Builder reserve =
+        createCall(RESERVE, "r", 60).setReason(NOT_FOUND).setAppliedBeforeRelease(true);
+    Call.Builder resize =
+        createCall(RESIZE, "r", 70).setReason(NOT_FOUND).setAppliedBeforeRelease(true);
     assertValid(
-        new HistoryBuilder()
-            .addFailure(1, 10, RESERVE, "r", 60, NOT_FOUND)
-            .addCall(3, 4, createCall(RELEASE, "r", 0)));
-    assertViolated(
-        new HistoryBuilder().addFailure(1, 10, RESERVE, "r", 60, NOT_FOUND), LINEARIZABILITY);
-    assertValid(
-        createReserved()
-            .addFailure(11, 20, RESIZE, "r", 70, NOT_FOUND)
-            .addSuccess(12, 13, GET, "r", 70, 2)
-            .addCall(14, 15, createCall(RELEASE, "r", 0)));
+        new HistoryBuilder().addCall(1, 10, reserve).addCall(3, 4, createCall(RELEASE, "r", 0)));
+    assertViolated(new HistoryBuilder().addCall(1, 10, reserve), LINEARIZABILITY);
     assertViolated(
         new HistoryBuilder()
-            .addFailure(1, 2, RESIZE, "r", 70, NOT_FOUND)
+            .addCall(1, 2, resize)
             .addSuccess(3, 4, RESERVE, "r", 60, 1)
             .addSuccess(5, 6, GET, "r", 70, 2),
         LINEARIZABILITY);
+    Supplier<HistoryBuilder> visibleResize =
+        () ->
+            createReserved()
+                .addCall(11, 20, resize)
+                .addSuccess(12, 13, GET, "r", 70, 2)
+                .addCall(14, 15, createCall(RELEASE, "r", 0));
+    assertValid(visibleResize.get());
+    resize.setAppliedBeforeRelease(false);
+    assertViolated(visibleResize.get(), LINEARIZABILITY);
   }
 
   @Test
