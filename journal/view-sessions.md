@@ -21,18 +21,18 @@ inventory older than the age, and 11 a wrong `NOT_FOUND`.
 | The owner delays each recovery by 100 ms | Rejected on paper: it fails as soon as the other feed is later than that. |
 | Ignore the late DOWN | Rejected on paper: if it was a real second failure, the state must change back on a timer, which tokens cannot order. |
 | Owners agree on a version of the link | Rejected on paper: two owners that cannot reach each other never agree. |
-| Read DOWN until the other end's watermark passes the failure | Safe, and it is what outages that one end detects get. With 20,000 such changes a second on 4,800 links, a session that moved between controllers had a median latency of 567 ms and ages up to 468 ms (simulated), and an occasional read of the whole network was refused. |
-| **The same, but a failure of the other end ends the wait** | Chosen. The same storm with both ends reporting: 17 ms and 244 ms. |
+| Read DOWN until the other end's watermark passes the failure | Safe, but `age_ms` must reach back to the watermark before the outage, which doubles it. With 20,000 changes a second on 4,800 links, a session that moved between controllers had a median latency of 567 ms and ages up to 468 ms (simulated), and an occasional read of the whole network was refused. |
+| The same, but a failure of the other end ends the wait | Built in 6e5e37d, then removed. The same storm with both ends reporting: 17 ms and 244 ms. But 1 of 1,200 seeds showed an outage twice, and outages that one end detects kept the figures of the previous row. |
+| **A read waits before it shows the recovery from a failure that its token covers** | Chosen. Both storms: 245 ms and 243 ms, with no refusal. 4,000 seeds pass. |
 
-Reports count failures in four spare bits, because a feed may drop the only report in which a port was down. Path computation still uses the raw states.
+Matching cannot be made exact. An outage that only end A detects, followed by one that B reports first, gives the same reports as one outage that both detect, since
+the time of a failure is known only to within a probe period. Only a later confirmation tells them apart.
 
-Two controllers end such a wait at different times. A token therefore names its issuer, and a session that arrives from elsewhere is not shown
-an outage that had been reported before its arrival and has ended at one end; it waits instead.
+The chosen wait is bounded because a token covers no failure that arrives during the read. It ends when both watermarks pass the receipt of the
+failure, which any fresh watermark does within 500 ms. Its price is that a session or watch of many links is slowed to one reply per watermark age while
+any of them has outages shorter than that. A watch could instead omit such links, but its `age_ms` would then not cover them.
 
-The first version failed 7 of 500 seeds. A late report of a replaced owner gave an old outage a new number but kept its time, so it looked new to
-an arriving session. Also, an outage at one end was matched with the next outage at the other. Failures whose preceding watermarks are over 120 ms apart
-are now not matched once the first has ended. 1 of 1,200 seeds still fails, by such a mismatch of outages 200 ms apart. Never matching would remove it, at the cost in the
-fourth row for every storm, which on a loaded cluster means refused reads. The manual states the exception.
+Reports number failures in four spare bits, because a feed may drop the only report in which a port was down. Path computation does not wait.
 
 ## What only the log knows
 
