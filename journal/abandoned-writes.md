@@ -16,9 +16,15 @@ An attempt carries `checked_index`, an index that its controller had applied whi
 ## Starvation
 
 With 32 clients resizing one id, 427 of 1,025 writes on one controller needed four or more attempts. A client near the leader could
-also defeat every attempt of a distant one, and no index distinguishes that from an abandoned write. The leader's own clock
-does: if it appended `checked_index` in the last 300 ms, the caller waited that recently. From the third attempt, such a
-write ignores the fence. In the same test, none of 1,049 then needed a fourth attempt. The price is a window of 300 ms for a write that has already lost a race.
+also defeat every attempt of a distant one, and no index distinguishes that from an abandoned write.
+
+| Option | Result |
+|---|---|
+| From the third attempt, the leader exempts a write from the fence if it appended `checked_index` in the last 300 ms | Built in 366d07b, then removed. In a scripted test, an abandoned resize or release undid a write that began after its caller had left |
+| **Once a retry is superseded, every controller defers new writes of that id until it ends, or makes no attempt for 300 ms** | Chosen. The fence has no exception, and the timeout affects only progress |
+
+With 32 clients on one id and 3 controllers 20 to 67 ms apart, two runs of 10 s completed 3,786 and 4,489 writes with the first option, and 2,358 and 2,870 with the second.
+No write failed; the slowest took 0.38 s and 0.45 s.
 
 ## Short pauses
 
