@@ -66,7 +66,7 @@ final class LinkValues {
   private static final Pattern CAPACITY_KEY =
       Pattern.compile(
           "capacity|bandwidth|speed|throughput|\\b(cap|bw|rate|bitrate|[kmgt]?bps|[kmgt]bits?)\\b");
-  private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(lat|rtt|[num]s)\\b");
+  private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(rtt|[num]s)\\b");
   private static final Pattern DISTANCE_KEY = Pattern.compile("distance|\\b(dist|km|mi|miles)\\b");
   private static final Pattern DISTANCE_UNIT_KEY = Pattern.compile("(dist|distance|length) unit");
   private static final Pattern NUMBER_AND_UNIT = Pattern.compile("([-+0-9.eE]+)\\s*(.*)");
@@ -127,6 +127,11 @@ final class LinkValues {
       return roundValue(micros, RoundingMode.CEILING, "links with delay rounded up to whole us");
     }
     edge.refuseUnreadField(DELAY_KEY, DELAY.standardKey());
+    String latitude = edge.findText(Attribute.LATITUDE);
+    if (latitude != null && edge.findText(Attribute.LONGITUDE) == null) {
+      throw edge.createValueException(
+          new Field("lat", latitude), "is not read; state a latency as delay_us, or remove it");
+    }
     BigDecimal kilometers = readQuantity(edge, DISTANCE);
     if (kilometers == null) {
       edge.refuseUnreadField(DISTANCE_KEY, DISTANCE.standardKey());
