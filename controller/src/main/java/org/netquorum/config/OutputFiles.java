@@ -40,6 +40,13 @@ public final class OutputFiles {
     writeWithPermissions(file, "rw-------", content);
   }
 
+  /** Returns whether this process has the permissions to create or replace a regular file. */
+  public static boolean canReplace(Path file) throws IOException {
+    Path target = resolveLinks(file);
+    return Files.isWritable(target.resolveSibling("."))
+        && (!Files.exists(target) || Files.isWritable(target));
+  }
+
   /** Makes the content and the name of a new file or directory durable. */
   public static void syncNewPath(Path path) throws IOException {
     syncPath(path);

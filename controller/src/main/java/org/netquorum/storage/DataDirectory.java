@@ -94,17 +94,6 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Replaces the content of {@code file} atomically and durably. */
-  static void replaceFile(Path file, ByteBuffer content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      writeFully(channel, content, 0);
-      channel.force(true);
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(file.resolveSibling("."));
-  }
-
   /** Returns fewer than {@code byteCount} bytes only at the end of the file. */
   static ByteBuffer readRange(Path file, long offset, int byteCount) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
@@ -184,7 +173,13 @@ final class DataDirectory implements AutoCloseable {
     ByteBuffer bytes = ByteBuffer.allocate(MANIFEST_HEADER_BYTES + payload.length + Integer.BYTES);
     bytes.putInt(MANIFEST_MAGIC).putInt(FORMAT_VERSION).put(payload);
     bytes.putInt(computeChecksum(bytes, 0, bytes.position()));
-    replaceFile(getManifestFile(), bytes.flip());
+    Path temporaryFile = path.resolve("manifest.tmp");
+    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      writeFully(channel, bytes.flip(), 0);
+      channel.force(true);
+    }
+    Files.move(temporaryFile, getManifestFile(), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(path);
   }
 
   /** Makes a new file's content and name durable. */

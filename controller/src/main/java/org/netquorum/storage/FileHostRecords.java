@@ -2,14 +2,12 @@ package org.netquorum.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.netquorum.config.JsonFiles;
+import org.netquorum.config.OutputFiles;
 import org.netquorum.consensus.HostRecords;
 import org.netquorum.consensus.MemberCodec;
 import org.netquorum.consensus.wire.CommittedMembership;
@@ -49,17 +47,16 @@ public final class FileHostRecords implements HostRecords {
   /**
    * Reads both records.
    *
-   * @throws IOException if the membership record is malformed or its directory is not writable
+   * @throws IOException if the membership record is malformed or cannot be replaced
    */
   public FileHostRecords(
       RuntimeRecordFile runtimeFile, Path membershipFile, String clusterId, Executor logThread)
       throws IOException {
-    Path directory = Objects.requireNonNull(membershipFile.toAbsolutePath().getParent());
-    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+    if (!OutputFiles.canReplace(membershipFile)) {
       throw new IOException(
-          ("cannot write the membership record %s; make %s a writable directory, or set membership_file in the"
+          ("cannot write the membership record %s; make it and its directory writable, or set membership_file in the"
                   + " configuration to a durable path outside data_directory")
-              .formatted(membershipFile, directory));
+              .formatted(membershipFile));
     }
     this.runtimeFile = runtimeFile;
     this.membershipFile = membershipFile;
@@ -73,8 +70,7 @@ public final class FileHostRecords implements HostRecords {
             failure ->
                 logThread.execute(() -> {
                   throw new IllegalStateException(
-                      "cannot write the membership record " + membershipFile + ": " + failure,
-                      failure);
+                      "cannot write the membership record " + failure.getMessage(), failure);
                 }));
   }
 
@@ -102,16 +98,14 @@ public final class FileHostRecords implements HostRecords {
   public void writeMembership(CommittedMembership newMembership, Runnable onDurable) {
     writerThread.submit(() -> {
       LogPosition position = newMembership.getPosition();
-      String json =
-          JsonFiles.format(
-              new MembershipJson(
-                  clusterId,
-                  position.getTerm(),
-                  position.getIndex(),
-                  position.getTermId(),
-                  MemberCodec.decodeMembers(newMembership.getMembersList())));
-      DataDirectory.replaceFile(
-          membershipFile, ByteBuffer.wrap(json.getBytes(StandardCharsets.UTF_8)));
+      JsonFiles.write(
+          new MembershipJson(
+              clusterId,
+              position.getTerm(),
+              position.getIndex(),
+              position.getTermId(),
+              MemberCodec.decodeMembers(newMembership.getMembersList())),
+          membershipFile);
       logThread.execute(onDurable);
     });
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +111,28 @@ class FileHostRecordsTest {
         openRecords("b", "membership.json").getMembership());
   }
 
+  /** By default, two configuration files in one directory name the same membership record. */
+  @Test
+  void concurrentWritersOfOneMembershipRecordDoNotFail() throws Exception {
+    var writers = List.of(openRecords("a", "membership.json"), openRecords("a", "membership.json"));
+    int writeCount = 40;
+    for (int index = 0; index < writeCount; index++) {
+      writers.get(index % 2).writeMembership(MEMBERSHIP, () -> {});
+    }
+    for (int index = 0; index < writeCount; index++) {
+      callbacks.poll(60, TimeUnit.SECONDS).run();
+    }
+    assertEquals(MEMBERSHIP, openRecords("a", "membership.json").getMembership());
+  }
+
+  @Test
+  void membershipRecordIsWrittenThroughASymbolicLink() throws Exception {
+    Files.createSymbolicLink(directory.resolve("membership.json"), Path.of("target.json"));
+    openRecords("a", "membership.json").writeMembership(MEMBERSHIP, () -> {});
+    callbacks.poll(60, TimeUnit.SECONDS).run();
+    assertEquals(MEMBERSHIP, openRecords("a", "target.json").getMembership());
+  }
+
   @Test
   void malformedMembershipRecordIsRefused() throws Exception {
     Files.writeString(directory.resolve("membership.json"), "{\"cluster_id\": \"a\"}");
@@ -127,8 +150,9 @@ class FileHostRecordsTest {
 
   @Test
   void failedWriteOfTheMembershipRecordThrowsOnTheLogThread() throws Exception {
-    Files.createSymbolicLink(directory.resolve("membership.json.tmp"), Path.of("/dev/full"));
-    openRecords("a", "membership.json").writeMembership(MEMBERSHIP, () -> {});
+    FileHostRecords records = openRecords("a", "membership.json");
+    Files.createSymbolicLink(directory.resolve("membership.json"), Path.of("/dev/full"));
+    records.writeMembership(MEMBERSHIP, () -> {});
     assertThrows(IllegalStateException.class, callbacks.poll(60, TimeUnit.SECONDS)::run);
   }
 
