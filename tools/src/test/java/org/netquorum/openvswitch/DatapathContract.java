@@ -36,6 +36,7 @@ import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.init.ClusterInitializer;
+import org.netquorum.local.LocalCluster;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 import org.netquorum.openvswitch.Testbed.FrameCounts;
@@ -113,6 +114,7 @@ abstract class DatapathContract {
   @AfterAll
   void stopNetworkAndCluster() throws IOException {
     controllers.forEach(process -> process.destroyForcibly().onExit().join());
+    LocalCluster.stop(directory.resolve("cluster")); // Deletes the runtime records.
     try (Testbed _ = testbed;
         NetquorumClient _ = client) {
       if (network != null) {
