@@ -67,6 +67,11 @@ quorum, so this is a stated limit.
 - "An entry that is ordered after a committed one follows it in the log." If a later leader commits the entry, a leader in between may have named the same
   boot again, and its leftover log made the healthy process exit. An audit found this with a scripted trace, after the seeds below had passed. A confirmation now has the position of
   the entry whose commit carried it.
+- "A confirmed controller has caught up." A membership change relied on that, but the runtime record confirms a log of any age. A removed controller
+  that was added again voted before it had stored an entry. The change now waits until it has stored the entry that lists it as joining.
+- "The leader counts again when it is confirmed." Since the wait for the lease, that happens in a tick, and a heartbeat of the same tick recorded the new
+  status without counting. With peers, the next acknowledgement hid this. A cluster of one was ready but answered no read until a write, and the register
+  workload always writes. The reservation workload found it. The leader now also counts at every tick.
 
 ## Results
 

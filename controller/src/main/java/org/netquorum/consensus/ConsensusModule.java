@@ -167,7 +167,7 @@ public final class ConsensusModule implements ReplicatedLog {
     PeerMessage message = WireCodec.parseMessage(encoded);
     // A process may be confirmed after its replacement was appended. It must not count itself then.
     stopIfReplacedBy(replica.incarnations().getReplacement(getLocalId()));
-    if (!restored || stopReason != null || !peers.admitMessage(message)) {
+    if (!restored || stopReason != null || !peers.admitMessage(senderId, message)) {
       return;
     }
     switch (message.getBodyCase()) {

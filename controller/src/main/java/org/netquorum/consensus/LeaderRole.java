@@ -57,7 +57,9 @@ final class LeaderRole implements Role {
     replicator = new Replicator(replica, snapshots, relay);
     leases = new LeaseGrantor(replica, acks);
     resizer = new QuorumResizer(replica, leases, this::appendConfiguration);
-    membership = new MembershipChanger(replica, leases, this::isReady, this::appendConfiguration);
+    membership =
+        new MembershipChanger(
+            replica, leases, this::holdsNewestConfiguration, this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks);
     stalls = new StallDetector(replica, acks);
     proposals =
@@ -162,7 +164,8 @@ final class LeaderRole implements Role {
       transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
       return;
     }
-    advanceChanges();
+    // A batch records the leader's own acknowledgement without counting, and no peer may answer it.
+    countAcks();
     if (!newest.voters().contains(replica.getLocalId())
         && newest.index() <= replica.frontiers().getCommitIndex()) {
       sendBatch();
@@ -301,6 +304,13 @@ final class LeaderRole implements Role {
 
   private boolean canLead(int controllerId) {
     return isReady(controllerId) && !getStalledIds().get(controllerId);
+  }
+
+  /** A confirmed log can be arbitrarily old, as after a restart or a removal. */
+  private boolean holdsNewestConfiguration(int controllerId) {
+    return isReady(controllerId)
+        && acks.getAck(controllerId).getMatchIndex()
+            >= replica.configurations().getNewest().index();
   }
 
   private boolean isReady(int controllerId) {

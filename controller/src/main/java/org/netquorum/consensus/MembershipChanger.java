@@ -37,7 +37,7 @@ final class MembershipChanger {
   private Step step = Step.REVOKING_LEASES;
   private long deadlineNanos;
 
-  /** {@code readyReplica} tells whether a controller is reachable and confirmed. */
+  /** {@code readyReplica} tells whether a controller is reachable, confirmed and caught up. */
   MembershipChanger(
       Replica replica,
       LeaseGrantor leases,

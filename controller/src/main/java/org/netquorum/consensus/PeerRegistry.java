@@ -56,7 +56,7 @@ final class PeerRegistry {
   }
 
   /** Records the origin of {@code message}, and returns whether the message may be processed. */
-  boolean admitMessage(PeerMessage message) {
+  boolean admitMessage(int senderId, PeerMessage message) {
     Origin origin = message.getOrigin();
     int id = origin.getControllerId();
     Peer peer = peers[id];
@@ -64,7 +64,10 @@ final class PeerRegistry {
     boolean forked =
         (incarnation != 0 && peer.forkedIncarnation == incarnation) || provesFork(message);
     if (!forked && replica.incarnations().isReplaced(id, origin.getStatus())) {
-      reportDuplicate(id);
+      // A relay that was paused forwards the appends of a process that may be long dead.
+      if (senderId == id) {
+        reportDuplicate(id);
+      }
       return false;
     }
     if (incarnation != peer.status.getIncarnation() || tickCount >= peer.reachableUntilTick) {

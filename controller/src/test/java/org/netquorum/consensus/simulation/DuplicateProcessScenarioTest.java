@@ -11,6 +11,7 @@ import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.AckBatch;
 import org.netquorum.consensus.wire.Origin;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.ReadRequest;
 
 /** Two processes of one member, as after a host was cloned or replaced. */
 class DuplicateProcessScenarioTest {
@@ -187,6 +188,52 @@ class DuplicateProcessScenarioTest {
     assertTrue(scenario.getStatus(5).confirmed());
     assertEquals(List.of(), scenario.getStatus(2).duplicateIds());
     scenario.assertRecovers();
+  }
+
+  @Test
+  void delayedRelayOfADeadLeadersAppendReportsNoDuplicate() {
+    Scenario scenario = new Scenario(5);
+    List<PeerMessage> heldAppends = new ArrayList<>();
+    scenario.network.setDropFilter((_, receiverId, message) ->
+        receiverId == 5 && message.hasAppend() && heldAppends.add(message));
+    scenario.waitUntil(() -> !heldAppends.isEmpty());
+    scenario.network.setDropFilter(null);
+    scenario.restartControllers(List.of(1), SimulatedController::crash);
+    scenario.waitUntil(scenario.cluster::areMembersReady);
+
+    scenario.network.deliver(4, 5, heldAppends.getFirst());
+    assertEquals(List.of(), scenario.getStatus(5).duplicateIds());
+    scenario.network.deliver(1, 5, heldAppends.getFirst());
+    assertEquals(List.of(1), scenario.getStatus(5).duplicateIds());
+  }
+
+  /** One commit covers the entry of a boot and the entry of the clone that replaces it. */
+  @Test
+  void bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits() {
+    Scenario scenario = new Scenario(3);
+    long lastIndex = scenario.getStatus(1).lastIndex();
+    scenario.restartControllers(List.of(3), SimulatedController::crash);
+    scenario.waitUntil(() -> scenario.getStatus(1).lastIndex() > lastIndex);
+    replaceBehindPartition(scenario, List.of(3));
+    assertEquals(lastIndex, scenario.getStatus(3).lastIndex());
+
+    scenario.network.partition(List.of(scenario.network.getCloneAddress()));
+    scenario.waitUntil(() -> scenario.getStatus(3).commitIndex() == lastIndex + 2);
+    scenario.network.partition(List.of(3));
+    scenario.waitUntil(() -> scenario.getStatus(3).confirmed());
+
+    List<PeerMessage> replies = new ArrayList<>();
+    scenario.network.setDropFilter(
+        (_, _, message) -> message.hasReadReply() && replies.add(message));
+    scenario.network.deliver(
+        2,
+        3,
+        PeerMessage.newBuilder()
+            .setOrigin(Origin.newBuilder().setControllerId(2))
+            .setReadRequest(ReadRequest.newBuilder().addKeys(Scenario.KEY))
+            .build());
+    assertTrue(replies.isEmpty(), "a replaced process answered");
+    assertTrue(scenario.awaitExit(scenario.getController(3)).contains("replaces this one"));
   }
 
   /** Cuts {@code isolatedIds} off, and lets a clone of the last of them join the other side. */

@@ -43,6 +43,10 @@ final class Liveness {
    * With the largest minority of a healthy cluster dead, any of the other processes may restart.
    */
   void checkProcessRestarts(SimulatedCluster cluster) {
+    InvariantViolation.check(
+        cluster.getEvents().runUntil(TIMEOUT_MILLIS, () -> isMembershipStable(cluster)),
+        this,
+        () -> "during a membership change, " + describeControllers(cluster));
     List<SimulatedController> members = new ArrayList<>(cluster.getMembers());
     Collections.shuffle(members, cluster.getRandom());
     List<SimulatedController> survivors = members.subList(0, members.size() / 2 + 1);
@@ -60,6 +64,20 @@ final class Liveness {
                 () -> survivors.stream().allMatch(survivor -> survivor.getLog().isReady())),
         this,
         () -> "after process restarts, " + describeControllers(cluster));
+  }
+
+  /**
+   * Returns whether no member knows a joining or outgoing one. The commit of a joint configuration
+   * appends the final one, so a log that is applied to its end is not joint.
+   */
+  private static boolean isMembershipStable(SimulatedCluster cluster) {
+    List<SimulatedController> members = cluster.getMembers();
+    return cluster.areMembersReady()
+        && members.stream()
+            .map(SimulatedController::getLog)
+            .allMatch(log ->
+                log.getMembers().size() == members.size()
+                    && log.getAppliedIndex() == log.getAdministration().getStatus().lastIndex());
   }
 
   private static String describeControllers(SimulatedCluster cluster) {

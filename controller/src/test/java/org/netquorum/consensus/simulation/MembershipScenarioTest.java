@@ -65,6 +65,28 @@ class MembershipScenarioTest {
     scenario.waitUntil(() -> scenario.getStatus(3).noLeaderReason().contains("not a member"));
   }
 
+  /** Its runtime record confirms the restarted process at once, however old its log is. */
+  @Test
+  void removedControllerVotesAgainOnlyOnceItHasCaughtUp() {
+    scenario.changeMembers(1, List.of(1));
+    scenario.getController(2).killProcess();
+    scenario.write(1);
+    scenario.network.setDropFilter((_, _, message) -> Scenario.carriesEntries(message));
+    scenario.getController(2).start();
+    var change =
+        scenario
+            .getAdministration(1)
+            .changeMembers(scenario.cluster.getSettings().createMembers(List.of(1, 2)));
+    scenario.runFor(3000);
+    assertEquals(List.of(1), scenario.getController(1).getLog().getVoterIds());
+    long version = scenario.write(1);
+
+    scenario.network.setDropFilter(null);
+    scenario.await(change);
+    scenario.waitUntil(scenario.getController(2).getLog()::isReady);
+    assertEquals(version, scenario.read(2));
+  }
+
   @Test
   void laggingReaderDoesNotApplyANewLeaseToItsOldMembers() {
     scenario.resize(3, 1);

@@ -102,6 +102,9 @@ class MutationTest {
           keep truncated entries in the record ~ LocalLog \
           ~ recordPromises(); storage.truncateFrom ~ storage.truncateFrom \
           ~ RestartScenarioTest.killAtAnyMomentOfReplacingADivergentLogIsNoRollback ~ killed after|RecordedPromises
+          keep entries that a snapshot replaces in the record ~ SnapshotManager \
+          ~ truncateConflictingEntries(snapshot); ~ ; \
+          ~ RestartScenarioTest.killWhileASnapshotReplacesEntriesOfALaterTermIsNoRollback ~ as a rollback|RecordedPromises
           be ready without an entry of this boot ~ Replica \
           ~ && entryIndex > 0 ~ && true \
           ~ RestartScenarioTest.restartedProcessIsNotReadyBeforeItHasCaughtUp ~ but was: <false>
@@ -147,6 +150,12 @@ class MutationTest {
           order a boot by its own entry ~ Confirmation \
           ~ replaced ? entryPosition : commitPosition ~ entryPosition \
           ~ DuplicateProcessScenarioTest.uncommittedSecondEntryOfABootDoesNotReplaceThatBoot ~ NoFalseAlarms
+          order a replaced boot after its replacement ~ Confirmation \
+          ~ replaced ? entryPosition : commitPosition ~ commitPosition \
+          ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
+          stop a replaced boot only after its next message ~ ConsensusModule \
+          ~ stopIfReplacedBy(replica.incarnations().getReplacement(getLocalId())); if ~ if \
+          ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
           give every term the same id ~ LeaderRole \
           ~ setTermId(replica.random().nextLong()) ~ setTermId(0 * replica.random().nextLong()) \
           ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit

@@ -8,6 +8,7 @@ import static org.netquorum.consensus.simulation.SimulatedCluster.listIds;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.Vote;
 
 /** What the runtime record lets a restarted process do, and what the status says otherwise. */
@@ -50,6 +51,18 @@ class RestartScenarioTest {
     scenario.runTraffic(1, 2, 3000);
     assertTrue(scenario.getStatus(3).snapshotIndex() > lastIndex);
     scenario.assertRecovers();
+  }
+
+  /** No acknowledgement of a peer makes this leader count its own again once it is confirmed. */
+  @Test
+  void onlyMemberAnswersReadsAfterAReboot() {
+    Scenario scenario = new Scenario(1);
+    for (int rebootCount = 0; rebootCount < 20; rebootCount++) {
+      long version = scenario.write(1);
+      scenario.restartControllers(List.of(1), SimulatedController::crash);
+      scenario.waitUntil(scenario.getController(1).getLog()::isReady);
+      assertEquals(version, scenario.read(1));
+    }
   }
 
   @Test
@@ -118,6 +131,48 @@ class RestartScenarioTest {
       scenario.runFor(100);
       assertTrue(scenario.getStatus(1).confirmed(), "killed after " + delayMillis + " ms");
     }
+  }
+
+  @Test
+  void killWhileASnapshotReplacesEntriesOfALaterTermIsNoRollback() {
+    var limits = new ConsensusOptions.Limits(5000, 1500, 6000, 16);
+    Scenario scenario =
+        new Scenario(ClusterSettings.create(5).withOptions(options -> options.withLimits(limits)));
+    long lastIndex = scenario.getStatus(1).lastIndex();
+    scenario.network.setDropFilter((senderId, _, message) ->
+        Scenario.carriesEntries(message) || (message.hasVoteRequest() && senderId != 2));
+    for (int count = 0; count < 300; count++) {
+      var _ = scenario.startWrite(1);
+      scenario.runFor(1);
+    }
+
+    // c2 wins the next term, and only its own disk gets the first entry of that term.
+    scenario.network.partition(List.of(1));
+    scenario.awaitLeader(List.of(2));
+    scenario.waitUntil(() -> !scenario.getController(1).isLeader());
+    scenario.network.partition(List.of(2));
+    scenario.getController(5).killProcess();
+    scenario.network.setDropFilter(
+        (senderId, _, message) -> message.hasVoteRequest() && senderId != 1);
+    scenario.write(scenario.awaitLeader(List.of(1)));
+
+    // c5 takes a snapshot within the first term as it catches up. After a restart it has no earlier
+    // entry, so it sends that snapshot to c2.
+    scenario.network.setDropFilter(null);
+    scenario.getController(5).start();
+    scenario.waitUntil(scenario.getController(5).getLog()::isReady);
+    scenario.runFor(300);
+    scenario.restartControllers(List.of(5), SimulatedController::killProcess);
+    scenario.waitUntil(scenario.getController(5).getLog()::isReady);
+    scenario.await(scenario.getAdministration(1).transferLeadership(5));
+    scenario.network.heal();
+    scenario.waitUntil(() -> scenario.getController(2).getDurableSnapshotIndex() > lastIndex);
+
+    scenario.network.partition(List.of(2));
+    scenario.restartControllers(List.of(2), SimulatedController::killProcess);
+    scenario.runFor(100);
+    assertTrue(scenario.getStatus(2).confirmed(), "the restart counted as a rollback");
+    scenario.assertRecovers();
   }
 
   @Test

@@ -237,6 +237,10 @@ public final class SimulatedController {
         () -> "the first snapshot of c" + id + " did not become durable");
   }
 
+  long getDurableSnapshotIndex() {
+    return disk.getSnapshotIndex();
+  }
+
   LogEntry getWrittenEntry(long index) {
     return storage.getWrittenEntry(index);
   }

@@ -132,6 +132,10 @@ public final class SimulatedNetwork {
   }
 
   void send(SimulatedController sender, int receiverId, byte[] bytes) {
+    if (receiverId >= cloneAddress) {
+      // A damaged message can name a controller that does not exist. It has no connection.
+      return;
+    }
     int senderId = sender.getId();
     int source = getAddress(sender);
     SimulatedController receiver = selectHost(source, receiverId);
