@@ -37,12 +37,15 @@ class MixedFaultScenarios(FaultScenarios):
         # The member ids by the index of their membership record.
         self.memberships = {}
 
+    def run_until(self, deadline, names):
+        """Only the mix is repeated, since a token can be revoked once."""
+        return all(FaultScenarios.run_until(self, deadline if name == "mix_faults" else 0, [name]) for name in names)
+
     def revoke_token(self):
-        """A minority returns behind a partition: one disk is empty, and the others hold a revoked token."""
-        name, url = f"revoked-{self.generator.getrandbits(32)}", self.cluster.get_urls(self.ids)[0]
+        """Revokes a token of tokens.json. A minority returns behind a partition, with one empty disk and old ones."""
+        name, url = "reader", self.cluster.get_urls(self.ids)[0]
         path = f"/v1/tokens/{name}"
-        creation = self.recorder.send_request("create_token", url, "PUT", path, {"role": "reader"}, id=name)
-        secret = creation["reply"].pop("secret", "not-created")
+        secret = (self.cluster.directory / "client" / f"{name}.token").read_text().strip()
 
         def expect_outcome(ids, expected):
             def read_outcomes():
