@@ -1,6 +1,5 @@
 """Scenarios on a cluster with TLS and tokens: a revocation, and a seeded mix of overlapping faults."""
 
-import collections
 import concurrent.futures
 import json
 import shutil
@@ -8,10 +7,10 @@ import time
 
 import membership
 from client import get_time, wait_until
+from rollback_scenarios import OBSERVATION_SECONDS
 from scenarios import FaultScenarios
 
-ROUND_COUNT = 3
-FAULTS_PER_ROUND = 7
+FAULTS_PER_ROUND = 6
 MIN_MEMBER_COUNT, MAX_MEMBER_COUNT = 3, 7
 # An emulated switch connects to three of the initial members, and needs one of them as its owner.
 MAX_REMOVED_INITIAL_COUNT = 2
@@ -33,13 +32,16 @@ class MixedFaultScenarios(FaultScenarios):
         super().__init__(cluster, recorder, generator)
         self.initial_ids = list(self.ids)
         self.removed_ids = []
-        self.disk_copies = collections.defaultdict(list)
-        # The member ids by the index of their membership record.
+        # {index of a membership record: {member id: copy of its disk at that time}}
         self.memberships = {}
 
     def run_until(self, deadline, names):
         """Only the mix is repeated, since a token can be revoked once."""
-        return all(FaultScenarios.run_until(self, deadline if name == "mix_faults" else 0, [name]) for name in names)
+        has_recovered = all(FaultScenarios.run_until(self, deadline if name == "mix_faults" else 0, [name])
+                            for name in names)
+        for controller_id in self.removed_ids:
+            membership.stop_controller(self.cluster, self.recorder, controller_id)
+        return has_recovered
 
     def revoke_token(self):
         """Revokes a token of tokens.json. A minority returns behind a partition, with one empty disk and old ones."""
@@ -71,23 +73,13 @@ class MixedFaultScenarios(FaultScenarios):
         expect_outcome(self.ids, "UNAUTHENTICATED")
 
     def mix_faults(self):
-        if self.removed_ids:
-            self.inject_fault("restart", self.removed_ids)
-            self.recorder.urls += self.cluster.get_urls(self.removed_ids)
-        for _ in range(ROUND_COUNT):
-            self.run_round()
-            if not self.expect_readiness("after a round of mixed faults"):
-                break
-            self.lower_quorums_without([])
-            self.pin_quorums(self.ids)
-        for controller_id in self.removed_ids:
-            membership.stop_controller(self.cluster, self.recorder, controller_id)
-
-    def run_round(self):
-        """Injects random faults around one membership change, and then ends all of them."""
-        for controller_id, disk_copy in self.copy_disks(self.ids).items():
-            self.disk_copies[controller_id].append(disk_copy)
-        self.memberships[max(read_record_index(self.cluster.directory / each) for each in self.ids)] = list(self.ids)
+        """May restore an earlier membership. Then injects random faults around one membership change."""
+        index = max(read_record_index(self.cluster.directory / each) for each in self.ids)
+        self.memberships[index] = self.copy_disks(self.ids)
+        if len(self.memberships) > 2 and self.generator.random() < 0.6:
+            FaultRound(self, self.ids).revive_membership()
+            if not self.expect_readiness("after an earlier membership was restored"):
+                return
         changed_id, new_ids, arguments = self.choose_change()
         faults = FaultRound(self, new_ids)
         change_step = self.generator.randrange(FAULTS_PER_ROUND // 2)
@@ -105,6 +97,7 @@ class MixedFaultScenarios(FaultScenarios):
         self.ids = new_ids
         for url in self.cluster.get_urls(self.ids):
             membership.expect_members(self.recorder, url, self.ids)
+        self.lower_quorums_without([])
 
     def choose_change(self):
         """Returns the added or removed id, the new members, and the arguments of the command."""
@@ -113,7 +106,7 @@ class MixedFaultScenarios(FaultScenarios):
             removed = self.generator.choice(self.list_others(self.initial_ids if keeps_initial else []) or [None])
             if removed:
                 return removed, self.list_others([removed]), ["remove-controller", removed]
-        if self.generator.randrange(3) < len(self.removed_ids):
+        if self.generator.randrange(6) < len(self.removed_ids):
             added = self.generator.choice(self.removed_ids)
         else:
             added = membership.start_new_controller(self.cluster, self.recorder)
@@ -121,7 +114,7 @@ class MixedFaultScenarios(FaultScenarios):
 
 
 class FaultRound:
-    """The faults in effect during one membership change. All members are confirmed at its start."""
+    """The faults in effect while the members change to `new_ids`. All members are confirmed at its start."""
 
     def __init__(self, scenarios, new_ids):
         self.scenarios = scenarios
@@ -185,10 +178,22 @@ class FaultRound:
         self.scenarios.inject_fault("heal")
         self.isolated_ids = set()
 
-    def roll_back_disks(self, ids):
+    def revive_membership(self):
+        """Cuts the members of an earlier membership off, and restores as many of their disks as is tolerated."""
+        earlier = list(self.scenarios.memberships.values())[:-1]
+        disk_copies = min(self.generator.choices(earlier, k=3), key=lambda ids: len(self.member_sets[1] & set(ids)))
+        print(f"    revive_membership {' '.join(disk_copies)}", flush=True)
+        self.start_partition(list(disk_copies))
+        self.kill_processes(list(disk_copies))
+        self.roll_back_disks(list(disk_copies), disk_copies)
+        time.sleep(OBSERVATION_SECONDS)
+        self.end_faults()
+
+    def roll_back_disks(self, ids, disk_copies=None):
         """Gives each controller an old or empty disk, while at most a minority of the members has one."""
         for controller_id in ids:
-            disk_copy = self.generator.choice([None, *self.scenarios.disk_copies[controller_id] * 2])
+            candidates = [each[controller_id] for each in self.scenarios.memberships.values() if controller_id in each]
+            disk_copy = disk_copies[controller_id] if disk_copies else self.generator.choice([None, *candidates[-3:]])
             loses_record, fault = self.generator.random() < 0.5, self.generator.choice(["restart", "reboot", "reboot"])
             if any(2 * len((self.rolled_back_ids | {controller_id}) & members) >= len(members)
                    for members in self.member_sets):

@@ -47,8 +47,8 @@ def trace_reservations(cluster, recorder, generator):
         trace = json.loads(cluster.run_command("trace", reservation["id"], "--json", check=False).stdout)
         recorder.record_expectation(
             "the switches forward along the committed path",
-            [trace["outcome"], [[hop["switch"], hop["out_port"]] for hop in trace["hops"]]],
-            ["DELIVERED", [[hop["switch"], hop["out_port"]] for hop in reservation["path"]]])
+            [trace.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in trace.get("hops", [])]],
+            ["DELIVERED", [[hop["switch"], hop["out_port"]] for hop in reservation["path"]]], trace)
 
 
 def map_concurrently(function, items):

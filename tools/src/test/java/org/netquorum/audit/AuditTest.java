@@ -49,7 +49,7 @@ class AuditTest {
   @Test
   @Timeout(1500)
   void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
-    String output = runPython("audit/run", "--duration", "0");
+    String output = runPython("audit/run", "--duration", "0", "--group", "faults", "mixed");
     assertTrue(output.contains("Probes and final state"), output);
 
     assertEquals(
