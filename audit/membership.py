@@ -71,13 +71,18 @@ def is_ready(recorder, url):
     return recorder.read_path("health", url, "/readyz")["outcome"] == "OK"
 
 
-def repeat_command(cluster, recorder, *arguments):
-    """A change that a fault interrupts must succeed when it is repeated."""
-    results = []
+def repeat_command(cluster, recorder, *arguments, first_result=None):
+    """A change that a fault interrupts must succeed when it is repeated.
+
+    A removal may instead get NOT_FOUND, but only after an attempt with an unknown outcome.
+    """
+    results = [first_result] if first_result else []
 
     def run_once():
+        may_have_succeeded = any("OUTCOME_UNKNOWN" in each.stderr for each in results)
         results.append(cluster.run_command(*arguments, check=False))
-        return results[-1].returncode == 0
+        return results[-1].returncode == 0 or (
+            arguments[0] == "remove-controller" and may_have_succeeded and "NOT_FOUND" in results[-1].stderr)
 
     recorder.record_expectation(
         f"{arguments[0]} succeeds", wait_until(run_once, 60), True, [each.stderr for each in results])

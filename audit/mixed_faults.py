@@ -92,7 +92,7 @@ class MixedFaultScenarios(FaultScenarios):
             time.sleep(self.generator.uniform(1, 4))
             faults.end_faults()
             if change.result().returncode:
-                membership.repeat_command(self.cluster, self.recorder, *arguments)
+                membership.repeat_command(self.cluster, self.recorder, *arguments, first_result=change.result())
         self.removed_ids = sorted({*self.removed_ids, changed_id} - set(new_ids))
         self.ids = new_ids
         for url in self.cluster.get_urls(self.ids):
