@@ -109,8 +109,9 @@ final class DiamondNetwork {
     return lines;
   }
 
+  /** Sorts the lines of each switch, since it lists rules of equal priority in a random order. */
   List<String> listAllRules() {
-    return SWITCHES.stream().flatMap(id -> listRules(id).stream()).toList();
+    return SWITCHES.stream().flatMap(id -> listRules(id).stream().sorted()).toList();
   }
 
   /** Empties the flow caches, which keep old actions for a while after a barrier reply. */
