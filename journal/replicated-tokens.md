@@ -32,9 +32,13 @@ The majority is that of the log's newest configuration. The list of peers to dia
 members from `config.json`: with c1, c2 and c4 as members and c3 removed, it would have demanded 3 of 4.
 
 A linearizable read per request would add a round trip to each. One every 250 ms would add up to 9,000 requests per second at
-48 controllers. A controller instead counts as current while its log stays ready, and after a gap of a second waits until it
+48 controllers. A controller instead counts as current while its log stays ready, and after any loss of its leader, or a pause of a second, waits until it
 has applied a barrier command of its own. A linearizable read was the first choice for that. With the ownership class pinned to
 W=3 and one of three controllers down, the read never completed, so the controller refused the request that removes the pin.
+
+A controller stays current for a second after it loses its leader, so that an election refuses no request. At first a revocation
+waited only for live members. In 3 of 13 audit runs, a removed or briefly partitioned controller then admitted the token up to 0.9 s
+after the reply. A revocation that lacks a confirmation now waits 3 s, until that controller has stopped counting as current.
 
 ## Files that differ at the upgrade
 

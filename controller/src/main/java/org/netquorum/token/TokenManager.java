@@ -60,24 +60,37 @@ public final class TokenManager {
 
   /** Adds {@code token}, and returns the controllers that have not confirmed that. */
   public CompletableFuture<List<Integer>> createToken(TokenRecord token) {
-    return changeTokens(table -> table.planCreation(token));
+    return changeTokens(table -> table.planCreation(token))
+        .thenCompose(revision ->
+            collectConfirmations(
+                revision,
+                () -> replica.listUnconfirmedIds(revision).stream().noneMatch(health::isAlive),
+                CONFIRMATION_TIMEOUT_NANOS));
   }
 
-  /** Removes a token, and returns the controllers that have not confirmed that. */
+  /**
+   * Removes a token, and returns the controllers that have not confirmed that. By then they are no
+   * longer current.
+   */
   public CompletableFuture<List<Integer>> revokeToken(String name) {
-    return changeTokens(table -> table.planRevocation(name));
+    return changeTokens(table -> table.planRevocation(name))
+        .thenCompose(revision ->
+            collectConfirmations(
+                revision,
+                () -> !replica.hasUnconfirmedRecentVoter(revision),
+                TokenReplica.EXPIRY_NANOS));
   }
 
   public CompletableFuture<TokenTable> readTokens() {
     return readLog().thenCompose(_ -> waitUntilVisible(stateMachine.getTable(), Reason.NO_QUORUM));
   }
 
-  private CompletableFuture<List<Integer>> changeTokens(
-      Function<TokenTable, TokenCommand> planner) {
+  /** Returns the new revision. */
+  private CompletableFuture<Long> changeTokens(Function<TokenTable, TokenCommand> planner) {
     return readLog()
         .thenCompose(_ -> commitChange(new Change(planner)))
         .thenCompose(table -> waitUntilVisible(table, Reason.OUTCOME_UNKNOWN))
-        .thenCompose(table -> collectConfirmations(table.getRevision()));
+        .thenApply(TokenTable::getRevision);
   }
 
   /** Also waits for the import of {@code tokens.json}, which must be the first command. */
@@ -173,15 +186,16 @@ public final class TokenManager {
         });
   }
 
-  private CompletableFuture<List<Integer>> collectConfirmations(long revision) {
+  private CompletableFuture<List<Integer>> collectConfirmations(
+      long revision, BooleanSupplier isComplete, long timeoutNanos) {
     BooleanSupplier queryLiveControllers =
         () -> {
-          List<Integer> ids =
-              replica.listUnconfirmedIds(revision).stream().filter(health::isAlive).toList();
-          ids.forEach(replica::sendQuery);
-          return ids.isEmpty();
+          replica.listUnconfirmedIds(revision).stream()
+              .filter(health::isAlive)
+              .forEach(replica::sendQuery);
+          return isComplete.getAsBoolean();
         };
-    return waitUntil(queryLiveControllers, CONFIRMATION_TIMEOUT_NANOS)
+    return waitUntil(queryLiveControllers, timeoutNanos)
         .thenApply(_ -> replica.listUnconfirmedIds(revision));
   }
 

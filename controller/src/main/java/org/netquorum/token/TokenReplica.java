@@ -43,6 +43,12 @@ public final class TokenReplica implements TokenSource {
   /** How long a controller stays current after it is paused or has lost its leader. */
   private static final long MAX_AGE_NANOS = 1_000_000_000L;
 
+  /**
+   * A controller that is cut off or removed is no longer current after this time. It covers the
+   * quorum timeout of a leader, the election timeout of its follower, and {@link #MAX_AGE_NANOS}.
+   */
+  static final long EXPIRY_NANOS = 3_000_000_000L;
+
   private static final int TICKS_PER_PROPOSAL = 5;
 
   private final int localId;
@@ -55,6 +61,9 @@ public final class TokenReplica implements TokenSource {
   private final RandomGenerator random;
   private final Map<Integer, Report> reportsById = new HashMap<>();
 
+  /** When each controller was last seen among the voters. */
+  private final Map<Integer, Long> lastVoterNanos = new HashMap<>();
+
   /** The peers whose tables {@code knownTable} includes. */
   private final Set<Integer> mergedIds = new HashSet<>();
 
@@ -62,6 +71,7 @@ public final class TokenReplica implements TokenSource {
   private long storedRevision;
   private long tickCount;
   private boolean caughtUp;
+  private boolean lostReadiness;
   private long lastReadyNanos;
 
   /** The command that must be applied before this controller is current again. */
@@ -128,9 +138,24 @@ public final class TokenReplica implements TokenSource {
 
   /** Returns the voters that have not reported that they enforce and store {@code revision}. */
   List<Integer> listUnconfirmedIds(long revision) {
-    return log.getVoterIds().stream()
-        .filter(id -> getReport(id).getStoredRevision() < revision)
-        .toList();
+    return log.getVoterIds().stream().filter(id -> !hasConfirmed(id, revision)).toList();
+  }
+
+  /**
+   * Returns whether a controller that was recently a voter may be current without {@code revision}.
+   */
+  boolean hasUnconfirmedRecentVoter(long revision) {
+    lastVoterNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos >= EXPIRY_NANOS);
+    recordVoters();
+    return lastVoterNanos.keySet().stream().anyMatch(id -> !hasConfirmed(id, revision));
+  }
+
+  private void recordVoters() {
+    log.getVoterIds().forEach(id -> lastVoterNanos.put(id, scheduler.getNanos()));
+  }
+
+  private boolean hasConfirmed(int id, long revision) {
+    return getReport(id).getStoredRevision() >= revision;
   }
 
   void sendQuery(int id) {
@@ -150,6 +175,7 @@ public final class TokenReplica implements TokenSource {
 
   private void onTick() {
     tickCount++;
+    recordVoters();
     updateFreshness();
     if (!caughtUp) {
       queryPeers();
@@ -163,6 +189,7 @@ public final class TokenReplica implements TokenSource {
   private void updateFreshness() {
     long nowNanos = scheduler.getNanos();
     if (!log.isReady()) {
+      lostReadiness = true;
       return;
     }
     if (!caughtUp) {
@@ -173,12 +200,13 @@ public final class TokenReplica implements TokenSource {
       adoptAppliedTable();
       warnOfOmittedTokens();
       scheduler.execute(this::proposeImport);
-    } else if (nowNanos - lastReadyNanos >= MAX_AGE_NANOS) {
+    } else if (lostReadiness || nowNanos - lastReadyNanos >= MAX_AGE_NANOS) {
       // After a pause or a partition, the log is ready before it has applied what it missed. A read
       // would wait for a pinned write quorum, and so block the request that removes the pin.
       barrier =
           TokenCommand.newBuilder().setBaseRevision(-1).setCommandId(random.nextLong()).build();
     }
+    lostReadiness = false;
     lastReadyNanos = nowNanos;
     if (barrier == null) {
       lastCurrentNanos = nowNanos;

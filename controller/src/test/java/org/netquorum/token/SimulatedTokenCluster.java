@@ -27,6 +27,7 @@ final class SimulatedTokenCluster {
   final Map<Integer, Node> nodes = new TreeMap<>();
   final Map<Integer, TokenTable> disks = new TreeMap<>();
   boolean hasLeader = true;
+  List<Integer> voterIds = IDS;
 
   /** Is checked after each step of time. */
   Runnable invariant = () -> {};
@@ -108,7 +109,7 @@ final class SimulatedTokenCluster {
 
     @Override
     public List<Integer> getVoterIds() {
-      return IDS;
+      return voterIds;
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
@@ -96,6 +98,33 @@ class TokenReplicationTest {
     getNode(3).lagging = false;
     cluster.advanceMillis(1_000);
     assertResults("a", "operator");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noQuorumRequestIsAdmittedAfterTheReplyToARevocation(boolean removed) {
+    startCluster();
+    getNode(3).isolated = true;
+    if (removed) {
+      cluster.voterIds = List.of(1, 2);
+    }
+    var revocation = getNode(1).manager.revokeToken("b");
+    revocation.thenRun(() -> forbidSecret("b", true, 3));
+    assertEquals(removed ? "[]" : "[3]", awaitOutcome(revocation));
+    cluster.advanceMillis(1_000);
+  }
+
+  @Test
+  void briefContactsWithTheLeaderDoNotKeepARevokedTokenValid() {
+    startCluster();
+    getNode(3).lagging = true;
+    var revocation = getNode(1).manager.revokeToken("b");
+    revocation.thenRun(() -> forbidSecret("b", true, 3));
+    for (int step = 0; step < 20; step++) {
+      getNode(3).isolated = step % 2 == 0;
+      cluster.advanceMillis(300);
+    }
+    assertEquals(List.of(3), revocation.resultNow());
   }
 
   @Test
