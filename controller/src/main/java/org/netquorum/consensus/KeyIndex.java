@@ -30,6 +30,11 @@ final class KeyIndex implements EntryObserver {
 
   @Override
   public void onAppended(long index, EntryPayload payload) {
+    if (payload.hasConfiguration() && payload.getConfiguration().getMembershipIndex() == index) {
+      indexByBucket[StrongClasses.getOrdinal(StateClass.OWNERSHIP)][
+              getBucket(ReplicatedLog.MEMBERS_KEY)] =
+          index;
+    }
     if (!payload.hasCommand()) {
       return;
     }

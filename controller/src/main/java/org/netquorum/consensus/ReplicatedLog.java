@@ -17,6 +17,9 @@ public interface ReplicatedLog {
    */
   long ALL_KEYS = 0;
 
+  /** The key of the ownership class that every change of the voting members touches. */
+  long MEMBERS_KEY = Long.MIN_VALUE;
+
   /** Whether {@link #propose} took a command; a command that it did not take is never applied. */
   enum Admission {
     ACCEPTED,

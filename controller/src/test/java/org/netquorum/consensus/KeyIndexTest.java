@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.ConfigurationRecord;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.model.StateClass;
 
@@ -18,6 +19,18 @@ class KeyIndexTest {
     assertEquals(5, index.getNewestIndex(OWNERSHIP, 1));
     index.onAppended(6, createClassWideEntry(OWNERSHIP));
     assertEquals(5, index.getNewestIndex(RESERVATION, 1));
+  }
+
+  @Test
+  void onlyAMembershipChangeTouchesTheMembersKey() {
+    KeyIndex index = new KeyIndex(16);
+    EntryPayload configuration =
+        EntryPayload.newBuilder()
+            .setConfiguration(ConfigurationRecord.newBuilder().setMembershipIndex(5))
+            .build();
+    index.onAppended(5, configuration);
+    index.onAppended(6, configuration);
+    assertEquals(5, index.getNewestIndex(OWNERSHIP, ReplicatedLog.MEMBERS_KEY));
   }
 
   private static EntryPayload createClassWideEntry(int stateClass) {

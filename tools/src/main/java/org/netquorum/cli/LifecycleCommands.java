@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
@@ -141,14 +142,20 @@ final class LifecycleCommands {
 
     @Override
     DrainResponse sendRequest(NetquorumClient client) throws IOException {
+      ClusterStatus status = client.getStatus();
       String url =
-          client.getStatus().getControllersList().stream()
+          status.getControllersList().stream()
               .filter(controller -> controller.getId().equals(id))
               .map(ControllerStatus::getApiUrl)
               .findFirst()
               .orElseThrow(() ->
                   new NetquorumException(
-                      Reason.NOT_FOUND, "id \"" + id + "\" is not a controller of the cluster"));
+                      Reason.NOT_FOUND,
+                      "id \""
+                          + id
+                          + "\" is not a controller that "
+                          + status.getController()
+                          + " knows"));
       try (NetquorumClient controller = connectController(url)) {
         return waitUntilDrained(controller);
       }

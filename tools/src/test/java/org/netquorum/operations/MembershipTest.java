@@ -61,6 +61,17 @@ class MembershipTest extends ClusterUnderLoad {
   }
 
   @Test
+  void controllerWithoutAQuorumDoesNotDenyAMember() throws Exception {
+    cluster.injectFault(Fault.KILL, "c1", "c2");
+    waitUntil(cluster.connect("c3")::getStatus, status -> !status.getReady());
+    CommandResult.runCommand(
+            "remove-controller", "c4", "--url", cluster.getUrl("c3"), "--timeout", 5)
+        .assertFailure("NO_QUORUM");
+    cluster.injectFault(Fault.RESTART, "c1", "c2");
+    assertRecovered("c3");
+  }
+
+  @Test
   void eachControllerIsDrainedAndRestartedUnderLoad() throws Exception {
     for (String id : TestCluster.CONTROLLERS) {
       cluster.runCommand("drain", id).assertSuccess();

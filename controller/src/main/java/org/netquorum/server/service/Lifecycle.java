@@ -3,6 +3,7 @@ package org.netquorum.server.service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -10,6 +11,7 @@ import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
+import org.netquorum.model.StateClass;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.reservation.Arguments;
 
@@ -34,6 +36,34 @@ public final class Lifecycle {
 
   /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
   CompletableFuture<Void> addMember(Member added) {
+    return changeMembers(() -> computeMembersWith(added));
+  }
+
+  CompletableFuture<Void> removeMember(int id) {
+    return changeMembers(() -> computeMembersWithout(id));
+  }
+
+  /**
+   * The leader rejects a change that is based on outdated members. A refusal does not reach the
+   * leader, so it stands only after a linearizable read.
+   */
+  private CompletableFuture<Void> changeMembers(Supplier<List<Member>> computeMembers) {
+    try {
+      return administration.changeMembers(computeMembers.get());
+    } catch (NetquorumException _) {
+      CompletableFuture<Boolean> read = new CompletableFuture<>();
+      log.read(StateClass.OWNERSHIP, ReplicatedLog.MEMBERS_KEY, read::complete);
+      return read.thenCompose(isConfirmed -> {
+        if (!isConfirmed) {
+          throw new NetquorumException(
+              Reason.NO_QUORUM, "no quorum confirmed the members; retry on another controller");
+        }
+        return administration.changeMembers(computeMembers.get());
+      });
+    }
+  }
+
+  private List<Member> computeMembersWith(Member added) {
     List<Member> members = new ArrayList<>();
     for (Member member : log.getMembers()) {
       if (member.equals(added)) {
@@ -55,17 +85,17 @@ public final class Lifecycle {
       members.add(member);
     }
     members.add(added);
-    return administration.changeMembers(members);
+    return members;
   }
 
-  CompletableFuture<Void> removeMember(int id) {
+  private List<Member> computeMembersWithout(int id) {
     List<Member> remaining = log.getMembers().stream().filter(member -> member.id() != id).toList();
     if (remaining.size() == log.getMembers().size()) {
       throw new NetquorumException(
           Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
     requireMajorityWithout(id, remaining.size());
-    return administration.changeMembers(remaining);
+    return remaining;
   }
 
   CompletableFuture<Void> acceptDisks() {
