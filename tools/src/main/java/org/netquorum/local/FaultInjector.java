@@ -76,7 +76,8 @@ public final class FaultInjector {
   }
 
   /** Deletes the runtime records of those of the controllers that are not running. */
-  static void deleteRuntimeRecords(Path directory, IntStream controllerIds) throws IOException {
+  public static void deleteRuntimeRecords(Path directory, IntStream controllerIds)
+      throws IOException {
     String clusterId = ConfigFile.read(LocalController.getConfigFile(directory, "c1")).clusterId();
     for (int id : controllerIds.toArray()) {
       RuntimeRecordFile.deleteIfUnused(RuntimeRecordFile.getRuntimeDirectory(), clusterId, id);

@@ -120,6 +120,7 @@ final class TestCluster implements AutoCloseable {
   void restoreControllers(Path backupFile, String... options) throws Exception {
     Path description = writeDescription(directory, ConfigFile.read(getConfigFile("c1")).members());
     injectFault(Fault.KILL, "c1", "c2", "c3");
+    FaultInjector.deleteRuntimeRecords(directory, CONTROLLERS.stream().mapToInt(Member::parseId));
     Path oldDirectory = Files.createTempDirectory(directory, "old-");
     for (String id : CONTROLLERS) {
       Files.move(directory.resolve(id), oldDirectory.resolve(id));
