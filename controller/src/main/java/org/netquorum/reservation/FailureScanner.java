@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
@@ -201,9 +202,10 @@ final class FailureScanner implements ReservationTable.Listener {
   private boolean hasNewFailure() {
     long firstNumber = polledFailureCount;
     polledFailureCount = linkStates.getFailureCount();
+    IntPredicate isFailed = pathHealth.createFailureTest();
     for (long number = firstNumber; number < polledFailureCount; number++) {
       int link = linkStates.getFailedLink(number);
-      if (link < 0 || isFailedAndReserved(state.getBookings(), link)) {
+      if (link < 0 || (isFailed.test(link) && isReserved(state.getBookings(), link))) {
         return true;
       }
     }
@@ -215,17 +217,17 @@ final class FailureScanner implements ReservationTable.Listener {
     LinkBookings bookings = state.getBookings();
     int linkCount = bookings.getInventory().getDirectedLinkCount() / 2;
     linkQuarter = (linkQuarter + 1) % 4;
+    IntPredicate isFailed = pathHealth.createFailureTest();
     for (int link = linkQuarter * linkCount / 4; link < (linkQuarter + 1) * linkCount / 4; link++) {
-      if (isFailedAndReserved(bookings, 2 * link)) {
+      if (isFailed.test(2 * link) && isReserved(bookings, 2 * link)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean isFailedAndReserved(LinkBookings bookings, int link) {
-    return pathHealth.isFailed(link)
-        && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
+  private static boolean isReserved(LinkBookings bookings, int link) {
+    return bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
   }
 
   private Share computeShare() {
@@ -274,10 +276,11 @@ final class FailureScanner implements ReservationTable.Listener {
   private void scan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
     long startNanos = scheduler.getNanos();
     int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
+    IntPredicate isFailed = pathHealth.createFailureTest();
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
       if (checksInventory
           || downSlots.get(slot)
-          || (checksLinks && state.usesAny(slot, _ -> false, pathHealth::isFailed))) {
+          || (checksLinks && state.usesAny(slot, _ -> false, isFailed))) {
         ReservationRecord record = state.getRecord(slot);
         if (record != null && pathHealth.needsPath(record)) {
           foundAffected |= record.phase() != Phase.DOWN;

@@ -64,16 +64,23 @@ final class PathHealth {
                 || crossesAvoidedSwitch(record, path)));
   }
 
-  /** Returns whether a path that crosses {@code link} may need a replacement. */
-  boolean isFailed(int link) {
-    LinkState linkState = linkStates.getReportedState(link);
+  /**
+   * Returns a test of whether a path that crosses a link may need a replacement. It is valid for
+   * one task of the log thread.
+   */
+  IntPredicate createFailureTest() {
     Inventory inventory = state.getInventory();
     BitSet avoided = avoidedSwitches.getSwitches(inventory);
-    return linkState == LinkState.DOWN
-        || linkState == LinkState.UNREACHABLE
-        || inventory.isLinkRemoved(link)
-        || (!avoided.isEmpty()
-            && (avoided.get(inventory.getSource(link)) || avoided.get(inventory.getTarget(link))));
+    boolean hasAvoided = !avoided.isEmpty();
+    return link -> {
+      LinkState linkState = linkStates.getReportedState(link);
+      return linkState == LinkState.DOWN
+          || linkState == LinkState.UNREACHABLE
+          || inventory.isLinkRemoved(link)
+          || (hasAvoided
+              && (avoided.get(inventory.getSource(link))
+                  || avoided.get(inventory.getTarget(link))));
+    };
   }
 
   /** Returns whether the avoided switches have changed since the last call. */
