@@ -19,3 +19,18 @@ A `DOWN` reservation was retried only every 300 ms. It is now also retried when 
 With a 50 ms outage of the only link every 3 s, the reservation was `DOWN` in 3 of 240 samples, against 212 of 240 before.
 
 A JSON page of about 10,000 reservations on 600 switches took a median of 94 ms, against 89 ms in release 0.1.0 (60 alternating reads each, on a busy machine).
+
+## Paths that followed every flap
+
+Allowing damped links as a last resort had a cost that its unit tests did not show. A reservation without a stable alternative went `DOWN` and
+returned, or moved between two flapping links, at every flap. The small storm scenario (6 controllers, 90 switches, outages of 300 ms) allows
+32 writes of one ingress rule, and failed with 40.
+
+Such a reservation now keeps its path for up to 1.5 s while only damped links break it, with the wait that already existed for stale links.
+Its traffic resumes with the link and without a commit, and it keeps its bookings. The cost is 1.5 s more when a flapping link fails for good and
+the only detour is damped too.
+
+| Most writes of one ingress rule | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Without the wait | 10 | 50 | 99 |
+| With it | 5 | 4 | 11 |

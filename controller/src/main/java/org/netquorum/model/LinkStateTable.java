@@ -13,6 +13,11 @@ public interface LinkStateTable {
     return getState(directedLink);
   }
 
+  /** Returns whether the link is damped by the last reports, also while it is down. */
+  default boolean isDamped(int directedLink) {
+    return getReportedState(directedLink) == LinkState.DAMPED;
+  }
+
   /** Returns a counter that increases after any link changes state. */
   long getChangeCount();
 

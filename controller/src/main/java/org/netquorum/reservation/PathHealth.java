@@ -12,6 +12,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.wire.Route;
 
 /** Decides from the local view and the inventory whether a reservation needs a new path. */
 final class PathHealth {
@@ -39,6 +40,18 @@ final class PathHealth {
     PathVersion path = record.getCurrentPath();
     return isBrokenByInventory(record)
         || (path != null && hasLinkInState(path, linkStates::getState, LinkState.DOWN));
+  }
+
+  boolean isBrokenOnlyByDampedLinks(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return path != null
+        && !isBrokenByInventory(record)
+        && Arrays.stream(path.links()).anyMatch(linkStates::isDamped)
+        && Arrays.stream(path.links()).filter(createFailureTest()).allMatch(linkStates::isDamped);
+  }
+
+  boolean hasDampedLink(Route route) {
+    return route.getLinksList().stream().anyMatch(linkStates::isDamped);
   }
 
   boolean isBrokenByInventory(ReservationRecord record) {

@@ -50,7 +50,7 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
   /** Records that are down, or cannot be installed since a switch is unreachable. */
   private final IntLinkedOpenHashSet retrySlots = new IntLinkedOpenHashSet();
 
-  private final StaleViewWaits staleViewWaits = new StaleViewWaits();
+  private final RestorationWaits waits = new RestorationWaits();
 
   private boolean isPlanning;
 
@@ -96,9 +96,9 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
 
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends the scanner. */
   private void retryWaitingRecords() {
-    staleViewWaits.retainIf(this::isStillBroken);
+    waits.retainIf(this::isStillBroken);
     if (!hasBacklog()) {
-      staleViewWaits.forEachRecord(this::addAffected);
+      waits.forEachRecord(this::addAffected);
     }
   }
 
@@ -172,9 +172,19 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
 
   /** Returns whether the record of a plan without candidates is to be marked down now. */
   private boolean shouldMarkDown(Plan plan) {
-    boolean waits =
-        plan.mayHavePath() && staleViewWaits.recordStaleSearch(plan.record(), scheduler.getNanos());
-    return !waits && pathHealth.isFreshlyBroken(plan.record());
+    boolean isWaiting =
+        plan.mayHavePath() && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
+    return !isWaiting && pathHealth.isFreshlyBroken(plan.record());
+  }
+
+  /**
+   * Returns whether the record keeps its path during a short outage of a flapping link. Without a
+   * stable alternative, it would otherwise move or be marked down at every flap.
+   */
+  private boolean waitsForFlappingLink(Plan plan) {
+    return pathHealth.isBrokenOnlyByDampedLinks(plan.record())
+        && plan.candidates().stream().allMatch(pathHealth::hasDampedLink)
+        && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
   }
 
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
@@ -182,6 +192,9 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
     LongArrayList keys = new LongArrayList();
     for (Plan plan : plans) {
       ReservationRecord record = plan.record();
+      if (waitsForFlappingLink(plan)) {
+        continue;
+      }
       if (plan.candidates().isEmpty()) {
         counters.increment(Counter.RESTORE_NO_PATH);
         if (!shouldMarkDown(plan)) {

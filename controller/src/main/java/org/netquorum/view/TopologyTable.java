@@ -115,11 +115,19 @@ final class TopologyTable implements LinkStateTable {
 
   @Override
   public LinkState getReportedState(int directedLink) {
+    return PortFlags.getLinkState(getReportedLinkFlags(directedLink));
+  }
+
+  @Override
+  public boolean isDamped(int directedLink) {
+    return (getReportedLinkFlags(directedLink) & PortFlags.DAMPED) != 0;
+  }
+
+  private int getReportedLinkFlags(int directedLink) {
     char[] current = ends;
     return directedLink < current.length
-        ? PortFlags.getLinkState(
-            getReportedFlags(current[directedLink]) | getReportedFlags(current[directedLink ^ 1]))
-        : LinkState.STALE;
+        ? getReportedFlags(current[directedLink]) | getReportedFlags(current[directedLink ^ 1])
+        : PortFlags.STALE;
   }
 
   @Override

@@ -90,6 +90,29 @@ class PathChoiceTest {
   }
 
   @Test
+  void pathLeavesAFlappingLinkOnlyForAStablePathOrAfterALongOutage() {
+    reserve("old");
+    cluster.linkStates.flappingLinks.addAll(List.of(0, 2));
+    cluster.setLinkState(4, LinkState.DOWN);
+    for (int count = 0; count < 20; count++) {
+      cluster.setLinkState(0, count % 2 == 0 ? LinkState.DOWN : LinkState.DAMPED);
+      cluster.setLinkState(2, count % 4 == 0 ? LinkState.DOWN : LinkState.DAMPED);
+      cluster.advanceMillis(300);
+      assertEquals(0, cluster.getState().getCounts().down());
+      assertEquals("x", getTransitSwitch("old"));
+    }
+
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    assertEquals("y", getTransitSwitch("old"));
+
+    cluster.setLinkState(4, LinkState.UP);
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.advanceMillis(50);
+    assertEquals("z", getTransitSwitch("old"));
+  }
+
+  @Test
   void linkWithoutFreeLabelsIsAvoidedLikeAFullLink() {
     reserve("first");
     cluster.replicas.getFirst().withholdsProposals = true;

@@ -20,6 +20,7 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
   private final Map<Integer, Map<SwitchCondition, String>> conditionsBySwitch = new HashMap<>();
+  final Set<Integer> flappingLinks = new HashSet<>();
   private long changeCount;
   private boolean late;
   boolean current = true;
@@ -51,6 +52,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   public LinkState getReportedState(int directedLink) {
     lookupListener.run();
     return linkStates.getOrDefault(directedLink / 2, LinkState.UP);
+  }
+
+  @Override
+  public boolean isDamped(int directedLink) {
+    return flappingLinks.contains(directedLink / 2);
   }
 
   @Override

@@ -6,18 +6,19 @@ import java.util.function.Predicate;
 import org.netquorum.model.ReservationRecord;
 
 /**
- * Bounds the time for which a restoration waits for links without a reported state. A reservation
- * that is marked down loses its bookings to new requests, so a failover must not cause that.
+ * Bounds the time for which a restoration waits for links without a reported state, or for a
+ * flapping link to return. A reservation that is marked down loses its bookings to new requests, so
+ * neither a failover nor a flap must cause that.
  */
-final class StaleViewWaits {
+final class RestorationWaits {
   private static final long TIMEOUT_NANOS = AttemptPlanner.STALE_VIEW_TIMEOUT_NANOS;
 
   private record Wait(ReservationRecord record, long startNanos) {}
 
   private final Int2ObjectLinkedOpenHashMap<Wait> waitsBySlot = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** Records a search that failed on stale links, and returns whether {@code record} may wait. */
-  boolean recordStaleSearch(ReservationRecord record, long nowNanos) {
+  /** Records a search without a usable result, and returns whether {@code record} may wait. */
+  boolean recordFailedSearch(ReservationRecord record, long nowNanos) {
     Wait wait = waitsBySlot.get(record.slot());
     if (wait == null || wait.record().revision() != record.revision()) {
       wait = new Wait(record, nowNanos);
