@@ -207,17 +207,24 @@ final class CandidateRole implements Role {
     }
   }
 
-  /** A controller whose removal is not committed may hold the only copy of that entry. */
+  /**
+   * A controller without a vote campaigns if it may be the only one that can win. One whose removal
+   * is not committed may hold the only copy of that entry. A joining one may have a newer log than
+   * a member whose uncommitted joint configuration needs its vote.
+   */
   private boolean canCampaign() {
     ConfigurationHistory configurations = replica.configurations();
     long membershipIndex = configurations.getNewest().stored().getMembershipIndex();
     boolean removalPending =
         membershipIndex > replica.frontiers().getCommitIndex()
             && configurations.getAt(membershipIndex - 1).voters().contains(replica.getLocalId());
+    boolean isReplica =
+        configurations.getNewest().replicas().stream()
+            .anyMatch(member -> member.id() == replica.getLocalId());
     return !installingSnapshot.getAsBoolean()
         && replica.containsFloor()
         && replica.canVoteFor(replica.log().getLastPosition())
-        && (getVoters().contains(replica.getLocalId()) || removalPending);
+        && (isReplica || removalPending);
   }
 
   private Ballot createBallot(int toleratedRollbacks) {

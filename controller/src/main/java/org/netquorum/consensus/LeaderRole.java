@@ -167,6 +167,7 @@ final class LeaderRole implements Role {
     // A batch records the leader's own acknowledgement without counting, and no peer may answer it.
     countAcks();
     if (!newest.voters().contains(replica.getLocalId())
+        && replica.hasCommittedInTerm()
         && newest.index() <= replica.frontiers().getCommitIndex()) {
       sendBatch();
       transfer.appointSuccessor();

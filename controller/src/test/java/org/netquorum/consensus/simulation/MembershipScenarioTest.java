@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 
@@ -45,6 +46,28 @@ class MembershipScenarioTest {
         scenario.awaitFailure(change, Reason.NO_QUORUM));
     scenario.runFor(300);
     assertEquals(3, scenario.getController(2).getLog().getMembers().size());
+  }
+
+  /**
+   * The election needs all members. c1 refuses the shorter logs of c2 and c3, and its uncommitted
+   * joint configuration needs the vote of c4, which holds a later term.
+   */
+  @Test
+  void joiningControllerWithTheNewestLogEndsAnElection() {
+    ConsensusModule firstLeader = (ConsensusModule) scenario.getController(1).getLog();
+    scenario.network.setDropFilter((senderId, receiverId, message) ->
+        firstLeader.getVoterIds().contains(4)
+            && (senderId == 1
+                || receiverId == 1
+                || (receiverId != 4 && Scenario.carriesEntries(message))));
+    var _ = changeMembers(List.of(1, 4));
+    int secondLeaderId = scenario.awaitLeader(List.of(2, 3));
+    scenario.runFor(300);
+    assertEquals(scenario.getStatus(secondLeaderId).lastIndex(), scenario.getStatus(4).lastIndex());
+    scenario.getController(secondLeaderId).wipeDisk();
+    scenario.getController(secondLeaderId == 2 ? 3 : 2).crash();
+
+    scenario.assertRecovers();
   }
 
   @Test
