@@ -76,18 +76,28 @@ final class RefusalTracker {
   }
 
   void tick(long nowNanos) {
-    refused.keySet().removeIf(entry -> entry.stage == Stage.IDLE);
-    clearUnlessRefused(REFUSED_REQUEST);
-    for (Probe probe : probes) {
-      if (owned.hasCondition(probe.condition) && !refused.containsValue(probe.condition)) {
-        probe.start();
-      }
+    // This runs for every owned switch, so a healthy one must not load its probes from memory.
+    if (!refused.isEmpty()
+        || owned.hasCondition(REFUSED_REQUEST)
+        || owned.hasCondition(REFUSED_RULE)
+        || owned.hasCondition(REFUSED_METER)) {
+      updateConditions();
     }
     if (refused.isEmpty()) {
       retryDelayNanos = MIN_RETRY_NANOS;
       metersDiffer = false;
     } else if (nowNanos - retryNanos >= 0) {
       retryEntries(nowNanos);
+    }
+  }
+
+  private void updateConditions() {
+    refused.keySet().removeIf(entry -> entry.stage == Stage.IDLE);
+    clearUnlessRefused(REFUSED_REQUEST);
+    for (Probe probe : probes) {
+      if (owned.hasCondition(probe.condition) && !refused.containsValue(probe.condition)) {
+        probe.start();
+      }
     }
   }
 
