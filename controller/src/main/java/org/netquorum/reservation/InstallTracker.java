@@ -26,6 +26,13 @@ final class InstallTracker implements ReservationTable.Listener {
   private static final class Waiter {
     ReservationRecord record;
     long dependencyIndex;
+
+    /**
+     * Whether another write has resized the record, whose later revisions are then not this
+     * write's.
+     */
+    boolean isResized;
+
     final long deadlineNanos;
     final Callback callback;
 
@@ -82,7 +89,8 @@ final class InstallTracker implements ReservationTable.Listener {
     if (after == null || after.phase() == Phase.RELEASED) {
       return completeWaiter(waiter, false);
     }
-    if (after.bandwidthMbps() == waiter.record.bandwidthMbps()) {
+    waiter.isResized |= isResize(waiter.record, after);
+    if (!waiter.isResized) {
       waiter.record = after;
     }
     if (after.phase() == Phase.DOWN) {
@@ -92,6 +100,14 @@ final class InstallTracker implements ReservationTable.Listener {
     // ingress may never have used the waiter's.
     return after.retiredRevision() >= waiter.record.revision()
         && completeWaiter(waiter, after.paths().getFirst().revision() <= waiter.record.revision());
+  }
+
+  /** A resize to the same bandwidth differs from a reroute in that it adds no path. */
+  private static boolean isResize(ReservationRecord before, ReservationRecord after) {
+    return after.bandwidthMbps() != before.bandwidthMbps()
+        || (after.revision() != before.revision()
+            && after.phase() == Phase.ACTIVE
+            && after.paths().getLast().revision() != after.revision());
   }
 
   @Override

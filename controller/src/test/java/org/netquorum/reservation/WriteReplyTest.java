@@ -54,6 +54,22 @@ class WriteReplyTest {
   }
 
   @Test
+  void replyDoesNotHaveTheRevisionOfALaterResizeToTheSameBandwidth() {
+    cluster.confirmsIngress = false;
+    var reserve = cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(50);
+    long revision = cluster.getState().findRecord("r").revision();
+    cluster.resize("r", 200);
+    cluster.advanceMillis(50);
+    var resize = cluster.resize("r", 100);
+    cluster.advanceMillis(50);
+    cluster.confirmsIngress = true;
+
+    assertEquals(revision, cluster.await(reserve).orElseThrow().record().revision());
+    assertTrue(cluster.await(resize).orElseThrow().record().revision() > revision);
+  }
+
+  @Test
   void releaseAndItsRetriesAreConfirmedOnlyAfterTheIngressConfirms() throws IOException {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     cluster.confirmsIngress = false;
