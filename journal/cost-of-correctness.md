@@ -91,3 +91,9 @@ The load of a switch also rose, but an earlier build already took 44 and 59 ms f
 | Loading an unchanged topology | 9.2 | 21 | 688 | 554 | 780 | 2,333 |
 | Backup | 14 | | 429 | 853 | | 1,660 |
 | `--version` | | | 212 | | | 255 |
+
+## Partition and overload on 2f80d8a
+
+One run of each at the reference size, with seed 13, met every expectation and passed `check`. In `partition`, 143 of 61,781 requests failed
+(92 `OUTCOME_UNKNOWN`, 48 `STALE_VIEW`, 3 `NO_QUORUM`), and the longest gap in writes was 8.8 s. `overload` completed 14,914 and then
+17,438 writes/s, against 10,400 to 12,300 for bd92ef7. The two builds were not timed alternately, so the host may explain that difference.
