@@ -59,3 +59,16 @@ at that rate, once, on the same busy machine. Process CPU per call:
 The guess was that Armeria's gRPC layer is the main cost. It is not: a bare grpc-netty server saves only a fifth when
 warm, and cannot share its port with HTTP/1.1. Warm-up matters more, since 48 JVMs on one machine each pay it; a
 measurement needs at least 30 s of load first.
+
+## The JDK client's cleartext upgrade to HTTP/2
+
+`StatusTest` failed once because a `GET /metrics` got no response until the connection closed. Six threads then repeated that request for 30 s on a
+busy machine, each time with a new JDK `HttpClient`:
+
+| Build | Protocol | Succeeded | No response in 5 s, or a framing error |
+|---|---|---|---|
+| 0f80cf2 | Upgrade to HTTP/2 | 3,481 | 25 |
+| a959244 | Upgrade to HTTP/2 | 3,586 | 24 |
+| a959244 | HTTP/1.1 | 5,683 | 0 |
+
+Whether the client or the server loses the bytes is not known. The cluster tests that are not about the protocol now use HTTP/1.1, with the same assertions.

@@ -104,7 +104,7 @@ class InventoryLoadTest {
 
   private static String putInventory(TestCluster cluster, String query, String body)
       throws Exception {
-    try (HttpClient http = HttpClient.newHttpClient()) {
+    try (HttpClient http = TestCluster.createHttpClient()) {
       return http.send(
               HttpRequest.newBuilder(cluster.getUrl("c2").resolve("/v1/inventory" + query))
                   .PUT(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))

@@ -34,7 +34,7 @@ class RemovalTest {
   void switchesAndLinksLeaveAndReturn(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory));
-        HttpClient http = HttpClient.newHttpClient()) {
+        HttpClient http = TestCluster.createHttpClient()) {
       cluster.client.reserve(TestCluster.createRequest("transit").build());
       cluster.client.reserve(TestCluster.createRequest("from-b").setSource("b").build());
       cluster.client.reserve(TestCluster.createRequest("leaked").setSource("e").build());

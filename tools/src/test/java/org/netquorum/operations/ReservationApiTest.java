@@ -311,7 +311,7 @@ class ReservationApiTest {
             .version(HttpClient.Version.HTTP_1_1)
             .timeout(timeout)
             .build();
-    try (HttpClient http = HttpClient.newHttpClient()) {
+    try (HttpClient http = TestCluster.createHttpClient()) {
       return new ObjectMapper()
           .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
     }

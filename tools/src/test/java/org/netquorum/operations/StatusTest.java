@@ -128,7 +128,7 @@ class StatusTest {
 
   private static HttpResponse<String> sendGet(TestCluster cluster, String id, String path)
       throws Exception {
-    try (HttpClient http = HttpClient.newHttpClient()) {
+    try (HttpClient http = TestCluster.createHttpClient()) {
       return http.send(
           HttpRequest.newBuilder(cluster.getUrl(id).resolve(path)).build(),
           HttpResponse.BodyHandlers.ofString());

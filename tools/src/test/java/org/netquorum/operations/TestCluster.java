@@ -4,6 +4,7 @@ import static org.netquorum.operations.Polling.waitUntil;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,11 @@ final class TestCluster implements AutoCloseable {
             .createClientBuilder()
             .build()
             .withTimeout(TIMEOUT);
+  }
+
+  /** Avoids the JDK's cleartext upgrade to HTTP/2 (journal/api-server-and-client.md). */
+  static HttpClient createHttpClient() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   }
 
   static ReserveRequest.Builder createRequest(String id) {
