@@ -479,3 +479,73 @@ if one request is delayed. No accuracy is promised.
 - `audit/run` does not compare the age of a load reply with its true age, and its switches never delay only statistics or refuse them; those checks used scripts outside the repository.
 - Restoration was checked by its outcome only. No run counted searches, or forced one to fail in a view that was not current. The restoration of 8.3 s was not traced to a cause.
 - Not run: `test_checks.py`, topology watches, backup and restore, and Open vSwitch. The other gaps of the previous audits remain.
+
+## Old disks across membership changes
+
+The audits above missed that release 0.1.0 can lose acknowledged writes. They restored old disks and changed members, but never restored a disk from
+*before* a change, and never ran two processes of one member. The audit was therefore extended from the documents alone, by a model that
+wrote none of the product.
+
+| Promise | Check |
+|---|---|
+| An old disk revives no earlier membership, and a copied host completes no second quorum | The checks of P1, P2, P3, P5 and P6 during the groups `rollbacks` and `mixed`; one leader per term, and no fork alarm |
+| A restarted process counts at once; after a reboot every status names the remedy; a duplicate process is named | `restart_bare_majority`, `clone_follower` |
+| An interrupted membership change can be repeated, and the cluster recovers without an operator | After each round of `mix_faults` |
+| An abandoned write undoes no later one | The id's history must be linearizable without it |
+| `expected_revision` | One winner per revision, no write past a newer revision, and no false mismatch |
+| `cancel_request_id` | Nothing finds the id after the release, and each `NOT_FOUND` of a reserve has a cause |
+| A revoked token is refused, also on an old or empty disk | Every later call with it gets `UNAUTHENTICATED` or `NO_QUORUM` |
+| Sessions by token or cookie never go backwards, and `inventory_age_ms` is true | `partition_views`, and the workload's sessions |
+
+Each new check rejects a corrupted history in `test_checks.py`. Each new scenario fails on release 0.1.0, where a reboot is a restart and
+a revocation is an edit of `tokens.json`:
+
+| Scenario | Violations on 0.1.0 |
+|---|---|
+| `revive_old_membership` | 1,592 writes decided by the minority, two leaders in a term, and P1, P2, P3 and P6 |
+| `roll_back_added_members` | 62 ids not linearizable, and P1, P3 and P6 |
+| `clone_follower` | 91 writes decided by the copy's side, and P1, P2 and P3 |
+| `restart_bare_majority` | No write for 30 s, and 2 survivors did not name `accept-disks` |
+| `abandon_writes` | 6 of 12 ids were changed by the abandoned write |
+| `revoke_token` | 75 of 288 calls were admitted |
+| `partition_views` | No inventory age, and a false `NOT_FOUND`. No session went backwards in that run |
+| `mix_faults`, 7 minutes from 3 members | P1, P2, P3 and P6 with both seeds |
+
+The first version of the mix drew all faults independently, and **found no violation of P1 to P6 on 0.1.0** in 5 minutes. A revival needs all members of
+one earlier membership to be old and cut off together, so that became a step of its own.
+
+All three groups take over 11 minutes on 8 cores. `AuditTest` omits `rollbacks` and runs one round of the mix, which adds about 2 minutes to it.
+
+### Defects
+
+| Finding | Found by | Cause | After the fix |
+|---|---|---|---|
+| A controller without a clone exited as "replaced" | Reading, then a scripted simulation; 273,000 random seeds missed it | Two leaders named the same boot, and the earlier entry committed. The holder of the later one announced it as a replacement | The trace is in `DuplicateProcessScenarioTest` |
+| A revoked token made strong calls up to 0.9 s after the revocation's reply | 3 of 13 mixed runs | The reply did not wait for a controller that was just removed or cut off | A targeted probe had 234 of 1,882 calls admitted before, and 0 of 1,882 after |
+| `remove-controller` on a minority said `NOT_FOUND` for a new member | A probe; 10 other requests that depended on missed changes were refused correctly | It read the local members | `NO_QUORUM` |
+| No leader was elected although all controllers ran | Simulator seed 120402380, 1 of 111,000 | A joining member had the newest log and could not campaign, and an uncommitted joint configuration needed its vote | The trace is in `MembershipScenarioTest`; 312,000 new seeds passed |
+
+Four failures were defects of the checks:
+
+- Replies of one revision differed in `faults`, which is documented as not replicated. Only that field is now omitted.
+- The recording switch answered description and aggregate requests with an empty body, which OpenFlow does not allow. Two checks then had no evidence.
+- A repeated `remove-controller` had to succeed, but rightly gets `NOT_FOUND` if the first attempt took effect. That is now accepted only after
+  `OUTCOME_UNKNOWN`, and every member must still list the new members. The two failed runs had not recorded the first attempt's error.
+- With seed 113023307, `Liveness` waited for controllers that a pending change then removed. It now first requires that change to end.
+
+Beyond the assumptions, images of all 3 first hosts of 7 were restored with their membership records. Without a partition they caught up and gave no wrong
+answer, 3 of 3 times. Behind one they answered from the past, as documented; after it they exited, the other 4 raised the alarm, and the documented remedy worked.
+
+### Review of the changed tests
+
+| Change since 0.1.0 | Verdict |
+|---|---|
+| `linearizability.py` lets a reserve with a `request_id` get `NOT_FOUND` | Right in kind, **not as strict**: it needed no cause. A new check demands one |
+| `LinearizabilitySearch` let a resize that got `NOT_FOUND` take effect | **Not as strict**, since only a retry may. It now needs the error to say so |
+| A repeated reserve must report its release; `reboot_all`; old disks with and without a reboot | Stricter |
+| `ViewCheck` allows one outage once and checks ages on a minority; `FinalStateCheck` counts drop rules; `MinorityCheck` was split | Stricter; exact as before; equivalent |
+| Two `DiskScenarioTest` traces pause the old leader and wait for discovery | As strict: `MutationTest` still requires each to catch its mutant |
+| Three mutants may be caught by one more invariant each | As strict: each must still violate an invariant |
+| `SimulationTest` lost the 200 runs that began without a snapshot, and gained 200 with two kinds of faults | Every invariant remains. Runs that draw from all faults were halved |
+| `Liveness` restarts a process that has exited | As strict: `NoFalseAlarms` rejects any exit without a clone |
+| `PeerProgressTest`, `ElectionScenarioTest`, `BootstrapScenarioTest`, `SpinModelTest` | The same assertions for new signatures, or more threads |
