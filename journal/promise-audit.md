@@ -549,3 +549,39 @@ answer, 3 of 3 times. Behind one they answered from the past, as documented; aft
 | `SimulationTest` lost the 200 runs that began without a snapshot, and gained 200 with two kinds of faults | Every invariant remains. Runs that draw from all faults were halved |
 | `Liveness` restarts a process that has exited | As strict: `NoFalseAlarms` rejects any exit without a clone |
 | `PeerProgressTest`, `ElectionScenarioTest`, `BootstrapScenarioTest`, `SpinModelTest` | The same assertions for new signatures, or more threads |
+
+## Repetition on a959244
+
+All seeds were new, and no run was repeated. P1 to P6 held in all 21 runs. **One reply carried another client's revision.**
+
+- **Separate machines, seed 14000.** 7 controllers with TLS on 2-core machines in 3 sites (round trips of 22, 40 and 58 ms, jitter, 0.2% loss on one pair) and
+  30 switches, for 280 s, with quorum changes, link failures and revocations throughout. With 3 members, a second host of one ran across a partition,
+  before and after it replaced the first. The cluster grew to 7 during a power loss with an empty disk, and the first 3 returned behind a partition with their old disks.
+  Then came process restarts of a bare majority, old images beside lagging members, a power loss of all 7 with 3 old or empty disks, a removal during a
+  one-way partition with 3 old disks, and a pause of 3.
+- **One machine each, 20 runs, seeds from 14001.** The group `faults` ran 3 times, `rollbacks` 5 times and `mixed` twice. 12 more runs of the mix, from 3 to 6 members,
+  had 100 rounds and restored 46 earlier memberships.
+- **Consensus simulator.** 215,000 seeds from 142,500,000 up passed, with 116 million operations checked.
+
+| Evidence count | 14000 | The other 20 runs |
+|---|---:|---:|
+| P1 acknowledged reservations survive; one leader and no fork | 377,109; 3,100 | 4,999,938; 47,526 |
+| P2 linearizable; capacity | 80,245; 249,364 | 1,251,453; 2,047,967 |
+| P3 one owner per epoch; fencing | 9,600; 1,998 | 138,905; 30,599 |
+| P4 link states; sessions | 9,181; 18,632 | 19,567; 44,445 |
+| P5 minority writes; owners | 1,470; 819 | 43,469; 1,413 |
+| P6 catch-up | 49,018 | 830,683 |
+| `expected_revision`; `cancel_request_id` | 1,366; 723 | 25,550, **1 violation**; 13,758 |
+| Abandoned writes; revoked tokens | none; 1,170 | 312; 17,616 |
+
+With seed 14010, a resize to 8 Mbit/s committed as revision 2587. While it waited for its installation, other clients resized to 2 and back to 8, and its reply had
+their revision, 2895. The guard had held, and the reply was a true state, but a client that takes its next `expected_revision` from it misses two writes.
+`InstallTracker` took any record with the same bandwidth for a reroute.
+
+### Gaps
+
+- Not checked: the `faults` of a reservation, the state `UNREACHABLE` in a session, topology watches, the end of a revoked token's streams, `accept-disks`, the upgrade
+  from 0.1.0, backups, Open vSwitch, and more than 9 members.
+- A reboot is a deleted runtime record, also on separate machines; the kernel's boot id never changed. A copied host was not combined with random faults outside the simulator.
+- In the mix, owners on a minority side are not compared with those of the majority, which may be paused or restarting.
+- Read, not reproduced: a follower that keeps receiving heartbeats but lags by over 3 s could admit a revoked token until it catches up.
