@@ -578,6 +578,10 @@ With seed 14010, a resize to 8 Mbit/s committed as revision 2587. While it waite
 their revision, 2895. The guard had held, and the reply was a true state, but a client that takes its next `expected_revision` from it misses two writes.
 `InstallTracker` took any record with the same bandwidth for a reroute.
 
+2f80d8a fixes that, and changes no other product code. A probe that pauses the switches got the other revision in 6 of 6 replies before it, and in 0 of 6 after.
+Four runs of 2f80d8a on one machine then passed every check: `faults` with 7 controllers (seed 15001), `rollbacks` (15002), and `mixed` from 3 and 5 members
+(15003, 15004). The run on separate machines and the simulator were not repeated.
+
 ### Gaps
 
 - Not checked: the `faults` of a reservation, the state `UNREACHABLE` in a session, topology watches, the end of a revoked token's streams, `accept-disks`, the upgrade
