@@ -167,7 +167,11 @@ class ViewEncodingTest {
 
   @Test
   void cookieJarKeepsOneSessionPerClassUnlessARequestHasAToken() throws Exception {
-    try (HttpClient http = HttpClient.newBuilder().cookieHandler(new CookieManager()).build()) {
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .cookieHandler(new CookieManager())
+            .build()) {
       for (String path :
           List.of("topology", "topology", "topology?session_token=own", "load", "load")) {
         http.send(
@@ -217,7 +221,7 @@ class ViewEncodingTest {
   }
 
   private JsonNode readJson(String path) throws Exception {
-    try (HttpClient http = HttpClient.newHttpClient()) {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       HttpRequest request = HttpRequest.newBuilder(createUrl(path)).build();
       return new ObjectMapper()
           .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
