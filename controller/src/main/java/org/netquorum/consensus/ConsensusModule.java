@@ -67,6 +67,7 @@ public final class ConsensusModule implements ReplicatedLog {
     replica.frontiers().start(List.of(reservations, ownership), this::handleProgress);
     replica.log().setDurabilityListener(this::handleDurability);
     replica.log().setCommandListener(this::notifyAppended);
+    replica.blocks().setBlockReceiver(this::receiveBlock);
     replica.channel().setReceiver(this::receive);
     lastTickNanos = replica.getNanos();
     replica.scheduler().repeat(Timing.TICK_NANOS, this::handleTick);
@@ -80,6 +81,12 @@ public final class ConsensusModule implements ReplicatedLog {
           roles.becomeCandidate(members.size() == 1 ? 0 : CandidateRole.RETRY_NANOS);
           enterFloorTerm();
         });
+  }
+
+  /** Returns the log for the thread {@code admissionThread}. Called once, before {@link #start}. */
+  public BlockLog openBlockLog(Scheduler admissionThread) {
+    replica.blocks().setAdmissionThread(admissionThread);
+    return replica.blocks();
   }
 
   public LogAdministration getAdministration() {
@@ -135,12 +142,7 @@ public final class ConsensusModule implements ReplicatedLog {
 
   @Override
   public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
-    Command.Builder builder =
-        Command.newBuilder().setStateClass(StrongClasses.getOrdinal(stateClass)).setBody(command);
-    for (long key : keys) {
-      builder.addKeys(key);
-    }
-    Command proposal = builder.build();
+    Command proposal = WireCodec.createCommand(stateClass, keys, command);
     if (command.size() > MAX_COMMAND_BYTES || !ProposalQueue.fitsInEntry(proposal)) {
       throw new IllegalArgumentException(
           "command of %d bytes with %d keys is too large".formatted(command.size(), keys.length));
@@ -195,6 +197,13 @@ public final class ConsensusModule implements ReplicatedLog {
       default -> roles.receive(senderId, message, encoded);
     }
     stopIfReplacedBy(replica.incarnations().getReplacement(getLocalId()));
+  }
+
+  /** Without the leadership, the end of the block's session is on its way to the producer. */
+  private void receiveBlock(BlockChannel.Block block) {
+    if (roles.getRole() instanceof LeaderRole leader) {
+      leader.receiveBlock(block);
+    }
   }
 
   private void resumeCommit(LogPosition committed) {

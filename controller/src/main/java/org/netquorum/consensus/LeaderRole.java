@@ -38,6 +38,7 @@ final class LeaderRole implements Role {
   private final LeadershipTransfer transfer;
   private final StallDetector stalls;
   private final ProposalQueue proposals;
+  private final BlockQueue blocks;
   private final Pacer batchPacer;
   private final long electedNanos;
   private List<Member> replicas = List.of();
@@ -65,6 +66,7 @@ final class LeaderRole implements Role {
     proposals =
         new ProposalQueue(
             replica.options().limits().getQueueBytes(), replica.frontiers().getMachines());
+    blocks = new BlockQueue(replica);
     batchPacer = new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
 
@@ -74,7 +76,13 @@ final class LeaderRole implements Role {
       appendConfirmation(replica.getLocalId(), replica.confirmation().getStatus());
     }
     updateReplicas();
+    blocks.beginSession();
     sendBatch();
+  }
+
+  void receiveBlock(BlockChannel.Block block) {
+    blocks.offer(block);
+    batchPacer.requestRun();
   }
 
   void administer(AdminCall call) {
@@ -127,7 +135,7 @@ final class LeaderRole implements Role {
 
   @Override
   public long getQueuedBytes() {
-    return proposals.getQueuedBytes();
+    return proposals.getQueuedBytes() + blocks.getQueuedBytes();
   }
 
   @Override
@@ -190,6 +198,7 @@ final class LeaderRole implements Role {
     if (replica.confirmation().isConfirmed() && !acks.isConfirmed(replica.getLocalId())) {
       onDurable();
     }
+    grantCredit();
     if (canAppendProposals()) {
       batchPacer.requestRun();
     }
@@ -197,6 +206,7 @@ final class LeaderRole implements Role {
 
   @Override
   public void close() {
+    blocks.endSession();
     batchPacer.close();
     relay.close();
     replicator.close();
@@ -244,13 +254,9 @@ final class LeaderRole implements Role {
 
   private void sendBatch() {
     if (canAppendProposals()) {
-      List<EntryPayload> payloads = new ArrayList<>();
-      for (Command command : proposals.removeBatch(replica.options().limits().batchBytes())) {
-        long index = replica.log().getLastIndex() + 1 + payloads.size();
-        payloads.add(EntryPayload.newBuilder().setCommand(reviseCommand(index, command)).build());
-      }
-      replica.log().appendAsLeader(payloads);
+      appendProposals();
     }
+    grantCredit();
     lastBroadcastNanos = replica.getNanos();
     Append.Builder builder =
         Append.newBuilder()
@@ -275,19 +281,45 @@ final class LeaderRole implements Role {
     }
   }
 
+  private void appendProposals() {
+    int batchBytes = replica.options().limits().batchBytes();
+    List<EntryPayload> payloads = new ArrayList<>();
+    for (Command block : blocks.removeBatch(batchBytes)) {
+      payloads.add(EntryPayload.newBuilder().setCommand(block).build());
+    }
+    boolean predecessorChanged = false;
+    for (Command command : proposals.removeBatch(batchBytes)) {
+      long index = replica.log().getLastIndex() + 1 + payloads.size();
+      payloads.add(EntryPayload.newBuilder().setCommand(reviseCommand(index, command)).build());
+      predecessorChanged |= command.getStateClass() == StateClass.RESERVATION.ordinal();
+    }
+    replica.log().appendAsLeader(payloads);
+    if (predecessorChanged) {
+      blocks.endSession();
+      blocks.beginSession();
+    }
+  }
+
+  private void grantCredit() {
+    blocks.grantCredit(transfer.isActive() || isOverloaded() ? 0 : getFreeWindowBytes());
+  }
+
   private Command reviseCommand(long index, Command command) {
     StateMachine machine = replica.frontiers().getMachines().get(command.getStateClass());
     ByteString body = machine.reviseProposal(index, command.getBody());
     return body.equals(command.getBody()) ? command : command.toBuilder().setBody(body).build();
   }
 
-  /** The window also waits for the local disk, since only durable entries can be evicted. */
   private boolean canAppendProposals() {
+    return getQueuedBytes() > 0 && !transfer.isActive() && getFreeWindowBytes() > 0;
+  }
+
+  /** The window also waits for the local disk, since only durable entries can be evicted. */
+  private long getFreeWindowBytes() {
     LocalLog log = replica.log();
     long settledIndex = Math.min(replica.frontiers().getAppliedIndex(), log.getDurableIndex());
-    return proposals.getQueuedBytes() > 0
-        && !transfer.isActive()
-        && log.getCache().getBytesAfter(settledIndex) < replica.options().limits().getWindowBytes();
+    long windowBytes = replica.options().limits().getWindowBytes();
+    return Math.max(0, windowBytes - log.getCache().getBytesAfter(settledIndex));
   }
 
   private boolean isOverloaded() {

@@ -71,7 +71,7 @@ final class ProposalQueue {
         && !machines.get(command.getStateClass()).relievesOverload(command.getBody());
   }
 
-  private static int getSizeBytes(Command command) {
+  static int getSizeBytes(Command command) {
     return command.getSerializedSize() + EntryCache.ENTRY_OVERHEAD_BYTES;
   }
 }

@@ -24,7 +24,8 @@ record Replica(
     MembershipFloor floor,
     Confirmation confirmation,
     Frontiers frontiers,
-    ReadLease lease) {
+    ReadLease lease,
+    BlockChannel blocks) {
   static Replica create(
       ConsensusOptions options,
       Scheduler scheduler,
@@ -53,7 +54,8 @@ record Replica(
         new MembershipFloor(records),
         confirmation,
         new Frontiers(scheduler, log, confirmation, options.limits().cacheBytes()),
-        new ReadLease(options.localId(), incarnation, scheduler));
+        new ReadLease(options.localId(), incarnation, scheduler),
+        new BlockChannel(scheduler));
   }
 
   int getLocalId() {

@@ -83,6 +83,15 @@ final class WireCodec {
     }
   }
 
+  static Command createCommand(StateClass stateClass, long[] keys, ByteString body) {
+    Command.Builder command =
+        Command.newBuilder().setStateClass(StrongClasses.getOrdinal(stateClass)).setBody(body);
+    for (long key : keys) {
+      command.addKeys(key);
+    }
+    return command.build();
+  }
+
   static SnapshotRecord encodeSnapshot(SnapshotInfo snapshot) {
     return SnapshotRecord.newBuilder()
         .setIndex(snapshot.index())

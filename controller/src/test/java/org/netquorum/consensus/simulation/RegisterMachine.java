@@ -33,6 +33,19 @@ final class RegisterMachine implements StateMachine {
     return ByteString.copyFromUtf8(key + ":" + uniqueNumber);
   }
 
+  /** A block is a command that may only be applied to the state with {@code stateHash}. */
+  static ByteString createBlock(long key, long uniqueNumber, long stateHash) {
+    return createCommand(key, uniqueNumber).concat(ByteString.copyFromUtf8("@" + stateHash));
+  }
+
+  static long extendHash(long stateHash, ByteString command) {
+    return 31 * stateHash + command.hashCode();
+  }
+
+  long getHash() {
+    return state[KEY_COUNT + 1];
+  }
+
   long getVersion(long key) {
     return state[(int) key];
   }
@@ -43,13 +56,18 @@ final class RegisterMachine implements StateMachine {
 
   @Override
   public void apply(long index, ByteString command) {
+    String text = command.toStringUtf8();
+    InvariantViolation.check(
+        !text.contains("@") || text.endsWith("@" + getHash()),
+        this,
+        () -> "the block at index " + index + " was created for another state");
     int key = command.byteAt(0) - '0';
     if (key == ReplicatedLog.ALL_KEYS) {
       Arrays.fill(state, 0, KEY_COUNT + 1, index);
     }
     state[0] = index;
     state[key] = index;
-    long hash = 31 * state[KEY_COUNT + 1] + command.hashCode();
+    long hash = extendHash(getHash(), command);
     state[KEY_COUNT + 1] = hash;
     InvariantViolation.check(
         clusterHashesByIndex.computeIfAbsent(index, _ -> hash) == hash,

@@ -24,6 +24,7 @@ public final class RegisterWorkload implements Workload {
   private final Map<Long, Long> hashesByIndex = new HashMap<>();
   private final Map<SimulatedController, List<RegisterMachine>> machinesByController =
       new HashMap<>();
+  private final Map<SimulatedController, RegisterProducer> producersByController = new HashMap<>();
   private long commandCount;
   private long completedCount;
 
@@ -35,6 +36,9 @@ public final class RegisterWorkload implements Workload {
   public List<StateMachine> createStateMachines(SimulatedController controller) {
     var machines = List.of(new RegisterMachine(hashesByIndex), new RegisterMachine(hashesByIndex));
     machinesByController.put(controller, machines);
+    var producer = new RegisterProducer(controller.getBlockLog(), machines.getFirst());
+    controller.getBlockLog().setProducer(producer);
+    producersByController.put(controller, producer);
     return List.copyOf(machines);
   }
 
@@ -48,7 +52,10 @@ public final class RegisterWorkload implements Workload {
   public void startOperation(SimulatedController controller, RandomGenerator random) {
     StateClass stateClass = CLASSES.get(random.nextInt(4) / 3);
     long key = random.nextInt(RegisterMachine.KEY_COUNT + 1);
-    if (random.nextInt(3) == 0) {
+    int kind = random.nextInt(3);
+    if (kind == 1 && controller.getBlockLog().isWritable()) {
+      appendBlock(controller, key);
+    } else if (kind == 0) {
       write(controller, stateClass, key);
     } else {
       read(controller, stateClass, key);
@@ -80,6 +87,20 @@ public final class RegisterWorkload implements Workload {
     getMachine(controller, stateClass)
         .runWhenApplied(command, beginOperation(controller, stateClass, key, "write", result));
     return result;
+  }
+
+  /** Like {@link #write}, but through the started producer of {@code controller}. */
+  CompletableFuture<Long> appendBlock(SimulatedController controller, long key) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    getMachine(controller, StateClass.RESERVATION)
+        .runWhenApplied(
+            getProducer(controller).appendBlock(key, commandCount++),
+            beginOperation(controller, StateClass.RESERVATION, key, "block", result));
+    return result;
+  }
+
+  RegisterProducer getProducer(SimulatedController controller) {
+    return producersByController.get(controller);
   }
 
   /** Gives the version of the register, or fails without a read quorum. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ClusterBootstrap;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
@@ -33,6 +34,7 @@ public final class SimulatedController {
   private SimulatedThread thread;
   private SimulatedStorage storage;
   private ConsensusModule log;
+  private BlockLog blockLog;
   private PeerChannel.Receiver receiver;
   private long diskDelayNanos = DISK_DELAY_NANOS;
   private double readErrorProbability;
@@ -58,6 +60,10 @@ public final class SimulatedController {
 
   public ConsensusModule getLog() {
     return log;
+  }
+
+  public BlockLog getBlockLog() {
+    return blockLog;
   }
 
   public LogAdministration getAdministration() {
@@ -97,6 +103,7 @@ public final class SimulatedController {
             storage,
             records,
             new SplittableRandom(cluster.getRandom().nextLong()));
+    blockLog = log.openBlockLog(thread);
     log.addListener(
         new ReplicatedLog.Listener() {
           @Override
