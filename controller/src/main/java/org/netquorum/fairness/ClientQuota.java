@@ -30,18 +30,26 @@ public final class ClientQuota {
 
   /** Adds {@code amount} to the client's use, unless that exceeds its share of {@code capacity}. */
   public boolean tryAcquire(ClientId client, int amount, int capacity) {
-    long freeAmount = (long) capacity - total.get();
-    long connectionShare = connectionFactor * (freeAmount - amount);
-    int sourceAmount = sourceAmounts.get(getSourceBucket(client));
-    int connectionAmount = connectionAmounts.get(getConnectionBucket(client));
     boolean fits =
-        freeAmount > 0
-            && (sourceAmount == 0 || sourceAmount + amount <= SOURCE_FACTOR * connectionShare)
-            && (connectionAmount == 0 || connectionAmount + amount <= connectionShare);
+        fitsShare(
+            connectionFactor,
+            capacity - total.get(),
+            sourceAmounts.get(getSourceBucket(client)),
+            connectionAmounts.get(getConnectionBucket(client)),
+            amount);
     if (fits) {
       addAmount(client, amount);
     }
     return fits;
+  }
+
+  /** Returns whether a client that holds the given amounts may acquire {@code amount} more. */
+  public static boolean fitsShare(
+      int connectionFactor, int freeAmount, int sourceAmount, int connectionAmount, int amount) {
+    long connectionShare = connectionFactor * ((long) freeAmount - amount);
+    return freeAmount > 0
+        && (sourceAmount == 0 || sourceAmount + amount <= SOURCE_FACTOR * connectionShare)
+        && (connectionAmount == 0 || connectionAmount + amount <= connectionShare);
   }
 
   /** Adds {@code amount} without a check; a negative one returns what was acquired. */
