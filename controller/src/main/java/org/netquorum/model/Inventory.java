@@ -23,6 +23,7 @@ public final class Inventory {
   public record Switch(String id, long dpid, String region) {}
 
   private final long revision;
+  private final long logIndex;
   private final List<Switch> switches;
   private final int[] sources;
   private final int[] ports;
@@ -68,7 +69,31 @@ public final class Inventory {
       int[] delaysMicros,
       BitSet removedSwitches,
       BitSet removedLinks) {
+    this(
+        revision,
+        revision,
+        switches,
+        sources,
+        ports,
+        capacitiesMbps,
+        delaysMicros,
+        removedSwitches,
+        removedLinks);
+  }
+
+  /** Unlike the other constructors, does not assume that {@code logIndex} equals the revision. */
+  public Inventory(
+      long revision,
+      long logIndex,
+      List<Switch> switches,
+      int[] sources,
+      int[] ports,
+      long[] capacitiesMbps,
+      int[] delaysMicros,
+      BitSet removedSwitches,
+      BitSet removedLinks) {
     this.revision = revision;
+    this.logIndex = logIndex;
     this.removedSwitches = removedSwitches;
     this.removedLinks = removedLinks;
     this.switches = List.copyOf(switches);
@@ -108,6 +133,11 @@ public final class Inventory {
   }
 
   /** Returns the log index of the entry that created this version. */
+  public long getLogIndex() {
+    return logIndex;
+  }
+
+  /** Returns the sequence number of the decision that created this version. */
   public long getRevision() {
     return revision;
   }

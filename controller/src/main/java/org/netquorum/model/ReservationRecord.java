@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * and {@code bandwidthMbps} only.
  *
  * @param slot a dense index, equal on all replicas and reused after the record is removed
- * @param createdIndex the log index that created the record
+ * @param createdIndex the sequence number of the decision that created the record
  * @param bindingLabel unique among the records of the source switch; selects traffic without a
  *     match
- * @param revision the log index of the last change that the ingress must reflect
+ * @param revision the sequence number of the last change that the ingress must reflect
  * @param retiredRevision the last revision that the ingress is known to reflect, or 0
  * @param modifiedIndex the log index of the last change of any field
  * @param paths the paths that are not retired, oldest first
+ * @param noticeRevision the last revision that a direct notice may answer, or 0 if the record has
+ *     been settled since
+ * @param noticeOriginId the controller that receives the notice of {@code noticeRevision}, or 0
+ * @param supersededRevision the equivalent revision that {@code revision} superseded, or 0
  */
 public record ReservationRecord(
     String id,
@@ -32,15 +36,54 @@ public record ReservationRecord(
     long revision,
     long retiredRevision,
     long modifiedIndex,
-    List<PathVersion> paths) {
+    List<PathVersion> paths,
+    long noticeRevision,
+    int noticeOriginId,
+    long supersededRevision) {
   /** Bounds the paths of a record whose ingress confirms nothing. */
-  private static final int MAX_PATHS = 16;
+  public static final int MAX_PATHS = 16;
 
   /** What the ingress must do with the reservation's traffic. Ordinals are stored on disk. */
   public enum Phase {
     ACTIVE,
     DOWN,
     RELEASED
+  }
+
+  /** Creates a record that no notice may answer. */
+  public ReservationRecord(
+      String id,
+      int slot,
+      long createdIndex,
+      Demand demand,
+      int bindingLabel,
+      Phase phase,
+      long bandwidthMbps,
+      long revision,
+      long retiredRevision,
+      long modifiedIndex,
+      List<PathVersion> paths) {
+    this(
+        id,
+        slot,
+        createdIndex,
+        demand,
+        bindingLabel,
+        phase,
+        bandwidthMbps,
+        revision,
+        retiredRevision,
+        modifiedIndex,
+        paths,
+        0,
+        0,
+        0);
+  }
+
+  /** Returns whether {@code expectedRevision} is the current revision or the one it superseded. */
+  public boolean matchesRevision(long expectedRevision) {
+    return expectedRevision == revision
+        || (expectedRevision != 0 && expectedRevision == supersededRevision);
   }
 
   /** Returns the path that the ingress must use, or null if it must forward nothing. */

@@ -34,9 +34,17 @@ public interface ReservationTable {
 
   /** Called on the log thread, in log order, after the table has changed. */
   interface Listener {
+    /** Unless overridden, decodes every change. */
+    default void onRecordChanged(RecordChange change) {
+      onRecordChanged(change.decodeBefore(), change.decodeAfter());
+    }
+
     /** {@code before} is null for a new record and {@code after} is null for a removed one. */
     default void onRecordChanged(
         @Nullable ReservationRecord before, @Nullable ReservationRecord after) {}
+
+    /** Follows the changes of a supersession, even if there are none. */
+    default void onRangeSuperseded(int firstSlot, int endSlot) {}
 
     default void onInventoryChanged(Inventory inventory) {}
 

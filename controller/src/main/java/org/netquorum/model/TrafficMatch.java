@@ -12,15 +12,33 @@ public record TrafficMatch(
     int destinationAddress,
     int destinationPrefixLength,
     int egressPort) {
-  /** Returns the fields that select traffic at the ingress. */
-  public TrafficMatch withoutEgressPort() {
+  public static final int FIELD_COUNT = 7;
+
+  /** The number of leading fields that select traffic at the ingress. */
+  static final int SELECTOR_FIELD_COUNT = 6;
+
+  /** Reads the result of {@link #toFields}, which starts at {@code offset}. */
+  public static TrafficMatch fromFields(int[] data, int offset) {
     return new TrafficMatch(
-        inPort,
-        vlan,
-        sourceAddress,
-        sourcePrefixLength,
-        destinationAddress,
-        destinationPrefixLength,
-        0);
+        data[offset],
+        data[offset + 1],
+        data[offset + 2],
+        data[offset + 3],
+        data[offset + 4],
+        data[offset + 5],
+        data[offset + 6]);
+  }
+
+  /** Returns the fields in the order of their declaration, which the log stores. */
+  public int[] toFields() {
+    return new int[] {
+      inPort,
+      vlan,
+      sourceAddress,
+      sourcePrefixLength,
+      destinationAddress,
+      destinationPrefixLength,
+      egressPort
+    };
   }
 }

@@ -167,7 +167,7 @@ final class PendingWrite {
                   + " exceeds the request history, so this attempt had no effect; read "
                   + id
                   + " to learn whether an earlier one had");
-      case APPLIED, CONFLICT, SUPERSEDED, STATE_FULL ->
+      case APPLIED, CONFLICT, RELEASE_UNCONFIRMED, SUPERSEDED, STATE_FULL ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };
   }

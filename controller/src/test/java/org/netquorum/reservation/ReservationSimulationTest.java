@@ -52,7 +52,10 @@ class ReservationSimulationTest {
       textBlock =
           """
           book a path without checking it ~ state/RecordTransitions \
-          ~ store.getBookings().hasCapacity(links, bandwidthMbps, heldPaths) ~ true ~ ExactBookings
+          ~ store.getBookings().hasCapacity(links, bandwidthMbps, heldPaths) ~ true ~ P2 is violated
+          book half of the bandwidth ~ state/LinkBookings \
+          ~ bookedMbps = record.getBookedMbps(path); ~ bookedMbps = record.getBookedMbps(path) / 2; \
+          ~ ExactBookings
           omit label cursors from snapshots ~ state/LabelAllocator \
           ~ cursors = stored; ~ return; ~ EqualReplicas|ExactBookings
           apply a command only at its origin ~ state/ReservationStateMachine \

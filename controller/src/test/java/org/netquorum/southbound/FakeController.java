@@ -28,7 +28,7 @@ import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PortState;
-import org.netquorum.model.RecordCodec;
+import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
@@ -335,7 +335,7 @@ final class FakeController
   @Override
   public boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
     return records.containsKey(slot)
-        && RecordCodec.usesAny(RecordCodec.encode(records.get(slot)), 0, sources, links);
+        && new RecordBuffer().encode(records.get(slot)).usesAny(sources, links);
   }
 
   @Override

@@ -11,10 +11,22 @@ import java.util.List;
 final class CancelledReserves {
   static final int CAPACITY = 1 << 17;
 
-  private final LongLinkedOpenHashSet keys = new LongLinkedOpenHashSet();
+  private final LongLinkedOpenHashSet keys;
+
+  CancelledReserves() {
+    keys = new LongLinkedOpenHashSet();
+  }
+
+  CancelledReserves(CancelledReserves original) {
+    keys = original.keys.clone();
+  }
 
   void add(String id, long callerRequestId) {
-    keys.addAndMoveToLast(computeKey(id, callerRequestId));
+    addKey(computeKey(id, callerRequestId));
+  }
+
+  void addKey(long key) {
+    keys.addAndMoveToLast(key);
     if (keys.size() > CAPACITY) {
       keys.removeFirstLong();
     }
@@ -33,7 +45,7 @@ final class CancelledReserves {
     keys.addAll(stored);
   }
 
-  private static long computeKey(String id, long callerRequestId) {
+  static long computeKey(String id, long callerRequestId) {
     return ReservationKeys.hashValues(ReservationKeys.hashId(id), callerRequestId);
   }
 }

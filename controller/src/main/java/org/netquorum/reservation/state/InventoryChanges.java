@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -52,7 +54,21 @@ public final class InventoryChanges {
     return change.build();
   }
 
+  /** Parses the data of a complete upload. */
+  static InventoryChange parseChange(ByteString data) {
+    try {
+      return InventoryChange.parseFrom(data);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the upload is not an InventoryChange", e);
+    }
+  }
+
   public static Inventory applyChange(Inventory base, InventoryChange change, long revision) {
+    return applyChange(base, change, revision, revision);
+  }
+
+  static Inventory applyChange(
+      Inventory base, InventoryChange change, long revision, long logIndex) {
     List<Inventory.Switch> switches =
         new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
     for (int index = 0; index < base.getSwitchCount(); index++) {
@@ -95,6 +111,7 @@ public final class InventoryChanges {
     }
     return new Inventory(
         revision,
+        logIndex,
         switches,
         sources,
         ports,
@@ -110,6 +127,14 @@ public final class InventoryChanges {
             index -> base.isLinkRemoved(2 * index),
             change.getLinkIndexesList(),
             change.getRemovedLinksList()));
+  }
+
+  /**
+   * Returns whether the directed {@code link} is present in {@code target} but not in {@code base}.
+   */
+  static boolean isLinkAdded(Inventory base, Inventory target, int link) {
+    return !target.isLinkRemoved(link)
+        && (link >= base.getDirectedLinkCount() || base.isLinkRemoved(link));
   }
 
   private static BitSet computeRemoved(

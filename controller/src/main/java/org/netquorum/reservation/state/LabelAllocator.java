@@ -11,6 +11,8 @@ import java.util.function.IntFunction;
  * a set.
  */
 final class LabelAllocator implements LabelPool {
+  static final int NO_LABEL = -1;
+
   private final int firstLabel;
   private final int labelCount;
   private final IntFunction<IntSet> findLabelsInUse;
@@ -49,16 +51,45 @@ final class LabelAllocator implements LabelPool {
 
   @Override
   public int allocateLabel(int scope) {
-    if (cursors[scope] < labelCount) {
-      return firstLabel + cursors[scope]++;
+    int label = findFreeLabel(scope);
+    takeLabel(scope, label);
+    return label;
+  }
+
+  /** Returns the next free label of the cycle, or {@link #NO_LABEL} if the scope is exhausted. */
+  int findFreeLabel(int scope) {
+    if (isExhausted(scope)) {
+      return NO_LABEL;
     }
-    IntSet labelsInUse = getLabelsInUse(scope);
-    int offset = cursors[scope] - labelCount;
-    while (!labelsInUse.add(firstLabel + offset)) {
+    int offset = cursors[scope] % labelCount;
+    while (!isFree(scope, firstLabel + offset)) {
       offset = (offset + 1) % labelCount;
     }
-    cursors[scope] = labelCount + (offset + 1) % labelCount;
     return firstLabel + offset;
+  }
+
+  /** Returns whether {@code label} may be taken. In the first cycle, none behind the cursor may. */
+  boolean isFree(int scope, int label) {
+    int offset = label - firstLabel;
+    return offset >= 0
+        && offset < labelCount
+        && (cursors[scope] < labelCount
+            ? offset >= cursors[scope]
+            : !getLabelsInUse(scope).contains(label));
+  }
+
+  /** Marks the free {@code label} as in use, and moves the cursor past it. */
+  void takeLabel(int scope, int label) {
+    if (!isFree(scope, label)) {
+      throw new IllegalStateException("label " + label + " is not free in scope " + scope);
+    }
+    int nextOffset = label - firstLabel + 1;
+    if (cursors[scope] < labelCount) {
+      cursors[scope] = nextOffset;
+    } else {
+      getLabelsInUse(scope).add(label);
+      cursors[scope] = labelCount + nextOffset % labelCount;
+    }
   }
 
   /** Returns the label of the allocation after {@code skipCount} others, if none is in use. */

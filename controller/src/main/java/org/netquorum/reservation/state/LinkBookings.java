@@ -2,6 +2,7 @@ package org.netquorum.reservation.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -39,8 +40,13 @@ public final class LinkBookings {
     }
   }
 
+  private LinkBookings(LinkBookings original) {
+    inventory = original.inventory;
+    values = original.values.clone();
+  }
+
   public LinkBookings copy() {
-    return new LinkBookings(inventory, this);
+    return new LinkBookings(this);
   }
 
   public Inventory getInventory() {
@@ -105,6 +111,45 @@ public final class LinkBookings {
     return current != null && hasCapacity(current.links(), bandwidthMbps, record.paths());
   }
 
+  /** Replaces the bookings of {@code before} by those of {@code after}, and asserts P2. */
+  void replaceRecord(@Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    if (before != null) {
+      addBookings(before, -1);
+    }
+    if (after != null) {
+      addBookings(after, 1);
+    }
+  }
+
+  void requireNotOverbooked(int link) {
+    if (getFreeMbps(link) < 0) {
+      throw new IllegalStateException(
+          "P2 is violated: directed link %d has %d Mbps booked and a capacity of %d Mbps"
+              .formatted(link, getBookedMbps(link), inventory.getCapacityMbps(link)));
+    }
+  }
+
+  /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
+  private void addBookings(EncodedRecord record, int sign) {
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      boolean isCurrent =
+          record.getNextPath(path) == record.getLength()
+              && record.getPhase() == ReservationRecord.Phase.ACTIVE;
+      int reservedMbps = isCurrent ? record.getBandwidthMbps() : 0;
+      int bookedMbps = record.getBookedMbps(path);
+      for (int hop = record.getHopCount(path) - 1; hop >= 0; hop--) {
+        int link = record.getLink(path, hop);
+        values[STRIDE * link + FREE_MBPS] -=
+            sign * Math.max(0, bookedMbps - getSharedBookingMbps(link, record, path));
+        values[STRIDE * link + LABELS_IN_USE] += sign;
+        values[STRIDE * link + RESERVED_MBPS] += sign * reservedMbps;
+        requireNotOverbooked(link);
+      }
+    }
+  }
+
   /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
   void update(ReservationRecord record, int sign) {
     List<PathVersion> paths = record.paths();
@@ -137,6 +182,19 @@ public final class LinkBookings {
       for (int pathLink : path.links()) {
         if (pathLink == link) {
           bookedMbps = Math.max(bookedMbps, path.bookedMbps());
+        }
+      }
+    }
+    return bookedMbps;
+  }
+
+  /** Returns the largest booking on {@code link} among the paths before {@code endPath}. */
+  private static int getSharedBookingMbps(int link, EncodedRecord record, int endPath) {
+    int bookedMbps = 0;
+    for (int path = record.getFirstPath(); path < endPath; path = record.getNextPath(path)) {
+      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+        if (record.getLink(path, hop) == link) {
+          bookedMbps = Math.max(bookedMbps, record.getBookedMbps(path));
         }
       }
     }

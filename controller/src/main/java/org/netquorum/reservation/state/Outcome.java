@@ -23,10 +23,12 @@ public enum Outcome {
   /** An earlier release named this reserve in its {@code cancel_request_id}. */
   CANCELLED,
   /** The reserve would exceed its {@code max_record_count}. */
-  STATE_FULL;
+  STATE_FULL,
+  /** The request would fit once the ingress of a released or shrunk reservation has confirmed. */
+  RELEASE_UNCONFIRMED;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {
-    return this != CONFLICT && this != SUPERSEDED && this != EXPIRED;
+    return this != CONFLICT && this != SUPERSEDED && this != EXPIRED && this != RELEASE_UNCONFIRMED;
   }
 }

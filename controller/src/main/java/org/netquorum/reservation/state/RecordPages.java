@@ -7,15 +7,15 @@ import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.RecordCodec;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
 
 /**
@@ -43,31 +43,47 @@ final class RecordPages {
   private int pageCount = 1;
   private int usedLength = PAGE_LENGTH;
 
-  /** Returns a newly decoded record, or null for an empty or invalid slot. */
-  @Nullable ReservationRecord getRecord(int slot) {
-    int address = getAddress(slot);
-    return address == NO_ADDRESS ? null : decodeCell(pages, address);
+  /** The pages that are shared with another instance, and so are copied before a write. */
+  private final BitSet sharedPages = new BitSet();
+
+  private final EncodedRecord cell = new EncodedRecord();
+
+  /** Returns an independent instance, which another thread may use. */
+  RecordPages copy() {
+    RecordPages copy = new RecordPages();
+    freeCellsByLength.forEach(
+        (length, cells) -> copy.freeCellsByLength.put((int) length, cells.clone()));
+    copy.pages = pages.clone();
+    copy.addresses = addresses.clone();
+    copy.pageCount = pageCount;
+    copy.usedLength = usedLength;
+    copy.releaseCells(retainedCells);
+    copy.sharedPages.set(0, pageCount);
+    sharedPages.set(0, pageCount);
+    return copy;
   }
 
-  /** See {@link ReservationTable#usesAny}. */
-  boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
+  /** Points {@code view} at the record and returns it, or null for an empty or invalid slot. */
+  @Nullable EncodedRecord viewRecord(int slot, EncodedRecord view) {
     int address = getAddress(slot);
-    return address != NO_ADDRESS
-        && RecordCodec.usesAny(pages[address >> OFFSET_BITS], getOffset(address), sources, links);
+    return address == NO_ADDRESS ? null : viewCell(pages, address, view);
   }
 
-  void setRecord(int slot, @Nullable ReservationRecord record) {
-    addresses = IntArrays.grow(addresses, slot + 1);
+  /** {@code record} must not be a view of these pages. */
+  void setRecord(int slot, @Nullable EncodedRecord record) {
+    if (slot >= addresses.length) {
+      addresses = IntArrays.grow(addresses, slot + 1);
+    }
     removeFinishedCopies();
     if (addresses[slot] != NO_ADDRESS) {
       releaseCell(slot, addresses[slot]);
     }
-    addresses[slot] = record == null ? NO_ADDRESS : writeCell(RecordCodec.encode(record));
+    addresses[slot] = record == null ? NO_ADDRESS : writeCell(record);
   }
 
   /** Returns the current records below {@code slotLimit}, which any one thread may read later. */
   Stream<ReservationRecord> copyRecords(int slotLimit) {
-    Copy copy = new Copy(pages, Arrays.copyOf(addresses, slotLimit));
+    Copy copy = new Copy(pages.clone(), Arrays.copyOf(addresses, slotLimit));
     openCopies.add(new WeakReference<>(copy));
     return StreamSupport.stream(copy, false);
   }
@@ -84,9 +100,13 @@ final class RecordPages {
     if (!openCopies.isEmpty() && openCopies.removeIf(RecordPages::isFinished)) {
       IntArrayList cells = retainedCells;
       retainedCells = new IntArrayList();
-      for (int position = 0; position < cells.size(); position += 2) {
-        releaseCell(cells.getInt(position), cells.getInt(position + 1));
-      }
+      releaseCells(cells);
+    }
+  }
+
+  private void releaseCells(IntArrayList cells) {
+    for (int position = 0; position < cells.size(); position += 2) {
+      releaseCell(cells.getInt(position), cells.getInt(position + 1));
     }
   }
 
@@ -104,15 +124,20 @@ final class RecordPages {
         return;
       }
     }
-    int length = RecordCodec.getLength(pages[address >> OFFSET_BITS], getOffset(address));
+    int length = viewCell(pages, address, cell).getLength();
     freeCellsByLength.get(getCellLength(length)).add(address);
   }
 
-  private int writeCell(int[] data) {
-    int cellLength = getCellLength(data.length);
+  private int writeCell(EncodedRecord record) {
+    int cellLength = getCellLength(record.getLength());
     IntArrayList freeCells = freeCellsByLength.computeIfAbsent(cellLength, _ -> new IntArrayList());
     int address = freeCells.isEmpty() ? allocateCell(cellLength) : freeCells.popInt();
-    System.arraycopy(data, 0, pages[address >> OFFSET_BITS], getOffset(address), data.length);
+    int page = address >> OFFSET_BITS;
+    if (sharedPages.get(page)) {
+      pages[page] = pages[page].clone();
+      sharedPages.clear(page);
+    }
+    record.copyTo(pages[page], getOffset(address));
     return address;
   }
 
@@ -140,8 +165,8 @@ final class RecordPages {
     return address & (PAGE_LENGTH - 1);
   }
 
-  private static ReservationRecord decodeCell(int[][] pages, int address) {
-    return RecordCodec.decode(pages[address >> OFFSET_BITS], getOffset(address));
+  private static EncodedRecord viewCell(int[][] pages, int address, EncodedRecord view) {
+    return view.wrap(pages[address >> OFFSET_BITS], getOffset(address));
   }
 
   private static final class Copy extends Spliterators.AbstractSpliterator<ReservationRecord> {
@@ -162,7 +187,7 @@ final class RecordPages {
         while (nextSlot < addresses.length) {
           int address = addresses[nextSlot++];
           if (address != NO_ADDRESS) {
-            action.accept(decodeCell(pages, address));
+            action.accept(viewCell(pages, address, new EncodedRecord()).decode());
             return true;
           }
         }

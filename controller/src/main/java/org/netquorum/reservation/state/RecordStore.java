@@ -4,50 +4,77 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.model.TrafficMatch;
 
 /** The reservation records, with the indexes, bookings and labels that are derived from them. */
 final class RecordStore implements RecordTable {
+  static final int NO_SLOT = -1;
+
   private static final int FIRST_LINK_LABEL = 16;
   private static final int FIRST_BINDING_LABEL = 1 << 19;
   static final int LINK_LABEL_COUNT = FIRST_BINDING_LABEL - FIRST_LINK_LABEL;
-
-  /** The traffic that an ingress rule selects. */
-  private record Selector(int source, TrafficMatch match) {}
 
   final LabelAllocator linkLabels =
       new LabelAllocator(FIRST_LINK_LABEL, LINK_LABEL_COUNT, this::findLinkLabels);
   final LabelAllocator bindingLabels =
       new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
-  final StateSize size = new StateSize();
-  private final RecordPages records = new RecordPages();
-  private final IdIndex ids = new IdIndex();
-  private final Map<Selector, String> idBySelector = new HashMap<>();
-  private final Long2IntOpenHashMap releasedSlotByRevision = new Long2IntOpenHashMap();
+  final StateSize size;
+
+  private final RecordPages records;
+
+  // Released records are in neither index.
+  private final HashIndex slotsById;
+  private final HashIndex slotsBySelector;
+
+  private final Long2IntOpenHashMap releasedSlotByRevision;
   private final BitSet usedSlots = new BitSet();
 
-  private volatile LinkBookings bookings = new LinkBookings(Inventory.EMPTY, null);
+  /** The slots whose record has a {@code noticeRevision}. */
+  private final BitSet noticeSlots = new BitSet();
+
+  private final RecordBuffer lookupKey = new RecordBuffer();
+  private final EncodedRecord candidate = new EncodedRecord();
+  private volatile LinkBookings bookings;
 
   /** No slot below this one is free. */
   private int firstFreeSlotBound;
 
-  /** The record that was last read or written; a transition reads it again. */
-  private @Nullable ReservationRecord lastRecord;
-
-  private int downCount;
   private int unsettledCount;
+
+  RecordStore() {
+    size = new StateSize();
+    records = new RecordPages();
+    slotsById = new HashIndex();
+    slotsBySelector = new HashIndex();
+    releasedSlotByRevision = new Long2IntOpenHashMap(1024);
+    bookings = new LinkBookings(Inventory.EMPTY, null);
+  }
+
+  RecordStore(RecordStore original) {
+    linkLabels.loadCursors(original.linkLabels.copyCursors());
+    bindingLabels.loadCursors(original.bindingLabels.copyCursors());
+    size = original.size.copy();
+    records = original.records.copy();
+    slotsById = original.slotsById.copy();
+    slotsBySelector = original.slotsBySelector.copy();
+    releasedSlotByRevision = original.releasedSlotByRevision.clone();
+    usedSlots.or(original.usedSlots);
+    noticeSlots.or(original.noticeSlots);
+    bookings = original.bookings.copy();
+    unsettledCount = original.unsettledCount;
+  }
 
   @Override
   public LinkBookings getBookings() {
@@ -60,33 +87,51 @@ final class RecordStore implements RecordTable {
     bookings = replacement;
   }
 
+  /** Returns {@code view}, valid until the next change, or null for an empty or invalid slot. */
+  @Nullable EncodedRecord viewRecord(int slot, EncodedRecord view) {
+    return records.viewRecord(slot, view);
+  }
+
   @Override
   public @Nullable ReservationRecord getRecord(int slot) {
-    if (lastRecord == null || lastRecord.slot() != slot) {
-      lastRecord = records.getRecord(slot);
-    }
-    return lastRecord;
+    EncodedRecord record = viewRecord(slot, candidate);
+    return record == null ? null : record.decode();
   }
 
   boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
-    return records.usesAny(slot, sources, links);
+    EncodedRecord record = viewRecord(slot, new EncodedRecord());
+    return record != null && record.usesAny(sources, links);
+  }
+
+  int findSlot(String id) {
+    lookupKey.startRecord(0, 0, 0, 0, 0, 0);
+    lookupKey.appendId(id);
+    return findSlotWithSameId(lookupKey.hashId(), lookupKey);
   }
 
   @Override
   public @Nullable ReservationRecord findRecord(String id) {
-    ReservationRecord record = getRecord(ids.findCandidateSlot(id));
-    return record != null && record.id().equals(id) ? record : null;
+    return getRecord(findSlot(id));
   }
 
   @Override
   public @Nullable String findIdWithSameMatch(Demand demand) {
-    return demand.match() == null ? null : idBySelector.get(createSelector(demand));
+    if (demand.match() == null) {
+      return null;
+    }
+    lookupKey.startRecord(0, 0, demand.source(), 0, 0, 0);
+    lookupKey.appendMatch(demand.match().toFields());
+    int slot = findSlotWithSameSelector(lookupKey.hashSelector(), lookupKey);
+    return slot == NO_SLOT ? null : viewCandidate(slot).decodeId();
   }
 
-  /** Returns the record that the request at {@code index} released, unless it is retired. */
-  @Nullable ReservationRecord findReleasedRecord(long index) {
-    int slot = releasedSlotByRevision.getOrDefault(index, -1);
-    return slot < 0 ? null : getRecord(slot);
+  /** Returns the record that decision {@code sequence} released, unless that is confirmed. */
+  @Nullable ReservationRecord findReleasedRecord(long sequence) {
+    return getRecord(releasedSlotByRevision.getOrDefault(sequence, NO_SLOT));
+  }
+
+  int findNextNoticeSlot(int firstSlot) {
+    return noticeSlots.nextSetBit(firstSlot);
   }
 
   Stream<ReservationRecord> copyRecords() {
@@ -109,61 +154,104 @@ final class RecordStore implements RecordTable {
   }
 
   ReservationCounts getCounts() {
-    return new ReservationCounts(ids.getSize(), downCount, unsettledCount);
+    return new ReservationCounts(slotsById.getSize(), size.getDownCount(), unsettledCount);
   }
 
   @Override
   public @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
     ReservationRecord before = getRecord(slot);
-    records.setRecord(slot, after);
-    lastRecord = after;
-    usedSlots.set(slot, after != null);
-    if (after == null) {
-      firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
-    }
-    boolean sameBookings =
-        before != null
-            && after != null
-            && before.revision() == after.revision()
-            && before.paths().equals(after.paths());
-    updateTotals(before, -1, sameBookings);
-    updateTotals(after, 1, sameBookings);
-    boolean wasNamed = before != null && before.phase() != Phase.RELEASED;
-    boolean isNamed = after != null && after.phase() != Phase.RELEASED;
-    if (after != null && !isNamed) {
-      releasedSlotByRevision.put(after.revision(), slot);
-    } else if (before != null && !wasNamed) {
-      releasedSlotByRevision.remove(before.revision(), slot);
-    }
-    if (before != null && wasNamed && !isNamed) {
-      ids.remove(before.id(), slot);
-      if (before.demand().match() != null) {
-        idBySelector.remove(createSelector(before.demand()));
-      }
-    } else if (after != null && isNamed && !wasNamed) {
-      ids.add(after.id(), slot);
-      if (after.demand().match() != null) {
-        idBySelector.put(createSelector(after.demand()), after.id());
-      }
-    }
+    replaceRecord(
+        slot,
+        before == null ? null : new RecordBuffer().encode(before),
+        after == null ? null : new RecordBuffer().encode(after));
     return before;
   }
 
-  private void updateTotals(@Nullable ReservationRecord record, int sign, boolean sameBookings) {
-    if (record == null) {
-      return;
+  /**
+   * Stores {@code after} in {@code slot}, of whose record {@code before} must be a copy. The caller
+   * allocates and releases the labels.
+   */
+  void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    records.setRecord(slot, after);
+    usedSlots.set(slot, after != null);
+    noticeSlots.set(slot, after != null && after.getNoticeRevision() != 0);
+    if (after == null) {
+      firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
     }
-    size.countRecord(record, sign);
-    downCount += record.phase() == Phase.DOWN ? sign : 0;
-    unsettledCount += record.isSettled() ? 0 : sign;
-    if (!sameBookings) {
-      bookings.update(record, sign);
+    updateCounts(before, -1);
+    updateCounts(after, 1);
+    bookings.replaceRecord(before, after);
+    boolean wasNamed = before != null && before.getPhase() != Phase.RELEASED;
+    boolean isNamed = after != null && after.getPhase() != Phase.RELEASED;
+    if (after != null && !isNamed) {
+      releasedSlotByRevision.put(after.getRevision(), slot);
+    } else if (before != null && !wasNamed) {
+      releasedSlotByRevision.remove(before.getRevision(), slot);
+    }
+    if (before != null && wasNamed && !isNamed) {
+      removeFromIndexes(before);
+    } else if (after != null && isNamed && !wasNamed) {
+      addToIndexes(after);
     }
   }
 
-  private static Selector createSelector(Demand demand) {
-    return new Selector(
-        demand.source(), Objects.requireNonNull(demand.match()).withoutEgressPort());
+  private void updateCounts(@Nullable EncodedRecord record, int sign) {
+    if (record != null) {
+      size.countRecord(record, sign);
+      unsettledCount += record.isSettled() ? 0 : sign;
+    }
+  }
+
+  private void addToIndexes(EncodedRecord record) {
+    long idHash = record.hashId();
+    requireNoSlot(findSlotWithSameId(idHash, record), "id", record);
+    slotsById.add(idHash, record.getSlot());
+    if (record.hasMatch()) {
+      long selectorHash = record.hashSelector();
+      requireNoSlot(findSlotWithSameSelector(selectorHash, record), "match", record);
+      slotsBySelector.add(selectorHash, record.getSlot());
+    }
+  }
+
+  private static void requireNoSlot(int slot, String field, EncodedRecord record) {
+    if (slot != NO_SLOT) {
+      throw new IllegalStateException(
+          "slot %d already has the %s of \"%s\"".formatted(slot, field, record.decodeId()));
+    }
+  }
+
+  private void removeFromIndexes(EncodedRecord record) {
+    slotsById.remove(record.hashId(), record.getSlot());
+    if (record.hasMatch()) {
+      slotsBySelector.remove(record.hashSelector(), record.getSlot());
+    }
+  }
+
+  private int findSlotWithSameId(long hash, EncodedRecord key) {
+    return findSlot(slotsById, hash, key, EncodedRecord::hasSameId);
+  }
+
+  private int findSlotWithSameSelector(long hash, EncodedRecord key) {
+    return findSlot(slotsBySelector, hash, key, EncodedRecord::hasSameSelector);
+  }
+
+  private int findSlot(
+      HashIndex index,
+      long hash,
+      EncodedRecord key,
+      BiPredicate<EncodedRecord, EncodedRecord> isEqual) {
+    for (int bucket = index.findFirst(hash);
+        bucket != HashIndex.NONE;
+        bucket = index.findNext(hash, bucket)) {
+      if (isEqual.test(key, viewCandidate(index.getValue(bucket)))) {
+        return index.getValue(bucket);
+      }
+    }
+    return NO_SLOT;
+  }
+
+  private EncodedRecord viewCandidate(int slot) {
+    return Objects.requireNonNull(viewRecord(slot, candidate));
   }
 
   private IntSet findLinkLabels(int link) {
@@ -191,8 +279,8 @@ final class RecordStore implements RecordTable {
   /** Returns the records that start at one of {@code sources} or cross one of {@code links}. */
   List<ReservationRecord> findRecords(IntPredicate sources, IntPredicate links) {
     return usedSlots.stream()
-        .filter(slot -> records.usesAny(slot, sources, links))
-        .mapToObj(slot -> Objects.requireNonNull(records.getRecord(slot)))
+        .filter(slot -> usesAny(slot, sources, links))
+        .mapToObj(slot -> Objects.requireNonNull(getRecord(slot)))
         .toList();
   }
 }

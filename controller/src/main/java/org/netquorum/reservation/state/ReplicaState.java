@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -9,28 +10,240 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.SnapshotHeader;
 import org.netquorum.reservation.wire.StoredHistory;
 import org.netquorum.reservation.wire.StoredRecord;
 
-/** Everything that a snapshot of the reservation class contains, and the snapshot format. */
-final class ReplicaState {
-  final RecordStore store = new RecordStore();
-  final RequestHistory history = new RequestHistory();
-  private final CancelledReserves cancelledReserves = new CancelledReserves();
-  final InventoryUploads uploads = new InventoryUploads();
+/**
+ * The state of the reservation class: everything that its snapshot contains. Only decisions change
+ * it. One thread owns an instance: each replica's state thread has one, and the leader's admission
+ * thread has a {@link #copy} that is ahead of it.
+ */
+public final class ReplicaState {
+  final RecordStore store;
+  final RequestHistory history;
+  final CancelledReserves cancelledReserves;
+  final InventoryUploads uploads;
   final RecordRules recordRules;
   final RequestRules rules;
 
-  ReplicaState(ReservationTable.Listener listener) {
+  private final DecisionApplier applier;
+  private final BlockReader blockReader = new BlockReader();
+  private final EncodedRecord view = new EncodedRecord();
+  private long lastSequence;
+
+  ReplicaState(DecisionApplier.Observer observer) {
+    this(
+        new RecordStore(),
+        new RequestHistory(),
+        new CancelledReserves(),
+        new InventoryUploads(),
+        observer);
+  }
+
+  private ReplicaState(
+      RecordStore store,
+      RequestHistory history,
+      CancelledReserves cancelledReserves,
+      InventoryUploads uploads,
+      DecisionApplier.Observer observer) {
+    this.store = store;
+    this.history = history;
+    this.cancelledReserves = cancelledReserves;
+    this.uploads = uploads;
+    applier = new DecisionApplier(this, observer);
+    ReservationTable.Listener listener =
+        new ReservationTable.Listener() {
+          @Override
+          public void onRecordChanged(
+              @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+            observer.onRecordChanged(RecordChange.encode(before, after));
+          }
+        };
     recordRules =
         new RecordRules(
             store, new RecordTransitions(store, store.linkLabels, store.bindingLabels, listener));
     rules = new RequestRules(history, cancelledReserves, recordRules);
+  }
+
+  /**
+   * Returns an independent state without listeners, for any one thread. The two share the pages of
+   * the records, the history and the indexes until one writes to them.
+   */
+  public ReplicaState copy() {
+    ReplicaState copy =
+        new ReplicaState(
+            new RecordStore(store),
+            new RequestHistory(history),
+            new CancelledReserves(cancelledReserves),
+            copyUploads(),
+            new DecisionApplier.Observer() {});
+    copy.lastSequence = lastSequence;
+    return copy;
+  }
+
+  /** Applies the decisions of {@code block}, whose sequence numbers must exceed the last one. */
+  public void applyBlock(long logIndex, ByteString block) {
+    blockReader.open(block);
+    while (blockReader.nextDecision()) {
+      requireSequence(blockReader, lastSequence + 1);
+      applyDecision(blockReader, logIndex);
+    }
+  }
+
+  /**
+   * Applies the remaining operations of the current decision of {@code reader}. Repeating the last
+   * sequence number continues that decision.
+   *
+   * @throws IllegalStateException if an operation is invalid; the state is then unusable
+   */
+  public void applyDecision(BlockReader reader, long logIndex) {
+    requireSequence(reader, lastSequence);
+    lastSequence = reader.getSequence();
+    try {
+      applier.applyDecision(reader, logIndex);
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "applying decision %d of log entry %d failed: %s"
+              .formatted(lastSequence, logIndex, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the sequence number of the decision that is being applied or was applied last. */
+  public long getLastSequence() {
+    return lastSequence;
+  }
+
+  /** Records that the command at {@code logIndex}, which is its sequence number, is applied. */
+  void startCommand(long logIndex) {
+    lastSequence = logIndex;
+  }
+
+  public Inventory getInventory() {
+    return getBookings().getInventory();
+  }
+
+  /** Callable from any thread. */
+  public LinkBookings getBookings() {
+    return store.getBookings();
+  }
+
+  /** Includes released records. */
+  public int getRecordCount() {
+    return store.getRecordCount();
+  }
+
+  /** Returns the slot of the record with this id that is not released, or -1. */
+  public int findSlot(String id) {
+    return store.findSlot(id);
+  }
+
+  /** Returns a view that is valid until the next call or decision, or null for an empty slot. */
+  public @Nullable EncodedRecord viewRecord(int slot) {
+    return store.viewRecord(slot, view);
+  }
+
+  public @Nullable ReservationRecord getRecord(int slot) {
+    return store.getRecord(slot);
+  }
+
+  /** Returns the record with this id that is not released. */
+  public @Nullable ReservationRecord findRecord(String id) {
+    return store.findRecord(id);
+  }
+
+  /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
+  public @Nullable String findIdWithSameMatch(Demand demand) {
+    return store.findIdWithSameMatch(demand);
+  }
+
+  /** Returns the first slot from {@code firstSlot} with a {@code noticeRevision}, or -1. */
+  public int findNextNoticeSlot(int firstSlot) {
+    return store.findNextNoticeSlot(firstSlot);
+  }
+
+  public int findFreeSlot() {
+    return store.findFreeSlot();
+  }
+
+  /** Returns the next binding label of the switch, or -1 if all are in use. */
+  public int findFreeBindingLabel(int switchIndex) {
+    return store.bindingLabels.findFreeLabel(switchIndex);
+  }
+
+  /** Returns the next label of each of the distinct {@code links}, or null if one has none. */
+  public int @Nullable [] findFreeLabels(int[] links) {
+    int[] labels = new int[links.length];
+    for (int hop = 0; hop < links.length; hop++) {
+      labels[hop] = store.linkLabels.findFreeLabel(links[hop]);
+      if (labels[hop] == LabelAllocator.NO_LABEL) {
+        return null;
+      }
+    }
+    return labels;
+  }
+
+  /** Returns the outcome that the request history holds under {@code key}. */
+  public @Nullable Outcome findOutcome(long key) {
+    return history.findOutcome(key);
+  }
+
+  /** Returns whether the request history has evicted an outcome after {@code sequence}. */
+  public boolean hasEvictedAfter(long sequence) {
+    return history.hasEvictedAfter(sequence);
+  }
+
+  /**
+   * Returns an upper bound on the sequence number of the first attempt of every completed write of
+   * {@code idKey}.
+   */
+  public long getFenceSequence(long idKey) {
+    return history.getFenceIndex(idKey);
+  }
+
+  public boolean isCancelled(String id, long callerRequestId) {
+    return cancelledReserves.contains(id, callerRequestId);
+  }
+
+  /** Returns why {@code chunk} must be refused now, or null. Changes nothing. */
+  public @Nullable InventoryRefusal findRefusal(InventoryChunk chunk) {
+    ByteString data = copyUploads().addChunk(chunk);
+    if (data == null) {
+      return new InventoryRefusal.Conflict();
+    }
+    return chunk.getLast() ? findRefusal(InventoryChanges.parseChange(data)) : null;
+  }
+
+  /** Returns why {@code change} must be refused now, or null. Changes nothing. */
+  @Nullable InventoryRefusal findRefusal(InventoryChange change) {
+    return change.getBaseRevision() == getInventory().getRevision()
+        ? new InventoryRules(this, change, change.getBaseRevision()).findRefusal()
+        : new InventoryRefusal.Conflict();
+  }
+
+  private InventoryUploads copyUploads() {
+    InventoryUploads copy = new InventoryUploads();
+    copy.load(uploads.capture());
+    return copy;
+  }
+
+  private static void requireSequence(BlockReader reader, long minSequence) {
+    if (reader.getSequence() < minSequence) {
+      throw new IllegalStateException(
+          "sequence number is " + reader.getSequence() + ", expected at least " + minSequence);
+    }
   }
 
   StateMachine.Snapshot captureSnapshot() {
@@ -41,10 +254,12 @@ final class ReplicaState {
     int[] bindingCursors = store.bindingLabels.copyCursors();
     Supplier<StoredHistory> capturedHistory = history.capture();
     long[] cancelledKeys = cancelledReserves.copyKeys();
-    SnapshotHeader.Builder header = SnapshotHeader.newBuilder().addAllUploads(uploads.capture());
+    SnapshotHeader.Builder header =
+        SnapshotHeader.newBuilder().addAllUploads(uploads.capture()).setLastSequence(lastSequence);
     return output -> {
       header
           .setInventoryRevision(inventory.getRevision())
+          .setInventoryIndexOffset(inventory.getRevision() - inventory.getLogIndex())
           .setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
           .addAllLinkLabelCursors(IntList.of(linkCursors))
           .addAllBindingLabelCursors(IntList.of(bindingCursors))
@@ -68,7 +283,10 @@ final class ReplicaState {
     store.setBookings(
         new LinkBookings(
             InventoryChanges.applyChange(
-                Inventory.EMPTY, header.getInventory(), header.getInventoryRevision()),
+                Inventory.EMPTY,
+                header.getInventory(),
+                header.getInventoryRevision(),
+                header.getInventoryRevision() - header.getInventoryIndexOffset()),
             null));
     store.linkLabels.loadCursors(
         WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
@@ -77,9 +295,16 @@ final class ReplicaState {
     history.load(header.getHistory());
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
+    // A snapshot of release 0.1.0 has no last_sequence, and gets the highest one that it contains.
+    lastSequence =
+        Math.max(
+            header.getLastSequence(),
+            Math.max(header.getInventoryRevision(), history.getLastSequence()));
+    RecordBuffer record = new RecordBuffer();
     for (int count = header.getRecordCount(); count > 0; count--) {
       StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);
-      store.replaceRecord(stored.getSlot(), WireValues.decodeRecord(stored));
+      store.replaceRecord(stored.getSlot(), null, record.encode(WireValues.decodeRecord(stored)));
+      lastSequence = Math.max(lastSequence, stored.getRevision());
     }
   }
 }

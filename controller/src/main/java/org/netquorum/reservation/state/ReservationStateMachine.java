@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.Command;
@@ -30,6 +32,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   private final int localId;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<CommandListener> commandListeners = new ArrayList<>();
+  private final List<DecisionListener> decisionListeners = new ArrayList<>();
   private volatile ReplicaState state;
   private ProposalReviser reviser = (_, proposal) -> proposal;
   private long lastIndex;
@@ -42,6 +45,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public void apply(long index, ByteString bytes) {
     lastIndex = index;
+    if (BlockReader.isBlock(bytes)) {
+      state.applyBlock(index, bytes);
+      return;
+    }
+    state.startCommand(index);
     try {
       Command command = Command.parseFrom(bytes);
       int originId = command.getOriginId();
@@ -148,20 +156,78 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   private ReplicaState createState() {
     return new ReplicaState(
-        new Listener() {
+        new DecisionApplier.Observer() {
           @Override
-          public void onRecordChanged(
-              @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+          public void onRecordChanged(RecordChange change) {
             for (int position = 0; position < listeners.size(); position++) {
-              listeners.get(position).onRecordChanged(before, after);
+              listeners.get(position).onRecordChanged(change);
+            }
+          }
+
+          @Override
+          public void onRangeSuperseded(int firstSlot, int endSlot) {
+            listeners.forEach(listener -> listener.onRangeSuperseded(firstSlot, endSlot));
+          }
+
+          @Override
+          public void onInventoryChanged(Inventory inventory) {
+            listeners.forEach(listener -> listener.onInventoryChanged(inventory));
+          }
+
+          @Override
+          public void onResult(Operation operation, BlockReader reader) {
+            if (reader.getOriginId() == localId) {
+              reportResult(operation, reader);
             }
           }
         });
   }
 
+  private void reportResult(Operation operation, BlockReader reader) {
+    if (operation == Operation.INVENTORY_CHUNK) {
+      InventoryChunk chunk = reader.decodeChunk();
+      InventoryRefusal refusal =
+          reader.isAccepted()
+              ? null
+              : Objects.requireNonNullElse(
+                  state.findRefusal(chunk), new InventoryRefusal.Conflict());
+      decisionListeners.forEach(listener -> listener.onChunkDecided(chunk, refusal));
+      return;
+    }
+    for (int position = 0; position < decisionListeners.size(); position++) {
+      DecisionListener listener = decisionListeners.get(position);
+      if (operation == Operation.REQUEST_RESULT) {
+        listener.onRequestDecided(
+            reader.getKey(), reader.getAttempt(), reader.getCheckedSequence(), reader.getOutcome());
+      } else {
+        listener.onRestorationDecided(reader.getSlot(), reader.getRevision(), reader.getOutcome());
+      }
+    }
+  }
+
   @Override
   public Inventory getInventory() {
     return getBookings().getInventory();
+  }
+
+  /** Returns the applied state, which loading a snapshot replaces. */
+  public ReplicaState getState() {
+    return state;
+  }
+
+  /** See {@link ReplicaState#copy}. */
+  public ReplicaState copyState() {
+    return state.copy();
+  }
+
+  /** See {@link ReplicaState#getLastSequence}. */
+  public long getLastSequence() {
+    return state.getLastSequence();
+  }
+
+  /** See {@link ReplicaState#findNextNoticeSlot}. */
+  public int findNextNoticeSlot(int firstSlot) {
+    return state.findNextNoticeSlot(firstSlot);
   }
 
   RecordStore getStore() {
@@ -208,7 +274,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.findReleasedRecord(index);
   }
 
-  /** Returns an upper bound on the index of the last completed write of {@code id}. */
+  /** Returns an upper bound on the log index of the last completed write of {@code id}. */
   public long getLastWriteIndex(String id) {
     return state.history.getLastWriteIndex(ReservationKeys.hashId(id));
   }
@@ -218,9 +284,12 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.history.findOutcome(requestId) == Outcome.APPLIED;
   }
 
-  /** Returns the index at which a request that has just been applied first got its outcome. */
+  /**
+   * Returns the sequence number at which a request that has just been applied first got its
+   * outcome.
+   */
   public long getOutcomeIndex(long requestId) {
-    return state.history.getOutcomeIndex(requestId);
+    return state.history.getOutcomeSequence(requestId);
   }
 
   @Override
@@ -230,9 +299,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   /** Returns why the change would be refused now, or null. Changes nothing. */
   public @Nullable InventoryRefusal findRefusal(InventoryChange change) {
-    return change.getBaseRevision() == getInventory().getRevision()
-        ? new InventoryRules(state, change, change.getBaseRevision()).findRefusal()
-        : new InventoryRefusal.Conflict();
+    return state.findRefusal(change);
   }
 
   public StateSize getSize() {
@@ -251,6 +318,10 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
+  }
+
+  public void addDecisionListener(DecisionListener listener) {
+    decisionListeners.add(listener);
   }
 
   public void addCommandListener(CommandListener listener) {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
 
 /**
@@ -28,6 +29,19 @@ public final class StateSize {
         + HOP_BYTES * hopCount;
   }
 
+  StateSize copy() {
+    StateSize copy = new StateSize();
+    copy.recordCount = recordCount;
+    copy.downCount = downCount;
+    copy.routedHopCount = routedHopCount;
+    copy.heapBytes = heapBytes;
+    return copy;
+  }
+
+  int getDownCount() {
+    return downCount;
+  }
+
   public int getRecordCount() {
     return recordCount;
   }
@@ -49,18 +63,14 @@ public final class StateSize {
   }
 
   /** {@code sign} is 1 for a record that is added, and -1 for one that is removed. */
-  void countRecord(ReservationRecord record, int sign) {
-    int hopCount = 0;
-    for (int index = 0; index < record.paths().size(); index++) {
-      hopCount += record.paths().get(index).links().length;
-    }
+  void countRecord(EncodedRecord record, int sign) {
+    int hopCount = record.getTotalHopCount();
     recordCount += sign;
-    if (record.phase() == ReservationRecord.Phase.DOWN) {
+    if (record.getPhase() == ReservationRecord.Phase.DOWN) {
       downCount += sign;
     } else {
       routedHopCount += (long) sign * hopCount;
     }
-    heapBytes +=
-        sign * estimateRecordBytes(record.id().length(), record.demand().match() != null, hopCount);
+    heapBytes += sign * estimateRecordBytes(record.getIdByteCount(), record.hasMatch(), hopCount);
   }
 }

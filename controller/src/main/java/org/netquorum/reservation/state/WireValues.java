@@ -68,7 +68,10 @@ public final class WireValues {
             .setBandwidthMbps(record.bandwidthMbps())
             .setRevision(record.revision())
             .setRetiredRevision(record.retiredRevision())
-            .setModifiedIndex(record.modifiedIndex());
+            .setModifiedIndex(record.modifiedIndex())
+            .setNoticeRevision(record.noticeRevision())
+            .setNoticeOriginId(record.noticeOriginId())
+            .setSupersededRevision(record.supersededRevision());
     for (PathVersion path : record.paths()) {
       StoredRecord.Path.Builder storedPath =
           StoredRecord.Path.newBuilder()
@@ -104,7 +107,10 @@ public final class WireValues {
         stored.getRevision(),
         stored.getRetiredRevision(),
         stored.getModifiedIndex(),
-        List.of(paths));
+        List.of(paths),
+        stored.getNoticeRevision(),
+        stored.getNoticeOriginId(),
+        stored.getSupersededRevision());
   }
 
   /** Copies a repeated field without boxing. */

@@ -13,7 +13,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.StoredRecord;
@@ -34,11 +36,11 @@ class RecordPagesTest {
     changeRecords(100);
 
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      ReservationRecord record = pages.getRecord(slot);
+      ReservationRecord record = getRecord(slot);
       assertEquals(expected.get(slot), record == null ? null : WireValues.encodeRecord(record));
     }
-    assertNull(pages.getRecord(-1));
-    assertNull(pages.getRecord(10 * SLOT_COUNT));
+    assertNull(getRecord(-1));
+    assertNull(getRecord(10 * SLOT_COUNT));
   }
 
   @Test
@@ -77,14 +79,25 @@ class RecordPagesTest {
   void usesAnyFindsTheSourceAndTheLinksOfEveryPath() {
     changeRecords(2000);
     for (int slot : expected.keySet()) {
-      ReservationRecord record = pages.getRecord(slot);
-      assertTrue(pages.usesAny(slot, source -> source == record.demand().source(), _ -> false));
+      ReservationRecord record = getRecord(slot);
+      assertTrue(
+          pages
+              .viewRecord(slot, new EncodedRecord())
+              .usesAny(source -> source == record.demand().source(), _ -> false));
       List<Integer> testedLinks = new ArrayList<>();
-      assertFalse(pages.usesAny(slot, _ -> false, link -> !testedLinks.add(link)));
+      assertFalse(
+          pages
+              .viewRecord(slot, new EncodedRecord())
+              .usesAny(_ -> false, link -> !testedLinks.add(link)));
       assertEquals(
           record.paths().stream().flatMap(path -> Arrays.stream(path.links()).boxed()).toList(),
           testedLinks);
     }
+  }
+
+  private ReservationRecord getRecord(int slot) {
+    EncodedRecord record = pages.viewRecord(slot, new EncodedRecord());
+    return record == null ? null : record.decode();
   }
 
   private void changeRecords(int count) {
@@ -100,7 +113,7 @@ class RecordPagesTest {
   }
 
   private void setRecord(ReservationRecord record) {
-    pages.setRecord(record.slot(), record);
+    pages.setRecord(record.slot(), new RecordBuffer().encode(record));
     expected.put(record.slot(), WireValues.encodeRecord(record));
   }
 
@@ -120,7 +133,7 @@ class RecordPagesTest {
             random.nextBoolean() ? match : null),
         random.nextInt(),
         ReservationRecord.Phase.values()[random.nextInt(3)],
-        random.nextLong(),
+        random.nextInt(),
         random.nextLong(),
         random.nextLong(),
         random.nextLong(),
@@ -129,7 +142,7 @@ class RecordPagesTest {
                     random.nextLong(),
                     random.ints(hopCount).toArray(),
                     random.ints(hopCount).toArray(),
-                    random.nextLong()))
+                    random.nextInt()))
             .limit(hopCount > 100 ? 1 : random.nextInt(4))
             .toList());
   }

@@ -1,0 +1,75 @@
+package org.netquorum.model;
+
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The change of one slot. The object and its encoded records are reused after the listener returns;
+ * decoded records may be kept. Every replica sees every change, so a listener tests the encoded
+ * records and decodes only those that concern it.
+ */
+public final class RecordChange {
+  private int slot;
+  private @Nullable EncodedRecord before;
+  private @Nullable EncodedRecord after;
+  private @Nullable ReservationRecord decodedBefore;
+  private @Nullable ReservationRecord decodedAfter;
+
+  /** Returns the change from {@code before} to {@code after}, of which at most one is null. */
+  public static RecordChange encode(
+      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+    return new RecordChange()
+        .reset(
+            Objects.requireNonNull(before == null ? after : before).slot(),
+            before == null ? null : new RecordBuffer().encode(before),
+            after == null ? null : new RecordBuffer().encode(after));
+  }
+
+  /** Replaces the content, and returns this object. */
+  public RecordChange reset(
+      int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    this.slot = slot;
+    this.before = before;
+    this.after = after;
+    decodedBefore = null;
+    decodedAfter = null;
+    return this;
+  }
+
+  public int getSlot() {
+    return slot;
+  }
+
+  /** Returns null for a new record. */
+  public @Nullable EncodedRecord getBefore() {
+    return before;
+  }
+
+  /** Returns null for a removed record. */
+  public @Nullable EncodedRecord getAfter() {
+    return after;
+  }
+
+  /** Returns whether {@link EncodedRecord#usesAny} holds before or after the change. */
+  public boolean usesAny(IntPredicate sources, IntPredicate links) {
+    return (before != null && before.usesAny(sources, links))
+        || (after != null && after.usesAny(sources, links));
+  }
+
+  /** Decodes {@link #getBefore}, once for all listeners. */
+  public @Nullable ReservationRecord decodeBefore() {
+    if (decodedBefore == null && before != null) {
+      decodedBefore = before.decode();
+    }
+    return decodedBefore;
+  }
+
+  /** Decodes {@link #getAfter}, once for all listeners. */
+  public @Nullable ReservationRecord decodeAfter() {
+    if (decodedAfter == null && after != null) {
+      decodedAfter = after.decode();
+    }
+    return decodedAfter;
+  }
+}

@@ -1,0 +1,35 @@
+package org.netquorum.reservation.state;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The constants of a block, which is one log entry of the reservation class.
+ *
+ * <pre>
+ * block     = MARKER VERSION firstSequence leaderTimeMillis decision*
+ * decision  = operation* END_OF_DECISION
+ * operation = tag field*
+ * path      = role hopCount (link label)*
+ * </pre>
+ *
+ * <p>Decisions have consecutive sequence numbers. A hash takes 8 little-endian bytes, and every
+ * other number is a base-128 varint. A reader rejects a tag or a role that it does not know, so new
+ * ones extend the format without a change to stored blocks.
+ */
+final class BlockFormat {
+  /** No protobuf message starts with this byte, so no command of release 0.1.0 does. */
+  static final int MARKER = 0;
+
+  static final int VERSION = 1;
+  static final int END_OF_DECISION = 0;
+
+  /** The role of the path that carries the traffic from the source to the destination. */
+  static final int PRIMARY_FORWARD_ROLE = 0;
+
+  static final VarHandle HASH =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private BlockFormat() {}
+}

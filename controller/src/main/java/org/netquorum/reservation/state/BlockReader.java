@@ -1,0 +1,359 @@
+package org.netquorum.reservation.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.InventoryChunk;
+
+/**
+ * A reusable cursor over the decisions of a block and their operations. The getters return the
+ * fields that {@link BlockWriter} lists for the current operation; other fields are undefined. Only
+ * the {@code decode} methods allocate. A malformed block causes an {@link IllegalStateException}.
+ */
+public final class BlockReader {
+  private static final Operation[] OPERATIONS = Operation.values();
+  private static final Outcome[] OUTCOMES = Outcome.values();
+
+  private byte[] data = ByteArrays.EMPTY_ARRAY;
+  private int offset;
+  private int limit;
+  private boolean inDecision;
+  private long sequence;
+  private long leaderTimeMillis;
+
+  private int slot;
+  private int endSlot;
+  private int originId;
+  private long bandwidthMbps;
+  private int hopCount;
+  private int[] links = IntArrays.EMPTY_ARRAY;
+  private int[] labels = IntArrays.EMPTY_ARRAY;
+  private int bindingLabel;
+  private int source;
+  private int destination;
+  private long maxDelayMicros;
+  private boolean hasMatch;
+  private final int[] matchFields = new int[TrafficMatch.FIELD_COUNT];
+  private long revision;
+  private long key;
+  private long idKey;
+  private long fenceSequence;
+  private long checkedSequence;
+  private int attempt;
+  private int outcomeOrdinal;
+  private boolean accepted;
+
+  // The range of data that holds the id or the chunk.
+  private int bytesOffset;
+  private int bytesLength;
+
+  /** Returns false for a command that release 0.1.0 logged. */
+  public static boolean isBlock(ByteString entry) {
+    return !entry.isEmpty() && entry.byteAt(0) == BlockFormat.MARKER;
+  }
+
+  /** Moves the cursor before the first decision of {@code block}. */
+  public void open(ByteString block) {
+    limit = block.size();
+    data = ByteArrays.grow(data, limit, 0);
+    block.copyTo(data, 0);
+    offset = 0;
+    inDecision = false;
+    readConstant("marker", BlockFormat.MARKER);
+    readConstant("version", BlockFormat.VERSION);
+    sequence = readLong() - 1;
+    leaderTimeMillis = readLong();
+  }
+
+  /** Moves the cursor into the decision at {@code offset}, without copying {@code data}. */
+  void openDecision(byte[] data, int offset, int limit, long sequence, long leaderTimeMillis) {
+    this.data = data;
+    this.offset = offset;
+    this.limit = limit;
+    this.sequence = sequence;
+    this.leaderTimeMillis = leaderTimeMillis;
+    inDecision = true;
+  }
+
+  /** Skips the rest of the current decision. Returns false at the end of the block. */
+  public boolean nextDecision() {
+    while (inDecision) {
+      nextOperation();
+    }
+    if (offset == limit) {
+      return false;
+    }
+    sequence++;
+    inDecision = true;
+    return true;
+  }
+
+  /** Reads the next operation of the current decision. Returns null at its end. */
+  public @Nullable Operation nextOperation() {
+    int tag = inDecision ? readBelow("tag", OPERATIONS.length + 1) : BlockFormat.END_OF_DECISION;
+    if (tag == BlockFormat.END_OF_DECISION) {
+      inDecision = false;
+      return null;
+    }
+    Operation operation = OPERATIONS[tag - 1];
+    switch (operation) {
+      case CREATE, MOVE, RESIZE, RELEASE -> readRevision(operation);
+      case MARK_DOWN -> slot = readInt();
+      case SUPERSEDE -> {
+        slot = readInt();
+        endSlot = readInt();
+      }
+      case CONFIRM -> {
+        slot = readInt();
+        revision = readSequence();
+      }
+      case HISTORY_ENTRY -> {
+        key = readHash();
+        idKey = readHash();
+        fenceSequence = readSequence();
+        readOutcome();
+      }
+      case CANCELLATION -> key = readHash();
+      case INVENTORY_CHUNK -> {
+        originId = readInt();
+        accepted = readInt() != 0;
+        readBytes();
+      }
+      case REQUEST_RESULT -> {
+        originId = readInt();
+        key = readHash();
+        attempt = readInt();
+        checkedSequence = readSequence();
+        readOutcome();
+      }
+      case RESTORATION_RESULT -> {
+        originId = readInt();
+        slot = readInt();
+        revision = readSequence();
+        readOutcome();
+      }
+    }
+    return operation;
+  }
+
+  /** Returns the sequence number of the current decision. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the leader's Unix time at the start of the block. */
+  public long getLeaderTimeMillis() {
+    return leaderTimeMillis;
+  }
+
+  public int getSlot() {
+    return slot;
+  }
+
+  /** Returns the origin of a result or chunk, or the {@code noticeOriginId} of a revision. */
+  public int getOriginId() {
+    return originId;
+  }
+
+  public long getBandwidthMbps() {
+    return bandwidthMbps;
+  }
+
+  public int getHopCount() {
+    return hopCount;
+  }
+
+  /** Returns the revision that is confirmed, or that a restoration expected. */
+  public long getRevision() {
+    return revision;
+  }
+
+  /** Returns the key of a history entry or cancellation, or the request id of a result. */
+  public long getKey() {
+    return key;
+  }
+
+  public long getIdKey() {
+    return idKey;
+  }
+
+  public long getFenceSequence() {
+    return fenceSequence;
+  }
+
+  public long getCheckedSequence() {
+    return checkedSequence;
+  }
+
+  public int getAttempt() {
+    return attempt;
+  }
+
+  public Outcome getOutcome() {
+    return OUTCOMES[outcomeOrdinal];
+  }
+
+  public int getEndSlot() {
+    return endSlot;
+  }
+
+  public boolean isAccepted() {
+    return accepted;
+  }
+
+  public int getLink(int hop) {
+    return links[hop];
+  }
+
+  public int getLabel(int hop) {
+    return labels[hop];
+  }
+
+  /** Returns the path of a {@code CREATE} or {@code MOVE}. */
+  public PathVersion decodePath() {
+    return new PathVersion(
+        sequence, Arrays.copyOf(links, hopCount), Arrays.copyOf(labels, hopCount), bandwidthMbps);
+  }
+
+  /** Returns the demand of a {@code CREATE}. */
+  public Demand decodeDemand() {
+    return new Demand(
+        source,
+        destination,
+        maxDelayMicros,
+        hasMatch ? TrafficMatch.fromFields(matchFields, 0) : null);
+  }
+
+  public InventoryChunk decodeChunk() {
+    try {
+      return InventoryChunk.parser().parseFrom(data, bytesOffset, bytesLength);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("decision " + sequence + " has a malformed chunk", e);
+    }
+  }
+
+  /** Makes {@code record} the record of a {@code CREATE}, without its revision and path. */
+  void startRecord(RecordBuffer record) {
+    record.startRecord(slot, sequence, source, destination, maxDelayMicros, bindingLabel);
+    record.appendId(data, bytesOffset, bytesLength);
+    if (hasMatch) {
+      record.appendMatch(matchFields);
+    }
+  }
+
+  /** Appends the path of a {@code CREATE} or {@code MOVE} to {@code record}. */
+  void appendPath(RecordBuffer record) {
+    record.appendPath(sequence, links, labels, hopCount, bandwidthMbps);
+  }
+
+  /** Each of RELEASE, RESIZE, MOVE and CREATE adds fields to those of the previous one. */
+  private void readRevision(Operation operation) {
+    slot = readInt();
+    originId = readInt();
+    if (operation == Operation.RELEASE) {
+      return;
+    }
+    bandwidthMbps = readLong();
+    if (operation == Operation.RESIZE) {
+      return;
+    }
+    readPath();
+    if (operation == Operation.CREATE) {
+      bindingLabel = readInt();
+      readDemand();
+      readBytes();
+    }
+  }
+
+  private void readPath() {
+    readConstant("path role", BlockFormat.PRIMARY_FORWARD_ROLE);
+    hopCount = readBelow("hop count", limit - offset);
+    if (hopCount > links.length) {
+      links = new int[hopCount];
+      labels = new int[hopCount];
+    }
+    for (int hop = 0; hop < hopCount; hop++) {
+      links[hop] = readInt();
+      labels[hop] = readInt();
+    }
+  }
+
+  private void readDemand() {
+    source = readInt();
+    destination = readInt();
+    maxDelayMicros = readLong();
+    hasMatch = readInt() != 0;
+    for (int index = 0; hasMatch && index < matchFields.length; index++) {
+      matchFields[index] = readInt();
+    }
+  }
+
+  private void readOutcome() {
+    outcomeOrdinal = readBelow("outcome", OUTCOMES.length);
+  }
+
+  private void readBytes() {
+    bytesLength = readBelow("length", limit);
+    bytesOffset = skipBytes(bytesLength);
+  }
+
+  private long readSequence() {
+    return sequence - readLong();
+  }
+
+  private long readHash() {
+    return (long) BlockFormat.HASH.get(data, skipBytes(Long.BYTES));
+  }
+
+  private void readConstant(String field, int expected) {
+    long value = readLong();
+    if (value != expected) {
+      throw createError(field + " is " + value + ", expected " + expected);
+    }
+  }
+
+  private int readBelow(String field, int bound) {
+    long value = readLong();
+    if (value < 0 || value >= bound) {
+      throw createError(field + " is " + value + ", expected less than " + bound);
+    }
+    return (int) value;
+  }
+
+  private int readInt() {
+    return (int) readLong();
+  }
+
+  private long readLong() {
+    long value = 0;
+    for (int index = offset, shift = 0; index < limit; shift += 7) {
+      byte next = data[index++];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        offset = index;
+        return value;
+      }
+    }
+    throw createError("a number exceeds the block size " + limit);
+  }
+
+  /** Returns the offset of the skipped bytes. */
+  private int skipBytes(int count) {
+    if (count > limit - offset) {
+      throw createError(count + " bytes exceed the block size " + limit);
+    }
+    offset += count;
+    return offset - count;
+  }
+
+  private IllegalStateException createError(String problem) {
+    return new IllegalStateException("malformed block at offset " + offset + ": " + problem);
+  }
+}

@@ -1,0 +1,241 @@
+package org.netquorum.reservation.state;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.nio.charset.StandardCharsets;
+import org.netquorum.model.Demand;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.InventoryChunk;
+
+/**
+ * Encodes decisions in the {@link BlockFormat}, one block at a time in a reused buffer.
+ *
+ * <p>Each revision that a decision creates equals its sequence number. A {@code noticeOriginId} is
+ * the controller that the ingress owner notifies once that revision is installed, or 0 if no notice
+ * may answer it.
+ */
+public final class BlockWriter {
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private final BlockReader decisionReader = new BlockReader();
+  private byte[] buffer = new byte[4096];
+  private int byteCount;
+  private int decisionOffset;
+  private long firstSequence;
+  private long sequence;
+  private long leaderTimeMillis;
+
+  /** Discards the previous block. {@code leaderTimeMillis} is the leader's Unix time. */
+  public void startBlock(long firstSequence, long leaderTimeMillis) {
+    this.firstSequence = firstSequence;
+    this.leaderTimeMillis = leaderTimeMillis;
+    sequence = firstSequence;
+    byteCount = 0;
+    writeInt(BlockFormat.MARKER);
+    writeInt(BlockFormat.VERSION);
+    writeLong(firstSequence);
+    writeLong(leaderTimeMillis);
+    decisionOffset = byteCount;
+  }
+
+  /** Returns the sequence number of the decision to which operations are being added. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the number of ended decisions in the block. */
+  public int getDecisionCount() {
+    return (int) (sequence - firstSequence);
+  }
+
+  public int getByteCount() {
+    return byteCount;
+  }
+
+  /** Creates an {@code ACTIVE} record in the free {@code slot}, and books its path. */
+  public void addCreate(
+      int slot,
+      String id,
+      Demand demand,
+      int bindingLabel,
+      long bandwidthMbps,
+      int[] links,
+      int[] labels,
+      int noticeOriginId) {
+    startRevision(Operation.CREATE, slot, noticeOriginId);
+    writeLong(bandwidthMbps);
+    writePath(links, labels);
+    writeInt(bindingLabel);
+    writeDemand(demand);
+    writeBytes(id.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Books a new current path and makes the record {@code ACTIVE}. Older paths stay booked. */
+  public void addMove(int slot, long bandwidthMbps, int[] links, int[] labels, int noticeOriginId) {
+    startRevision(Operation.MOVE, slot, noticeOriginId);
+    writeLong(bandwidthMbps);
+    writePath(links, labels);
+  }
+
+  /** Changes the bandwidth. The booking of the current path, if any, can only rise. */
+  public void addResize(int slot, long bandwidthMbps, int noticeOriginId) {
+    startRevision(Operation.RESIZE, slot, noticeOriginId);
+    writeLong(bandwidthMbps);
+  }
+
+  /** Makes the record {@code RELEASED}, which frees its id and match but none of its paths. */
+  public void addRelease(int slot, int noticeOriginId) {
+    startRevision(Operation.RELEASE, slot, noticeOriginId);
+  }
+
+  /** Makes the record {@code DOWN}. */
+  public void addMarkDown(int slot) {
+    writeTag(Operation.MARK_DOWN);
+    writeInt(slot);
+  }
+
+  /**
+   * Replaces each revision that a notice may answer, in the {@code ACTIVE} records from {@code
+   * firstSlot} up to but excluding {@code endSlot}, by an equivalent one that no notice may answer.
+   */
+  public void addSupersede(int firstSlot, int endSlot) {
+    writeTag(Operation.SUPERSEDE);
+    writeInt(firstSlot);
+    writeInt(endSlot);
+  }
+
+  /** Frees what the ingress can no longer use, given that it reflects {@code revision}. */
+  public void addConfirm(int slot, long revision) {
+    writeTag(Operation.CONFIRM);
+    writeInt(slot);
+    writeSequence(revision);
+  }
+
+  /**
+   * Stores {@code outcome} under {@code key} in the request history. Unless {@code idKey} is 0, it
+   * also sets the fence of that id.
+   */
+  public void addHistoryEntry(long key, long idKey, long fenceSequence, Outcome outcome) {
+    writeTag(Operation.HISTORY_ENTRY);
+    writeHash(key);
+    writeHash(idKey);
+    writeSequence(fenceSequence);
+    writeInt(outcome.ordinal());
+  }
+
+  /** Cancels the reserve of {@code id} that has {@code callerRequestId}. */
+  public void addCancellation(String id, long callerRequestId) {
+    writeTag(Operation.CANCELLATION);
+    writeHash(CancelledReserves.computeKey(id, callerRequestId));
+  }
+
+  /**
+   * Adds {@code chunk} to its upload. An accepted last chunk changes the inventory, and releases
+   * the records that start or end at a removed switch.
+   */
+  public void addInventoryChunk(int originId, InventoryChunk chunk, boolean accepted) {
+    writeTag(Operation.INVENTORY_CHUNK);
+    writeInt(originId);
+    writeInt(accepted ? 1 : 0);
+    writeBytes(chunk.toByteArray());
+  }
+
+  /** Reports the outcome of an attempt to its origin, after the operations that precede it. */
+  public void addRequestResult(
+      int originId, long requestId, int attempt, long checkedSequence, Outcome outcome) {
+    writeTag(Operation.REQUEST_RESULT);
+    writeInt(originId);
+    writeHash(requestId);
+    writeInt(attempt);
+    writeSequence(checkedSequence);
+    writeInt(outcome.ordinal());
+  }
+
+  /** Reports the outcome of a restoration to its origin, after the operations that precede it. */
+  public void addRestorationResult(int originId, int slot, long expectedRevision, Outcome outcome) {
+    writeTag(Operation.RESTORATION_RESULT);
+    writeInt(originId);
+    writeInt(slot);
+    writeSequence(expectedRevision);
+    writeInt(outcome.ordinal());
+  }
+
+  /** Returns a reader before the decision's first operation, valid until the next write. */
+  public BlockReader endDecision() {
+    writeInt(BlockFormat.END_OF_DECISION);
+    decisionReader.openDecision(buffer, decisionOffset, byteCount, sequence++, leaderTimeMillis);
+    decisionOffset = byteCount;
+    return decisionReader;
+  }
+
+  /** Returns a copy of the block. */
+  public ByteString finishBlock() {
+    if (decisionOffset != byteCount) {
+      throw new IllegalStateException("decision " + sequence + " is not ended");
+    }
+    return ByteString.copyFrom(buffer, 0, byteCount);
+  }
+
+  private void startRevision(Operation operation, int slot, int noticeOriginId) {
+    writeTag(operation);
+    writeInt(slot);
+    writeInt(noticeOriginId);
+  }
+
+  private void writeTag(Operation operation) {
+    writeInt(operation.ordinal() + 1);
+  }
+
+  private void writePath(int[] links, int[] labels) {
+    writeInt(BlockFormat.PRIMARY_FORWARD_ROLE);
+    writeInt(links.length);
+    for (int hop = 0; hop < links.length; hop++) {
+      writeInt(links[hop]);
+      writeInt(labels[hop]);
+    }
+  }
+
+  private void writeDemand(Demand demand) {
+    writeInt(demand.source());
+    writeInt(demand.destination());
+    writeLong(demand.maxDelayMicros());
+    TrafficMatch match = demand.match();
+    writeInt(match == null ? 0 : 1);
+    if (match != null) {
+      for (int field : match.toFields()) {
+        writeInt(field);
+      }
+    }
+  }
+
+  /** Writes the distance from the current sequence number, which is usually short. */
+  private void writeSequence(long value) {
+    writeLong(sequence - value);
+  }
+
+  private void writeBytes(byte[] bytes) {
+    writeInt(bytes.length);
+    buffer = ByteArrays.grow(buffer, byteCount + bytes.length);
+    System.arraycopy(bytes, 0, buffer, byteCount, bytes.length);
+    byteCount += bytes.length;
+  }
+
+  private void writeHash(long hash) {
+    buffer = ByteArrays.grow(buffer, byteCount + Long.BYTES);
+    BlockFormat.HASH.set(buffer, byteCount, hash);
+    byteCount += Long.BYTES;
+  }
+
+  private void writeInt(int value) {
+    writeLong(Integer.toUnsignedLong(value));
+  }
+
+  private void writeLong(long value) {
+    buffer = ByteArrays.grow(buffer, byteCount + MAX_VARINT_BYTES);
+    long remainder = value;
+    for (; (remainder & ~0x7fL) != 0; remainder >>>= 7) {
+      buffer[byteCount++] = (byte) (remainder | 0x80);
+    }
+    buffer[byteCount++] = (byte) remainder;
+  }
+}

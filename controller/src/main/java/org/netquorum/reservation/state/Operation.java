@@ -1,0 +1,20 @@
+package org.netquorum.reservation.state;
+
+/**
+ * The operations of which a decision consists. The log stores the ordinal plus 1 as the tag, so new
+ * operations go at the end. {@link BlockWriter} documents the fields of each one.
+ */
+public enum Operation {
+  CREATE,
+  MOVE,
+  RESIZE,
+  RELEASE,
+  MARK_DOWN,
+  SUPERSEDE,
+  CONFIRM,
+  HISTORY_ENTRY,
+  CANCELLATION,
+  INVENTORY_CHUNK,
+  REQUEST_RESULT,
+  RESTORATION_RESULT
+}
