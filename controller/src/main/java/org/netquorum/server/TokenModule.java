@@ -1,12 +1,7 @@
 package org.netquorum.server;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.config.ControllerConfig;
-import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.PeerChannel;
@@ -14,8 +9,6 @@ import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.OwnershipTokenLog;
 import org.netquorum.server.service.TokenGrpcService;
-import org.netquorum.storage.FileLogStorage;
-import org.netquorum.token.FileTokenStore;
 import org.netquorum.token.TokenLog;
 import org.netquorum.token.TokenManager;
 import org.netquorum.token.TokenReplica;
@@ -29,27 +22,17 @@ import org.netquorum.token.TokenStore;
  * @param source null without credentials
  */
 record TokenModule(@Nullable TokenSource source, TokenGrpcService service) {
-  /** Runs after the data directory is locked, and before the log starts to write there. */
+  /** Runs before the log starts. {@code store} is null without credentials. */
   static TokenModule start(
-      ControllerConfig config,
+      @Nullable TokenStore store,
       Scheduler logThread,
       ConsensusModule log,
       TokenStateMachine state,
       PeerChannel channel,
       PeerHealth health,
       RandomGenerator random) {
-    Credentials credentials = config.credentials();
-    if (credentials == null) {
+    if (store == null) {
       return new TokenModule(null, new TokenGrpcService(logThread, null));
-    }
-    Path directory = config.dataDirectory();
-    TokenStore store;
-    try {
-      store =
-          new FileTokenStore(
-              directory, FileLogStorage.containsLog(directory), credentials.tokens(), logThread);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
     TokenLog tokenLog = new OwnershipTokenLog(log);
     TokenReplica replica =

@@ -16,13 +16,14 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerTransport;
 import org.netquorum.transport.wire.Hello;
 
 /**
  * The connections between controllers: one listening port, and per peer one connection for the log
  * thread and one for the switch thread. Each message is read and handled on its own thread.
  */
-public final class PeerNetwork implements AutoCloseable {
+public final class PeerNetwork implements PeerTransport, AutoCloseable {
   static final byte LOG_SELECTOR = (byte) 0xe1;
   static final byte SWITCH_SELECTOR = (byte) 0xe2;
   private static final int MAX_TOPIC = 127;
@@ -91,7 +92,7 @@ public final class PeerNetwork implements AutoCloseable {
     switchEndpoint.setObserver(failureDetector);
   }
 
-  /** Returns the channel of {@code topic}, 1 to 127, on the thread of {@code scheduler}. */
+  @Override
   public PeerChannel openChannel(Scheduler scheduler, int topic) {
     for (PeerEndpoint endpoint : endpoints) {
       if (endpoint.getScheduler().equals(scheduler)) {
@@ -106,22 +107,17 @@ public final class PeerNetwork implements AutoCloseable {
     throw new IllegalArgumentException("scheduler must be the log or the switch scheduler");
   }
 
+  @Override
   public PeerHealth getHealth() {
     return failureDetector;
   }
 
-  /**
-   * Returns why handshakes with peers were refused in the last few seconds, as sentences for the
-   * status. Callable from any thread.
-   */
+  @Override
   public List<String> getProblems() {
     return settings.problems().listProblems();
   }
 
-  /**
-   * Returns a connected peer as its own configuration file describes it, or null. Callable from any
-   * thread.
-   */
+  @Override
   public @Nullable Member findConfiguredMember(int peerId) {
     return settings.processes().findConfiguredMember(peerId);
   }
@@ -165,10 +161,7 @@ public final class PeerNetwork implements AutoCloseable {
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
-  /**
-   * Sets the controllers to dial. Any other controller of this cluster may still connect. Callable
-   * from any thread.
-   */
+  @Override
   public void setMembers(List<Member> members) {
     List<Member> copy = List.copyOf(members);
     for (PeerEndpoint endpoint : endpoints) {

@@ -13,8 +13,8 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.PeerTransport;
 import org.netquorum.southbound.Southbound;
-import org.netquorum.transport.PeerNetwork;
 import org.netquorum.view.NetworkView;
 
 /**
@@ -23,7 +23,7 @@ import org.netquorum.view.NetworkView;
 public final class StatusReporter {
   private final ControllerConfig config;
   private final ConsensusModule log;
-  private final PeerNetwork peers;
+  private final PeerTransport peers;
   private final PeerHealth health;
   private final ReservationStateMachine reservations;
   private final OwnerTable owners;
@@ -39,7 +39,7 @@ public final class StatusReporter {
   public StatusReporter(
       ControllerConfig config,
       ConsensusModule log,
-      PeerNetwork peers,
+      PeerTransport peers,
       ReservationStateMachine reservations,
       OwnerTable owners,
       NetworkView view,

@@ -1,0 +1,25 @@
+package org.netquorum.runtime;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerChannel;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.Scheduler;
+
+/** The connections of one controller to the others. Callable from any thread. */
+public interface PeerTransport {
+  /** Returns the channel of {@code topic}, 1 to 127, on the thread of {@code scheduler}. */
+  PeerChannel openChannel(Scheduler scheduler, int topic);
+
+  PeerHealth getHealth();
+
+  /** Sets the controllers to dial. Any other controller of this cluster may still connect. */
+  void setMembers(List<Member> members);
+
+  /** Returns why handshakes with peers were recently refused, as sentences for the status. */
+  List<String> getProblems();
+
+  /** Returns a connected peer as its own configuration file describes it, or null. */
+  @Nullable Member findConfiguredMember(int peerId);
+}

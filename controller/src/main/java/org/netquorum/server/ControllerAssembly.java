@@ -1,0 +1,304 @@
+package org.netquorum.server;
+
+import io.grpc.BindableService;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.config.ControllerConfig;
+import org.netquorum.consensus.ConsensusModule;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
+import org.netquorum.model.PeerHealth;
+import org.netquorum.model.Scheduler;
+import org.netquorum.ownership.OwnershipManager;
+import org.netquorum.ownership.OwnershipStateMachine;
+import org.netquorum.policy.CountingLog;
+import org.netquorum.policy.PolicyRunner;
+import org.netquorum.reservation.MemberHeaps;
+import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.state.CommandForecast;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.ControllerThread;
+import org.netquorum.runtime.PeerTransport;
+import org.netquorum.runtime.WorkerPool;
+import org.netquorum.server.service.BackupExporter;
+import org.netquorum.server.service.ClusterGrpcService;
+import org.netquorum.server.service.InventoryGrpcService;
+import org.netquorum.server.service.Lifecycle;
+import org.netquorum.server.service.OwnershipGrpcService;
+import org.netquorum.server.service.QuorumGrpcService;
+import org.netquorum.server.service.ReservationEncoder;
+import org.netquorum.server.service.ReservationGrpcService;
+import org.netquorum.server.service.ViewGrpcService;
+import org.netquorum.server.status.NetworkMonitor;
+import org.netquorum.server.status.QuorumProblems;
+import org.netquorum.server.status.Readiness;
+import org.netquorum.server.status.StatusReporter;
+import org.netquorum.server.watch.OwnerFeed;
+import org.netquorum.server.watch.ReservationFeed;
+import org.netquorum.southbound.IsolationDetector;
+import org.netquorum.southbound.Southbound;
+import org.netquorum.token.TokenSource;
+import org.netquorum.view.NetworkView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All protocol parts of one controller, connected to each other. It does no I/O of its own and
+ * starts no thread, so the process and the simulator run the same wiring.
+ */
+public final class ControllerAssembly {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerAssembly.class);
+
+  // The topics of the peer channels are part of the wire format.
+  private static final int CONSENSUS_TOPIC = 1;
+
+  private static final int OWNERSHIP_TOPIC = 3;
+  private static final int HOP_TOPIC = 4;
+  private static final int VIEW_TOPIC = 5;
+  private static final int POLICY_TOPIC = 6;
+  private static final int HEAP_TOPIC = 7;
+  private static final int TOKEN_TOPIC = 8;
+
+  private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
+
+  private final Scheduler stateThread;
+  private final Executor backgroundPool;
+  private final PeerTransport network;
+  private final ConsensusModule log;
+  private final CountingLog countingLog;
+  private final ReservationStateMachine reservationState;
+  private final OwnershipStateMachine ownershipState = new OwnershipStateMachine();
+  private final NetworkView view;
+  private final ReservationManager reservations;
+  private final OwnershipManager ownership;
+  private final Southbound southbound;
+  private final PolicyRunner policy;
+  private final TokenModule tokens;
+  private final Readiness readiness;
+  private final NetworkMonitor networkMonitor;
+  private final StatusReporter status;
+  private final List<BindableService> services;
+
+  /** Recovers the stored state and starts all protocols. Runs on the state thread. */
+  public ControllerAssembly(ControllerConfig config, ControllerEnvironment environment)
+      throws IOException {
+    stateThread = environment.getScheduler(ControllerThread.STATE);
+    Scheduler switchThread = environment.getScheduler(ControllerThread.SWITCH);
+    backgroundPool = environment.getPool(WorkerPool.BACKGROUND);
+    network = environment.getPeerTransport();
+    PeerHealth health = network.getHealth();
+    log =
+        new ConsensusModule(
+            environment.getConsensusOptions(),
+            stateThread,
+            network.openChannel(stateThread, CONSENSUS_TOPIC),
+            health,
+            environment.openLogStorage(stateThread),
+            environment.openHostRecords(stateThread),
+            environment.createRandom());
+    // The policy counts the operations of clients, but not the bursts of reads that fence switches.
+    countingLog = new CountingLog(log);
+    readiness = new Readiness(log, new QuorumProblems(log, health), stateThread);
+    reservationState = new ReservationStateMachine(config.id());
+    view =
+        new NetworkView(
+            config.getLocalMember(),
+            log::getMembers,
+            new LogBackedState(
+                config.clusterId(),
+                stateThread,
+                log,
+                reservationState::getInventory,
+                ownershipState),
+            health,
+            network.openChannel(switchThread, VIEW_TOPIC),
+            switchThread,
+            environment.createRandom(),
+            this::requestPortStatistics);
+
+    PathFinderCache pathFinders = new PathFinderCache(backgroundPool);
+    reservationState.addListener(pathFinders);
+    MemberHeaps heaps =
+        new MemberHeaps(
+            config.id(),
+            environment.getMaxHeapBytes(),
+            log::getMembers,
+            network.openChannel(stateThread, HEAP_TOPIC),
+            stateThread);
+    reservations =
+        new ReservationManager(
+            countingLog,
+            reservationState,
+            stateThread,
+            health,
+            new ReservationManager.Routing(
+                pathFinders,
+                view.getLinkStates(),
+                view.getSwitchStates(),
+                environment.getPool(WorkerPool.SEARCH),
+                environment.getPool(WorkerPool.LONG_SEARCH)),
+            heaps::getSmallestHeap,
+            backgroundPool,
+            environment.createRandom());
+    ownership =
+        new OwnershipManager(
+            stateThread,
+            countingLog,
+            ownershipState,
+            reservationState,
+            network.openChannel(stateThread, OWNERSHIP_TOPIC),
+            health);
+    southbound =
+        new Southbound(
+            stateThread,
+            switchThread,
+            log,
+            reservationState,
+            new CommandForecast(reservationState),
+            ownershipState,
+            network.openChannel(switchThread, HOP_TOPIC),
+            reservations.getInstallListener(),
+            ownership,
+            view.getObserver(),
+            view.getSwitchStates()::getConditions,
+            config.meterBurst());
+    policy =
+        new PolicyRunner(
+            config,
+            stateThread,
+            countingLog,
+            log.getAdministration(),
+            network.openChannel(stateThread, POLICY_TOPIC),
+            health,
+            view,
+            ownership::isDraining,
+            environment.getWallClock());
+    tokens =
+        TokenModule.start(
+            environment.openTokenStore(stateThread),
+            stateThread,
+            log,
+            ownershipState.getTokens(),
+            network.openChannel(stateThread, TOKEN_TOPIC),
+            health,
+            environment.createRandom());
+    networkMonitor =
+        new NetworkMonitor(
+            reservationState::getInventory,
+            view.getLinkStates(),
+            view.getSwitchStates(),
+            readiness::isReady,
+            stateThread::getNanos);
+    status =
+        new StatusReporter(
+            config,
+            log,
+            network,
+            reservationState,
+            ownershipState,
+            view,
+            southbound,
+            reservations.getStateLimit(),
+            networkMonitor,
+            readiness,
+            stateThread);
+    services = createServices();
+
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onMembersChanged(List<Member> members) {
+            network.setMembers(members);
+          }
+
+          @Override
+          public void onLeaderChanged() {
+            // The whole cluster waits for the leader's log thread, and elects another if it is
+            // starved (journal/overload.md).
+            environment.setHighPriority(ControllerThread.STATE, log.getLeaderId() == config.id());
+          }
+        });
+    log.start(reservationState, ownershipState);
+    view.start();
+    ownership.start();
+    southbound.start();
+    new IsolationDetector(log::getMembers, network.getHealth(), southbound::setIsolated)
+        .start(stateThread);
+    policy.start();
+    stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);
+  }
+
+  private void logNetworkFaults() {
+    if (readiness.hasCaughtUp()) {
+      backgroundPool.execute(() -> networkMonitor.describeChanges().forEach(LOG::warn));
+    }
+  }
+
+  private List<BindableService> createServices() {
+    ReservationEncoder encoder =
+        new ReservationEncoder(
+            reservationState::getBookings, view.getLinkStates(), view.getSwitchStates());
+    ReservationFeed reservationFeed =
+        new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
+    Lifecycle lifecycle =
+        new Lifecycle(log, log.getAdministration(), network.getHealth(), ownership);
+    return List.of(
+        new ReservationGrpcService(
+            stateThread, reservations, reservationFeed, encoder, backgroundPool),
+        new InventoryGrpcService(stateThread, reservations, backgroundPool),
+        new OwnershipGrpcService(
+            stateThread,
+            countingLog,
+            ownershipState,
+            reservationState,
+            new OwnerFeed(stateThread, log, ownershipState, reservationState)),
+        new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, stateThread::getNanos),
+        new QuorumGrpcService(stateThread, policy),
+        tokens.service(),
+        new ClusterGrpcService(
+            stateThread,
+            status,
+            lifecycle,
+            new BackupExporter(
+                stateThread, log, reservations.getReader(), reservationState, ownershipState)));
+  }
+
+  private void requestPortStatistics(int switchIndex) {
+    southbound.requestPortStatistics(switchIndex);
+  }
+
+  /** Returns the gRPC services, whose methods are callable from any thread. */
+  public List<BindableService> getServices() {
+    return services;
+  }
+
+  /** Returns the part that accepts the connections of switches. */
+  public Southbound getSouthbound() {
+    return southbound;
+  }
+
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  /** Returns the tokens that the API accepts, or null if it requires none. */
+  public @Nullable TokenSource getTokenSource() {
+    return tokens.source();
+  }
+
+  /** Returns whether a load balancer should send requests here. Callable from any thread. */
+  public boolean isReady() {
+    return readiness.isReady();
+  }
+
+  PrometheusMeterRegistry createMetricsRegistry() {
+    PrometheusMeterRegistry registry =
+        StatusMetrics.createRegistry(stateThread, status, networkMonitor, backgroundPool);
+    StatusMetrics.registerQuorums(registry, policy, view);
+    StatusMetrics.registerReservations(registry, reservations);
+    return registry;
+  }
+}
