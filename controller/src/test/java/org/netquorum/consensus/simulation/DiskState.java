@@ -10,7 +10,7 @@ import org.netquorum.consensus.SnapshotInfo;
 import org.netquorum.consensus.Vote;
 
 /** The contents of one data directory. */
-final class DiskState {
+public final class DiskState {
   LogStorage.Condition condition = LogStorage.Condition.EMPTY;
   Vote vote = Vote.NONE;
   SnapshotInfo snapshot;
@@ -18,7 +18,7 @@ final class DiskState {
   long firstIndex = 1;
   final List<LogEntry> entries = new ArrayList<>();
 
-  DiskState copy() {
+  public DiskState copy() {
     DiskState copy = new DiskState();
     copy.condition = condition;
     copy.vote = vote;
@@ -60,7 +60,7 @@ final class DiskState {
   }
 
   /** Leaves what recovery keeps after damage to the vote, the snapshot or one entry. */
-  void corrupt(RandomGenerator random) {
+  public void corrupt(RandomGenerator random) {
     condition = LogStorage.Condition.CORRUPT;
     switch (random.nextInt(3)) {
       case 0 -> vote = Vote.NONE;

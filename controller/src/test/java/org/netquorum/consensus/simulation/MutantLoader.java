@@ -17,6 +17,7 @@ public final class MutantLoader extends ClassLoader {
   private static final Pattern RELOADED_CLASSES =
       Pattern.compile("org\\.netquorum\\.(consensus|reservation)\\.(?!wire\\.).*");
 
+  private final Pattern reloadedClasses;
   private final Path outputDirectory;
 
   /**
@@ -25,7 +26,19 @@ public final class MutantLoader extends ClassLoader {
    */
   public MutantLoader(String className, String original, String replacement, Path outputDirectory)
       throws IOException {
+    this(RELOADED_CLASSES, className, original, replacement, outputDirectory);
+  }
+
+  /** Loads the classes whose names match {@code reloadedClasses} afresh. */
+  public MutantLoader(
+      Pattern reloadedClasses,
+      String className,
+      String original,
+      String replacement,
+      Path outputDirectory)
+      throws IOException {
     super(MutantLoader.class.getClassLoader());
+    this.reloadedClasses = reloadedClasses;
     this.outputDirectory = outputDirectory;
     Path sourceDirectory =
         Path.of(System.getProperty("netquorum.home"), "controller/src/main/java/org/netquorum");
@@ -76,7 +89,7 @@ public final class MutantLoader extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!RELOADED_CLASSES.matcher(name).matches()) {
+    if (!reloadedClasses.matcher(name).matches()) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

@@ -30,7 +30,7 @@ public final class SimulatedController {
   private final int id;
   private DiskState disk = new DiskState();
   private final List<Backup> backups = new ArrayList<>();
-  private final SimulatedHostRecords records = new SimulatedHostRecords(this);
+  private final SimulatedHostRecords records = new SimulatedHostRecords(this::createStorageHost);
   private SimulatedThread thread;
   private SimulatedStorage storage;
   private ConsensusModule log;
@@ -93,7 +93,7 @@ public final class SimulatedController {
     exitReason = "";
     cleanRestart = !rolledBack && records.getRuntimeRecord().getStatus().getConfirmed();
     thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom(), this::handleExit);
-    storage = new SimulatedStorage(cluster, this, disk);
+    storage = new SimulatedStorage(createStorageHost(), disk, cluster.getCopies());
     log =
         new ConsensusModule(
             cluster.createOptions(id),
@@ -233,7 +233,7 @@ public final class SimulatedController {
   void storeFirstSnapshot(List<Member> members) {
     thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom(), this::handleExit);
     ClusterBootstrap.storeFirstSnapshot(
-        new SimulatedStorage(cluster, this, disk),
+        new SimulatedStorage(createStorageHost(), disk, cluster.getCopies()),
         members,
         1,
         cluster.getWorkload().createInitialStates(),
@@ -263,11 +263,22 @@ public final class SimulatedController {
     readErrorProbability = 0;
   }
 
-  long drawDiskDelayNanos() {
+  private StorageHost createStorageHost() {
+    return new StorageHost(
+        id,
+        cluster.getEvents(),
+        cluster.getRandom(),
+        thread,
+        thread::runTask,
+        this::drawDiskDelayNanos,
+        this::drawReadError);
+  }
+
+  private long drawDiskDelayNanos() {
     return cluster.getRandom().nextLong(diskDelayNanos / 2, diskDelayNanos);
   }
 
-  boolean drawReadError() {
+  private boolean drawReadError() {
     return cluster.getRandom().nextDouble() < readErrorProbability;
   }
 

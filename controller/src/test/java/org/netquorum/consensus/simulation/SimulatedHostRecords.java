@@ -1,19 +1,21 @@
 package org.netquorum.consensus.simulation;
 
+import java.util.function.Supplier;
 import org.netquorum.consensus.HostRecords;
 import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.RuntimeRecord;
 
 /** The records of one host. A membership record becomes durable after a disk delay. */
-final class SimulatedHostRecords implements HostRecords {
-  private final SimulatedController controller;
+public final class SimulatedHostRecords implements HostRecords {
+  private final Supplier<StorageHost> host;
   private RuntimeRecord runtimeRecord = RuntimeRecord.getDefaultInstance();
   private CommittedMembership membership = CommittedMembership.getDefaultInstance();
   private long writeCount;
   private long durableWriteNumber;
 
-  SimulatedHostRecords(SimulatedController controller) {
-    this.controller = controller;
+  /** {@code host} returns the current boot. */
+  public SimulatedHostRecords(Supplier<StorageHost> host) {
+    this.host = host;
   }
 
   void restoreMembership(CommittedMembership backup) {
@@ -38,10 +40,10 @@ final class SimulatedHostRecords implements HostRecords {
   @Override
   public void writeMembership(CommittedMembership newMembership, Runnable onDurable) {
     long writeNumber = ++writeCount;
-    controller
-        .getThread()
+    host.get()
+        .thread()
         .schedule(
-            controller.drawDiskDelayNanos(),
+            host.get().delayNanos().getAsLong(),
             () -> {
               if (writeNumber > durableWriteNumber) {
                 durableWriteNumber = writeNumber;

@@ -15,10 +15,9 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.Vote;
 
 /** The storage of one boot. It keeps only what the contract promises, and checks its caller. */
-final class SimulatedStorage implements LogStorage {
-  private final SimulatedController controller;
-  private final SimulatedThread thread;
-  private final SimulatedCluster cluster;
+public final class SimulatedStorage implements LogStorage {
+  private final StorageHost host;
+  private final DurableCopies copies;
   private final DiskState disk;
   private final ArrayDeque<Consumer<DiskState>> unsyncedWrites = new ArrayDeque<>();
   private DiskState written;
@@ -27,11 +26,14 @@ final class SimulatedStorage implements LogStorage {
   private long lastSyncNanos;
   private boolean snapshotInProgress;
 
-  SimulatedStorage(SimulatedCluster cluster, SimulatedController controller, DiskState disk) {
-    this.cluster = cluster;
-    this.controller = controller;
+  public SimulatedStorage(StorageHost host, DiskState disk) {
+    this(host, disk, new DurableCopies());
+  }
+
+  SimulatedStorage(StorageHost host, DiskState disk, DurableCopies copies) {
+    this.host = host;
     this.disk = disk;
-    thread = controller.getThread();
+    this.copies = copies;
   }
 
   /** Returns the entry as the process sees it, synced or not; null if it is absent. */
@@ -40,15 +42,15 @@ final class SimulatedStorage implements LogStorage {
   }
 
   /** Keeps a random prefix of the unsynced writes, as recovery does after a torn write. */
-  void crash() {
-    flushThrough(writeCount - cluster.getRandom().nextInt(unsyncedWrites.size() + 1));
+  public void crash() {
+    flushThrough(writeCount - host.random().nextInt(unsyncedWrites.size() + 1));
   }
 
   @Override
   public Recovery recover() {
     Recovery recovery = disk.recover();
     written = disk.copy();
-    recovery.entries().forEach(entry -> cluster.getCopies().recordEntry(controller.getId(), entry));
+    recovery.entries().forEach(entry -> copies.recordEntry(host.controllerId(), entry));
     return recovery;
   }
 
@@ -66,7 +68,7 @@ final class SimulatedStorage implements LogStorage {
       writeCount++;
       unsyncedWrites.add(state -> {
         state.entries.add(entry);
-        cluster.getCopies().recordEntry(controller.getId(), entry);
+        copies.recordEntry(host.controllerId(), entry);
       });
     }
   }
@@ -97,17 +99,17 @@ final class SimulatedStorage implements LogStorage {
   @Override
   public void sync(Runnable onDurable) {
     long coveredCount = writeCount;
-    long nowNanos = cluster.getEvents().getNanos();
-    lastSyncNanos = Math.max(lastSyncNanos, nowNanos + controller.drawDiskDelayNanos());
-    cluster
-        .getEvents()
+    long nowNanos = host.events().getNanos();
+    lastSyncNanos = Math.max(lastSyncNanos, nowNanos + host.delayNanos().getAsLong());
+    host.events()
         .schedule(
             lastSyncNanos - nowNanos,
             () ->
-                thread.runTask(() -> {
-                  flushThrough(coveredCount);
-                  onDurable.run();
-                }));
+                host.directExecutor()
+                    .execute(() -> {
+                      flushThrough(coveredCount);
+                      onDurable.run();
+                    }));
   }
 
   @Override
@@ -124,7 +126,7 @@ final class SimulatedStorage implements LogStorage {
         entries.add(entry);
         sizeBytes += entry.payload().size();
       }
-      callback.accept(controller.drawReadError() ? List.of() : entries);
+      callback.accept(host.readError().getAsBoolean() ? List.of() : entries);
     });
   }
 
@@ -156,7 +158,7 @@ final class SimulatedStorage implements LogStorage {
       }
       int end = (int) Math.min(offset + maxBytes, snapshot.sizeBytes());
       byte[] chunk = disk.snapshotContent.substring((int) offset, end).toByteArray();
-      if (controller.drawReadError()) {
+      if (host.readError().getAsBoolean()) {
         chunk[0] ^= 1;
       }
       callback.accept(ByteString.copyFrom(chunk));
@@ -203,11 +205,11 @@ final class SimulatedStorage implements LogStorage {
         snapshot.index() >= disk.getSnapshotIndex(), this, () -> "snapshot index regressed");
     disk.snapshot = snapshot;
     disk.snapshotContent = content;
-    cluster.getCopies().recordSnapshot(controller.getId(), snapshot.index());
+    copies.recordSnapshot(host.controllerId(), snapshot.index());
   }
 
   private void runLater(Runnable task) {
-    thread.schedule(controller.drawDiskDelayNanos(), task);
+    host.thread().schedule(host.delayNanos().getAsLong(), task);
   }
 
   private void write(Consumer<DiskState> mutation) {
