@@ -117,9 +117,9 @@ def check_revisions(events):
     def get_version(event):
         return event["reply"]["revision"], event["reply"]["state"] == "INSTALLED"
 
-    # A write that waits only for COMMITTED reports no installation state.
-    replies = [event for event in select_events(events, "reserve", "resize", "get")
-               if event["request"].get("wait_for") != "COMMITTED"]
+    replies = select_events(events, "reserve", "resize", "get")
+    replies += [{**page, "id": reservation["id"], "reply": reservation}
+                for page in select_events(events, "page") for reservation in page["reply"]["reservations"]]
     for group in group_events(replies, lambda event: event["id"]):
         for earlier, later in pair_with_maximum(group, get_version):
             yield get_version(earlier) <= get_version(later), [earlier, later]
@@ -267,7 +267,20 @@ def check_abandoned_writes(events):
                                   and (event["op"] == "listing" or event.get("id") in ids)])
 
 
-@register_check("API expected_revision admits only that revision")
+def get_unversioned_fields(reservation):
+    return {**reservation, "revision": None, "state": None, "faults": None}
+
+
+def find_superseding_revision(observations, revision):
+    """Returns the next observed revision if it may be a supersession of `revision`, and otherwise `revision`."""
+    replies = {each["reply"]["revision"]: each["reply"] for each in observations}
+    successor = min((each for each in replies if each > revision), default=revision)
+    is_unchanged = revision in replies and (
+        get_unversioned_fields(replies[successor]) == get_unversioned_fields(replies[revision]))
+    return successor if is_unchanged else revision
+
+
+@register_check("API expected_revision admits only that revision or its supersession")
 def check_expected_revisions(events):
     """Needs ids whose reserves are never repeated, so that max_delay_us identifies one reservation."""
     for group in group_operations(events):
@@ -284,7 +297,10 @@ def check_expected_revisions(events):
                            and any(each["start"] > write["end"] for each in equal)), write
             elif write["outcome"] == "OK":
                 yield winners.setdefault(expected, write) is write, [winners[expected], write]
-                successors = [each["reply"] for each in observations if each["reply"]["revision"] > expected]
+                admitted = find_superseding_revision(observations, expected)
+                if write["op"] == "resize" and write["reply"]["revision"] == admitted:
+                    admitted = expected
+                successors = [each["reply"] for each in observations if each["reply"]["revision"] > admitted]
                 if write["op"] == "resize":
                     # A restoration may add revisions between the resize and its reply.
                     yield write["reply"]["revision"] > expected and all(
@@ -293,7 +309,7 @@ def check_expected_revisions(events):
                 else:
                     identities = {each["reply"]["max_delay_us"] for each in equal}
                     yield not any(each["max_delay_us"] in identities for each in successors), write
-                yield not any(each["reply"]["revision"] > expected and each["end"] < write["start"]
+                yield not any(each["reply"]["revision"] > admitted and each["end"] < write["start"]
                               for each in observations), write
 
 
@@ -338,15 +354,17 @@ def check_revocations(events):
 
 @register_check("API a resumed watch has no gap")
 def check_watch_gaps(events):
-    """At resume_index i, a watcher holds every permanent reservation whose reply had a revision up to i."""
+    """A watcher with a complete state holds every permanent reservation up to the highest revision that it has seen."""
     writes = sorted((event["reply"] for event in select_events(events, "reserve") if event.get("permanent")),
                     key=lambda reply: reply["revision"])
     for messages in group_events(select_events(events, "watch"), lambda event: event["watcher"]):
-        reservations, checked_count = {}, 0
+        reservations, checked_count, highest_revision = {}, 0, 0
         for event in messages:
             watches.apply_message(reservations, event["reply"])
             checked_count = 0 if event["reply"]["reset"] else checked_count
-            while checked_count < len(writes) and writes[checked_count]["revision"] <= event["reply"]["resume_index"]:
+            highest_revision = max([highest_revision, *(each["revision"] for each in event["reply"]["changed"])])
+            while (event["reply"]["resume_index"] and checked_count < len(writes)
+                   and writes[checked_count]["revision"] <= highest_revision):
                 yield writes[checked_count]["id"] in reservations, [writes[checked_count], event["url"], event["end"]]
                 checked_count += 1
 
@@ -357,8 +375,7 @@ def check_revision_values(events):
     replies += [each for event in select_events(events, "watch") for each in event["reply"]["changed"]]
     for first, *others in group_events(replies, lambda reply: (reply["id"], reply["revision"])):
         for reply in others:
-            unversioned = {"state": None, "faults": None}
-            yield {**reply, **unversioned} == {**first, **unversioned}, [first, reply]
+            yield get_unversioned_fields(reply) == get_unversioned_fields(first), [first, reply]
 
 
 @register_check("API a watch never goes backwards")

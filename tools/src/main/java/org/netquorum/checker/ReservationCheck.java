@@ -72,10 +72,10 @@ final class ReservationCheck {
     }
     VersionOrder.findRegressions(
         replies,
-        Replies::getRevision,
+        Replies::getVersion,
         (earlier, later) ->
             revisions.addViolation(
-                "%s: the revision decreased%s",
+                "%s: (revision, state) went backwards%s",
                 getId(calls), formatCalls(List.of(earlier, later))));
     for (List<Entry> group : Replies.groupByRevision(replies)) {
       ReservationValue expected = group.getFirst().getCall().getReply();

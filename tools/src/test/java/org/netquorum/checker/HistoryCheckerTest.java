@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationState;
 import org.netquorum.history.History;
 import org.netquorum.history.HistoryFile;
 import org.netquorum.history.wire.Call;
@@ -184,6 +185,25 @@ class HistoryCheckerTest {
     assertViolated(
         createReserved().addSuccess(11, 12, GET, "r", 60, 5).addSuccess(13, 14, GET, "r", 60, 1),
         "P2 revision order");
+  }
+
+  @Test
+  void committedAfterInstalledViolatesRevisionOrder() {
+    assertViolated(addCommittedRead(/* start= */ 13, /* revision= */ 5), "P2 revision order");
+  }
+
+  @Test
+  void committedIsValidInAConcurrentReadAndWithASupersedingRevision() {
+    assertValid(addCommittedRead(/* start= */ 11, /* revision= */ 5));
+    assertValid(addCommittedRead(/* start= */ 13, /* revision= */ 6));
+  }
+
+  /** Returns a history in which a read from 11 to 12 ms shows revision 5 as installed. */
+  private static HistoryBuilder addCommittedRead(long start, long revision) {
+    ReservationValue.Builder value = createValue(60, revision).setState(ReservationState.COMMITTED);
+    return createReserved()
+        .addSuccess(11, 12, GET, "r", 60, 5)
+        .addCall(start, 14, createCall(GET, "r", 0).setReply(value));
   }
 
   @Test
