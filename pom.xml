@@ -7,9 +7,14 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>api</module>
     <module>client</module>
     <module>controller</module>
-    <module>tools</module>
+    <module>topologyfile</module>
+    <module>emulator</module>
+    <module>local</module>
+    <module>bench</module>
+    <module>cli</module>
   </modules>
 
   <properties>
@@ -17,6 +22,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
+    <picocli.version>4.7.7</picocli.version>
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF</errorprone.arguments>
   </properties>
 

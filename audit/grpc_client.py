@@ -17,7 +17,7 @@ from grpc_tools import protoc
 
 from client import get_time
 
-SCHEMA_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent / "client/src/main/protobuf"
+SCHEMA_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent / "api/src/main/protobuf"
 METHODS = {
     "reserve": "ReservationService/Reserve", "resize": "ReservationService/Resize",
     "release": "ReservationService/Release", "get": "ReservationService/GetReservation",

@@ -11,8 +11,14 @@
   <dependencies>
     <dependency>
       <groupId>org.netquorum</groupId>
+      <artifactId>netquorum-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.netquorum</groupId>
       <artifactId>netquorum-client</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.linecorp.armeria</groupId>

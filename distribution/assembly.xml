@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The contents of tools/target/netquorum-VERSION.tar.gz. -->
+<!-- The contents of cli/target/netquorum-VERSION.tar.gz. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>distribution</id>
   <formats>
@@ -29,7 +29,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>../client/src/main/protobuf</directory>
+      <directory>../api/src/main/protobuf</directory>
       <outputDirectory>protobuf</outputDirectory>
     </fileSet>
   </fileSets>

@@ -25,7 +25,7 @@ CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 256 << 20)]
 def compile_schema():
     """Returns the message and stub modules. An application would generate them at build time."""
     home = Path(__file__).resolve().parent.parent
-    schema = home / ("client/src/main/protobuf" if (home / "pom.xml").exists() else "protobuf")
+    schema = home / ("api/src/main/protobuf" if (home / "pom.xml").exists() else "protobuf")
     with tempfile.TemporaryDirectory() as output_directory:
         protoc.main(["protoc", f"-I{schema}", f"--python_out={output_directory}",
                      f"--grpc_python_out={output_directory}", "netquorum/v1/reservation.proto"])

@@ -11,7 +11,7 @@ bandwidth, so an index with witness searches (plain contraction hierarchies, hub
 `PathSearchBenchmark` (tools tests) books 200,000 requests of 10 to 1,000 Mbit/s with Zipf 0.99 endpoints, then times new
 requests on one thread, refusals included, and compares a tenth of the results with the default finder's.
 
-    java -cp 'tools/target/test-classes:tools/target/classes:tools/target/lib/*' \
+    java -cp 'bench/target/test-classes:cli/target/lib/*' \
       org.netquorum.routing.PathSearchBenchmark mesh 7 48/16/16 48/0/0 -1/0/0 -1/16/0
 
 Networks have 30,000 switches and about 120,000 links. Besides the three generated shapes (seed 7; tuning used seed 1) there
