@@ -13,14 +13,22 @@ import java.util.function.IntSupplier;
  * - target), so classes share a bottleneck in proportion to their base sizes.
  */
 public final class InFlightWindow {
-  public static final long TARGET_LATENCY_NANOS = WorkScheduler.MAX_DELAY_NANOS / 5;
+  public static final long TARGET_LATENCY_NANOS = WorkScheduler.MAX_DELAY_NANOS / 4;
 
   private static final int BUCKET_COUNT = 16;
   private static final long BUCKET_NANOS = TARGET_LATENCY_NANOS / BUCKET_COUNT;
 
+  /**
+   * A time without any completion counts as this many buckets at most. An election or a pause says
+   * nothing about the capacity, and its backlog needs the previous window.
+   */
+  private static final int MAX_GAP_BUCKET_COUNT = BUCKET_COUNT / 4;
+
   private final IntSupplier baseSize;
   private final int[] completionCounts = new int[BUCKET_COUNT];
-  private long currentBucket = Long.MIN_VALUE;
+  private long currentBucket;
+  private int position;
+  private int gapBucketCount;
   private int recentCompletionCount;
   private int inFlightCount;
 
@@ -46,18 +54,20 @@ public final class InFlightWindow {
     inFlightCount--;
     if (isCompleted) {
       expireCompletions(nowNanos);
-      completionCounts[Math.floorMod(currentBucket, BUCKET_COUNT)]++;
+      gapBucketCount = 0;
+      completionCounts[position]++;
       recentCompletionCount++;
     }
   }
 
   private void expireCompletions(long nowNanos) {
     long bucket = Math.floorDiv(nowNanos, BUCKET_NANOS);
-    currentBucket = Math.max(currentBucket, bucket - BUCKET_COUNT);
-    while (currentBucket < bucket) {
-      int position = Math.floorMod(++currentBucket, BUCKET_COUNT);
+    for (; currentBucket < bucket && gapBucketCount < MAX_GAP_BUCKET_COUNT; currentBucket++) {
+      gapBucketCount++;
+      position = (position + 1) % BUCKET_COUNT;
       recentCompletionCount -= completionCounts[position];
       completionCounts[position] = 0;
     }
+    currentBucket = bucket;
   }
 }

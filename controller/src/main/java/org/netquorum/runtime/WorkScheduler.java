@@ -114,6 +114,11 @@ public final class WorkScheduler<T> {
     startWorkerIf(startsWorker);
   }
 
+  /** Counts an item in its window again after {@link #endWork}, also if the window is full. */
+  public synchronized void resumeWork(WorkClass workClass) {
+    Objects.requireNonNull(windows.get(workClass)).recordStart();
+  }
+
   public synchronized int getWaitingCount(WorkClass workClass) {
     return getQueue(workClass).getSize();
   }

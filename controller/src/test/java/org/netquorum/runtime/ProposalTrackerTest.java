@@ -1,0 +1,122 @@
+package org.netquorum.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.ManualScheduler;
+
+class ProposalTrackerTest {
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ProposalTracker tracker = new ProposalTracker(scheduler);
+  private final List<String> events = new ArrayList<>();
+
+  private final class Sender implements ProposalTracker.Proposer {
+    final String name;
+    final WorkClass workClass;
+    long proposalId;
+    boolean isDecided;
+    boolean resends;
+
+    Sender(String name, WorkClass workClass, int byteCount) {
+      this.name = name;
+      this.workClass = workClass;
+      proposalId = tracker.trackProposal(workClass, byteCount, this);
+    }
+
+    @Override
+    public boolean isAwaited(long trackedId) {
+      return !isDecided && trackedId == proposalId;
+    }
+
+    @Override
+    public void onLost() {
+      events.add("lost " + name);
+      if (resends) {
+        proposalId = tracker.trackProposal(workClass, 0, this);
+      }
+    }
+
+    @Override
+    public void onShed() {
+      events.add("shed " + name);
+    }
+  }
+
+  private Sender sendRequest(String name) {
+    return new Sender(name, WorkClass.REQUEST, 100);
+  }
+
+  private List<Sender> sendBacklog() {
+    return IntStream.range(0, 10).mapToObj(index -> sendRequest("r" + index)).toList();
+  }
+
+  private void decideSlowly(List<Sender> backlog) {
+    for (Sender sender : backlog) {
+      scheduler.advanceMillis(400);
+      sender.isDecided = true;
+    }
+  }
+
+  @Test
+  void proposalIsLostOnceIfNothingIsDecided() {
+    sendRequest("only");
+    scheduler.advanceMillis(500);
+    assertEquals(List.of(), events);
+    scheduler.advanceMillis(5000);
+    assertEquals(List.of("lost only"), events);
+  }
+
+  @Test
+  void backlogThatAdvancesIsNotResentAlthoughAnotherClassOvertakesIt() {
+    List<Sender> backlog = sendBacklog();
+    new Sender("release", WorkClass.RELEASE, 100).isDecided = true;
+    decideSlowly(backlog);
+    assertEquals(List.of(), events);
+  }
+
+  @Test
+  void overtakenProposalIsLostAndTheDecisionOfItsCopyOvertakesNothing() {
+    Sender overtaken = sendRequest("overtaken");
+    overtaken.resends = true;
+    List<Sender> backlog = sendBacklog();
+    decideSlowly(backlog.subList(0, 2));
+    overtaken.isDecided = true;
+    decideSlowly(backlog.subList(2, 10));
+    assertEquals(List.of("lost overtaken"), events);
+  }
+
+  @Test
+  void largeProposalHasALongerTimeout() {
+    new Sender("chunk", WorkClass.REQUEST, 256 << 10).resends = false;
+    scheduler.advanceMillis(3000);
+    assertEquals(List.of(), events);
+    scheduler.advanceMillis(1000);
+    assertEquals(List.of("lost chunk"), events);
+  }
+
+  @Test
+  void newLeaderLosesEveryUndecidedProposalAtOnce() {
+    sendRequest("first");
+    sendRequest("decided").isDecided = true;
+    sendRequest("last");
+    tracker.onLeaderChanged();
+    assertEquals(List.of("lost first", "lost last"), events);
+  }
+
+  @Test
+  void shedNoticeCountsOnceAndOnlyForTheLatestCopy() {
+    Sender sender = sendRequest("r");
+    sender.resends = true;
+    long firstId = sender.proposalId;
+    tracker.onLeaderChanged();
+    tracker.onProposalShed(firstId);
+    assertEquals(List.of("lost r"), events);
+    tracker.onProposalShed(sender.proposalId);
+    tracker.onProposalShed(sender.proposalId);
+    scheduler.advanceMillis(5000);
+    assertEquals(List.of("lost r", "shed r"), events);
+  }
+}
