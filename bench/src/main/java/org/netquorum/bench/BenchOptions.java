@@ -99,6 +99,13 @@ public final class BenchOptions {
           "Skips the final comparison of rules and bookings, which needs an idle cluster. For all but the last of concurrent bench processes.")
   boolean skipAudit;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "NUMBER/COUNT",
+      description =
+          "Runs as one of COUNT processes that a launcher synchronizes through standard input.")
+  @Nullable String shard;
+
   void validateValues() {
     requireRange("--committed-share", committedShare, 0, 1);
     requireRange("--timeout", timeoutSeconds, 0.001, 3600);

@@ -46,6 +46,8 @@ public final class BenchRun {
   private final List<Map<String, Object>> events = new ArrayList<>();
   private final Set<Operation> failedElements = new HashSet<>();
   private final Partitions partitions;
+  private final Shard shard;
+  private final ShardBarrier barrier;
   private long originMicros;
 
   private BenchRun(
@@ -63,6 +65,8 @@ public final class BenchRun {
     this.topologyFile = topologyFile;
     this.history = history;
     this.progress = progress;
+    shard = options.shard == null ? Shard.ONLY : Shard.parse(options.shard);
+    barrier = new ShardBarrier(progress);
     network = new NetworkIndex(clients.getBulkClient(workloadOptions.regions).getInventory());
     reservations = new LiveReservations(network);
     partitions = new Partitions(clients.getControllerIds());
@@ -145,12 +149,13 @@ public final class BenchRun {
       Workload workload, FaultSchedule faults, FaultInjector injector)
       throws IOException, InterruptedException {
     boolean recording = options.historyFile != null;
+    boolean recordingEvents = recording && shard.isFirst();
     String runPrefix = workloadOptions.idPrefix + runName;
     Measurements measurements =
         new Measurements(workload.getPhases(), options.intervalMillis * 1000L);
     RequestSender sender = new RequestSender(clients, network, history, reservations, runPrefix);
     RestorationTracker restorations =
-        new RestorationTracker(network, emulators, reservations, measurements);
+        new RestorationTracker(network, emulators, reservations, measurements, shard);
     NetworkEvents networkEvents = new NetworkEvents(network, emulators, reservations, restorations);
     List<NetworkEvents.ScheduledFailure> failures =
         options.failures.stream().map(networkEvents::parseFailure).toList();
@@ -175,7 +180,7 @@ public final class BenchRun {
     try (EventScheduler monitor = new EventScheduler("bench-monitor");
         EventScheduler faultThread = new EventScheduler("bench-faults");
         EventScheduler probeThread = new EventScheduler("bench-probes")) {
-      if (recording) {
+      if (recordingEvents) {
         recorder.start();
         monitor.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordEvents);
       }
@@ -190,18 +195,25 @@ public final class BenchRun {
         emulators.setRuleLimit(options.ruleChangesPerSecond);
       }
       restorations.start();
+      long startMillis =
+          options.shard == null ? options.startEpochMillis : barrier.awaitShards("preloaded");
       originMicros =
-          Math.max(MicrosClock.getMicros() + START_DELAY_MICROS, options.startEpochMillis * 1000)
+          Math.max(MicrosClock.getMicros() + START_DELAY_MICROS, startMillis * 1000)
               + workload.getWarmUpMicros();
       measurements.setOrigin(originMicros);
       monitor.scheduleEvery(POLL_INTERVAL_MILLIS, restorations::poll);
       probeThread.scheduleEvery(
-          2 * PROBE_INTERVAL_MILLIS, () -> prober.sampleCluster(recorder.getChangedSwitches()));
-      probeThread.scheduleEvery(2 * PROBE_INTERVAL_MILLIS, quorums::sampleNextController);
+          shard.scaleInterval(2 * PROBE_INTERVAL_MILLIS),
+          () -> prober.sampleCluster(recorder.getChangedSwitches()));
+      if (shard.isFirst()) {
+        probeThread.scheduleEvery(2 * PROBE_INTERVAL_MILLIS, quorums::sampleNextController);
+      }
       if (recording) {
-        probeThread.scheduleEvery(PROBE_INTERVAL_MILLIS, prober::probeStrongClasses);
-        probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, prober::probeRefusal);
-        probeThread.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordSampledTraces);
+        probeThread.scheduleEvery(
+            shard.scaleInterval(PROBE_INTERVAL_MILLIS), prober::probeStrongClasses);
+        probeThread.scheduleEvery(shard.scaleInterval(POLL_INTERVAL_MILLIS), prober::probeRefusal);
+        probeThread.scheduleEvery(
+            shard.scaleInterval(POLL_INTERVAL_MILLIS), recorder::recordSampledTraces);
       }
       // Timers with equal times may fire in any order, so each takes the next step of the file.
       Iterator<FaultSchedule.Step> nextSteps = faults.getSteps().iterator();
@@ -210,8 +222,11 @@ public final class BenchRun {
             originMicros + step.atMicros(),
             () -> injectFault(faults, nextSteps.next(), injector, prober));
       }
-      scheduleStorms(workload, stormIndexes, faultThread);
-      scheduleFailures(failures, networkEvents, healthyWrites, faultThread);
+      failures.forEach(failure -> restorations.expectFailure(originMicros + failure.atMicros()));
+      if (shard.isFirst()) {
+        scheduleStorms(workload, stormIndexes, faultThread);
+        scheduleFailures(failures, networkEvents, healthyWrites, faultThread);
+      }
 
       if (options.watchEvents) {
         int direction = flappingLinks.getNonFlappingDirection();
@@ -235,6 +250,9 @@ public final class BenchRun {
       probeThread.finish();
       prober.finish();
       extras.putAll(quorums.finishReport(originMicros / 1000));
+      if (options.shard != null) {
+        barrier.awaitShards("finished");
+      }
       progress.accept("reading the final state");
       try {
         if (!options.skipAudit) {
@@ -247,14 +265,16 @@ public final class BenchRun {
           networkEvents.awaitChanges();
           audit.waitUntilIdle();
         }
-        extras.put("committed_ids", audit.readFinalState(recording && !options.skipAudit));
+        if (shard.isFirst()) {
+          extras.put("committed_ids", audit.readFinalState(recording && !options.skipAudit));
+        }
       } catch (NetquorumException failure) {
         monitor.finish();
         extras.put(
             "error",
             "cannot read the final state: " + failure.getReason() + ": " + failure.getMessage());
       }
-      if (recording) {
+      if (recordingEvents) {
         recorder.recordEvents();
       }
       audit.finishHistory();

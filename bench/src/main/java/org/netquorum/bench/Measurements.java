@@ -31,7 +31,9 @@ final class Measurements {
       new EnumMap<>(Operation.Kind.class);
   private final NavigableMap<Long, PhaseStatistics> phasesByStart = new TreeMap<>();
   private final NavigableMap<Long, Interval> intervalsByIndex = new TreeMap<>();
+  private final Map<Long, Long> notInstalledCountsByPhaseStart = new TreeMap<>();
   private final Map<String, Long> unmeasuredOutcomeCounts = new TreeMap<>();
+  private final Map<Long, Long> longestGapMicrosByPhaseStart = new TreeMap<>();
   private long originMicros;
   private long durationMicros;
   private long notInstalledCount;
@@ -58,8 +60,12 @@ final class Measurements {
       return;
     }
     durationMicros = Math.max(durationMicros, operation.atMicros());
-    total.recordValue(
-        Metric.SCHEDULE_LAG, MicrosClock.getMicros() - originMicros - operation.atMicros());
+    long lagMicros = MicrosClock.getMicros() - originMicros - operation.atMicros();
+    total.recordValue(Metric.SCHEDULE_LAG, lagMicros);
+    Map.Entry<Long, PhaseStatistics> phase = phasesByStart.floorEntry(operation.atMicros());
+    if (phase != null) {
+      phase.getValue().statistics().recordValue(Metric.SCHEDULE_LAG, lagMicros);
+    }
     if (operation.kind().isWrite()) {
       pendingWriteCount++;
       if (waitingSinceMicros == NOT_WAITING) {
@@ -98,6 +104,10 @@ final class Measurements {
     if (operation.atMicros() >= 0 && kind.isWrite()) {
       if (metric == Metric.INSTALL && kind != Operation.Kind.RELEASE && !result.installed()) {
         notInstalledCount++;
+        Long phaseStartMicros = phasesByStart.floorKey(operation.atMicros());
+        if (phaseStartMicros != null) {
+          notInstalledCountsByPhaseStart.merge(phaseStartMicros, 1L, Long::sum);
+        }
       }
       recordWriteEnd(endMicros, success, answered);
     }
@@ -139,7 +149,12 @@ final class Measurements {
 
   /** A gap is a time during which writes wait or fail, and none is acknowledged. */
   private void recordWriteEnd(long endMicros, boolean success, boolean answered) {
-    longestGapMicros = Math.max(longestGapMicros, endMicros - waitingSinceMicros);
+    long gapMicros = endMicros - waitingSinceMicros;
+    longestGapMicros = Math.max(longestGapMicros, gapMicros);
+    Long phaseStartMicros = phasesByStart.floorKey(waitingSinceMicros);
+    if (phaseStartMicros != null) {
+      longestGapMicrosByPhaseStart.merge(phaseStartMicros, gapMicros, Math::max);
+    }
     if (--pendingWriteCount == 0 && answered) {
       waitingSinceMicros = NOT_WAITING;
     } else if (success) {
@@ -224,6 +239,9 @@ final class Measurements {
       Map<String, Object> row = entry.statistics().toReport(entry.phase().seconds(), false);
       row.put("name", entry.phase().name());
       row.put("at_ms", startMicros / 1e3);
+      row.put(
+          "longest_write_gap_ms", longestGapMicrosByPhaseStart.getOrDefault(startMicros, 0L) / 1e3);
+      row.put("not_installed_count", notInstalledCountsByPhaseStart.getOrDefault(startMicros, 0L));
       row.put("duration_seconds", entry.phase().seconds());
       row.put("operations", reportKinds(entry.statisticsByKind(), entry.phase().seconds()));
       phases.add(row);

@@ -39,6 +39,12 @@ final class RestorationTracker {
     }
   }
 
+  /** A shard reads the ingress events from this long before to this long after a due failure. */
+  private static final long FAILURE_WINDOW_MICROS = 3_000_000;
+
+  private final Shard shard;
+  private final EmulatorClient.EventCursor portEvents;
+  private final Queue<Long> expectedFailureMicros = new ConcurrentLinkedQueue<>();
   private final NetworkIndex network;
   private final EmulatorClient emulators;
   private final EmulatorClient.EventCursor ingressEvents;
@@ -55,7 +61,10 @@ final class RestorationTracker {
       NetworkIndex network,
       EmulatorClient emulators,
       LiveReservations reservations,
-      Measurements measurements) {
+      Measurements measurements,
+      Shard shard) {
+    this.shard = shard;
+    portEvents = emulators.openEventCursor(EventLog.PORTS);
     this.network = network;
     this.emulators = emulators;
     this.reservations = reservations;
@@ -65,6 +74,12 @@ final class RestorationTracker {
 
   void start() {
     ingressEvents.skipToEnd();
+    portEvents.skipToEnd();
+  }
+
+  /** Announces a failure that the first shard will inject at {@code timeMicros}. Thread-safe. */
+  void expectFailure(long timeMicros) {
+    expectedFailureMicros.add(timeMicros);
   }
 
   void onLinkChange(int link, boolean up, long timeMicros) {
@@ -77,6 +92,13 @@ final class RestorationTracker {
 
   /** Finds the reservations of new failures, and traces those whose ingress rule has changed. */
   void poll() {
+    // Otherwise the emulators would send the events of all shards' writes to every shard.
+    if (shard.count() > 1 && outages.isEmpty() && changes.isEmpty() && !isFailureDue()) {
+      ingressEvents.skipToEnd();
+    }
+    if (!shard.isFirst()) {
+      portEvents.readEvents(this::recordSwitchEvent);
+    }
     Int2ObjectOpenHashMap<Change> failures = new Int2ObjectOpenHashMap<>();
     for (Change change; (change = changes.poll()) != null; ) {
       if (change.up()) {
@@ -96,6 +118,20 @@ final class RestorationTracker {
         outages.values().stream()
             .filter(outage -> getIngressMicros(outage) > outage.tracedMicros)
             .toList());
+  }
+
+  private boolean isFailureDue() {
+    long nowMicros = MicrosClock.getMicros();
+    return expectedFailureMicros.stream()
+        .anyMatch(timeMicros -> Math.abs(nowMicros - timeMicros) < FAILURE_WINDOW_MICROS);
+  }
+
+  /** Port events are ignored, since those of a failure look like those of a flap storm. */
+  private void recordSwitchEvent(Event event) {
+    boolean up = event.getType() == Event.Type.SWITCH_STARTED;
+    if (up || event.getType() == Event.Type.SWITCH_FAILED) {
+      onSwitchChange(network.findSwitch(event.getSwitch()), up, event.getTimeUs());
+    }
   }
 
   private void findOutage(Route route, Int2ObjectOpenHashMap<Change> failures) {

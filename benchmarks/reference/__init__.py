@@ -1,0 +1,1 @@
+"""The steps of benchmarks/reference-cluster. docs/reference-benchmark.md describes them."""
