@@ -20,7 +20,7 @@ import org.netquorum.model.MeterIds;
  * format version, {@code index}, {@code maxEpoch}, in version 2 {@code firstMeterId}, and the
  * snapshot of the reservation class.
  *
- * @param index at least as large as every log index in the snapshot
+ * @param index at least as large as every log index and sequence number in the snapshot
  * @param maxEpoch the highest ownership epoch at the time of the backup
  */
 public record Backup(

@@ -17,8 +17,9 @@ public final class InitialState {
   private static final long EPOCH_MARGIN = 1L << 32;
 
   /**
-   * More log entries than the old cluster can have appended after the backup. Revisions, rule
-   * cookies and the resume indexes of watchers are log indexes, and must not get a second meaning.
+   * More log entries or decisions than the old cluster can have appended after the backup.
+   * Revisions and rule cookies are sequence numbers, which start above the log index, and watchers
+   * resume at log indexes. None may get a second meaning.
    */
   private static final long INDEX_MARGIN = 1L << 36;
 

@@ -199,6 +199,14 @@ public sealed class EncodedRecord permits RecordBuffer {
     return path;
   }
 
+  public final boolean hasPath(long pathRevision) {
+    int path = getFirstPath();
+    while (path < getLength() && getPathRevision(path) != pathRevision) {
+      path = getNextPath(path);
+    }
+    return path < getLength();
+  }
+
   public final int getHopCount(int path) {
     return data[offset + path + PATH_HOP_COUNT];
   }

@@ -18,6 +18,9 @@ public interface ReservationTable {
     return record != null && record.revision() == earlier.revision() ? record : null;
   }
 
+  /** Returns the sequence number of the decision that is being applied or was applied last. */
+  long getLastSequence();
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

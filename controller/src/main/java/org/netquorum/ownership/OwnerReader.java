@@ -48,7 +48,7 @@ public final class OwnerReader {
     int switchIndex = reservations.getInventory().findSwitch(switchId);
     if (switchIndex < 0) {
       runWhenVisible(
-          reservations.getInventory().getRevision(),
+          reservations.getInventory().getLogIndex(),
           reply,
           () ->
               reply.completeExceptionally(
@@ -73,7 +73,7 @@ public final class OwnerReader {
   private void runWhenVisible(
       long ownershipIndex, CompletableFuture<Owner> reply, Runnable action) {
     // The reply also reveals whether the switch exists, which is reservation state.
-    long inventoryIndex = reservations.getInventory().getRevision();
+    long inventoryIndex = reservations.getInventory().getLogIndex();
     log.runWhenVisible(
         StateClass.RESERVATION,
         inventoryIndex,

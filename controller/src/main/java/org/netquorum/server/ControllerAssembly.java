@@ -18,7 +18,6 @@ import org.netquorum.policy.CountingLog;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.MemberHeaps;
 import org.netquorum.reservation.ReservationManager;
-import org.netquorum.reservation.state.CommandForecast;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.PeerTransport;
@@ -157,7 +156,6 @@ public final class ControllerAssembly {
             switchThread,
             log,
             reservationState,
-            new CommandForecast(reservationState),
             ownershipState,
             network.openChannel(switchThread, HOP_TOPIC),
             reservations.getInstallListener(),

@@ -10,15 +10,15 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.southbound.wire.EarlyConfirmation;
 
-/** Keeps the confirmations of predicted rules until their path is committed, and validates them. */
+/** Keeps the confirmations of early rules until their path is committed, and validates them. */
 final class EarlyConfirmations {
   private static final int MAX_CONFIRMATION_COUNT = 1 << 18;
 
   private final Supplier<Inventory> inventory;
   private final OwnerTable owners;
-  private Long2ObjectOpenHashMap<List<EarlyConfirmation>> recentByRevision =
+  private Long2ObjectOpenHashMap<List<EarlyConfirmation>> recentByPath =
       new Long2ObjectOpenHashMap<>();
-  private Long2ObjectOpenHashMap<List<EarlyConfirmation>> olderByRevision =
+  private Long2ObjectOpenHashMap<List<EarlyConfirmation>> olderByPath =
       new Long2ObjectOpenHashMap<>();
   private int recentCount;
   private long appliedTerm;
@@ -34,25 +34,26 @@ final class EarlyConfirmations {
   }
 
   void addConfirmation(EarlyConfirmation confirmation) {
-    long revision = confirmation.getPathRevision();
+    long key = computeKey(confirmation.getSlot(), confirmation.getPathRevision());
     if (recentCount < MAX_CONFIRMATION_COUNT) {
       recentCount++;
-      (olderByRevision.containsKey(revision) ? olderByRevision : recentByRevision)
-          .computeIfAbsent(revision, _ -> new ArrayList<>())
+      (olderByPath.containsKey(key) ? olderByPath : recentByPath)
+          .computeIfAbsent(key, _ -> new ArrayList<>())
           .add(confirmation);
     }
   }
 
-  List<EarlyConfirmation> removeConfirmations(long pathRevision) {
-    List<EarlyConfirmation> removed = recentByRevision.remove(pathRevision);
-    removed = removed == null ? olderByRevision.remove(pathRevision) : removed;
+  List<EarlyConfirmation> removeConfirmations(int slot, long pathRevision) {
+    long key = computeKey(slot, pathRevision);
+    List<EarlyConfirmation> removed = recentByPath.remove(key);
+    removed = removed == null ? olderByPath.remove(key) : removed;
     return removed == null ? List.of() : removed;
   }
 
   /** Discards the confirmations that were added before the previous call. */
   void discardOlder() {
-    olderByRevision = recentByRevision;
-    recentByRevision = new Long2ObjectOpenHashMap<>();
+    olderByPath = recentByPath;
+    recentByPath = new Long2ObjectOpenHashMap<>();
     recentCount = 0;
   }
 
@@ -63,7 +64,8 @@ final class EarlyConfirmations {
    */
   boolean isValid(EarlyConfirmation confirmation, ReservationRecord record, PathVersion path) {
     int hop = confirmation.getIndex();
-    if (hop >= path.links().length
+    if (confirmation.getPathRevision() != path.revision()
+        || hop >= path.links().length
         || confirmation.getLink() != path.links()[hop]
         || confirmation.getTerm() < appliedTerm) {
       return false;
@@ -75,5 +77,10 @@ final class EarlyConfirmations {
         && confirmation.getOutPort() == rule.outPort()
         && confirmation.getOutLabel() == rule.outLabel()
         && confirmation.getCreatedIndex() == rule.createdIndex();
+  }
+
+  /** One decision may create paths in several slots. A collision only costs a query. */
+  private static long computeKey(int slot, long pathRevision) {
+    return (long) slot << Integer.SIZE ^ pathRevision;
   }
 }

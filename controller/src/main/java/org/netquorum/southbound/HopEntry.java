@@ -10,8 +10,8 @@ import org.netquorum.southbound.wire.HopId;
 /**
  * The transit or egress rule for one (port, label). It is confirmed to the ingress once held.
  *
- * <p>A predicted rule keeps the match until its log entry is decided, even against a committed
- * rule, because an ingress may rely on its confirmation.
+ * <p>An early rule keeps the match until its log entry is decided, even against a committed rule,
+ * because an ingress may rely on its confirmation.
  */
 final class HopEntry extends TableEntry {
   /** What the switch is known to hold for the match. */
@@ -24,10 +24,10 @@ final class HopEntry extends TableEntry {
   private final RuleTable table;
   private final long key;
   private @Nullable HopRule committed;
-  private @Nullable PredictedRule predicted;
+  private @Nullable EarlyRule earlyRule;
   private Content content = Content.NO_RULE;
   private boolean confirmationDue;
-  private boolean predictionConfirmed;
+  private boolean earlyRuleConfirmed;
 
   HopEntry(RuleTable table, long key) {
     this.table = table;
@@ -38,18 +38,18 @@ final class HopEntry extends TableEntry {
   void setCommitted(@Nullable HopRule rule, boolean awaited) {
     HopRule previousTarget = getTarget();
     committed = rule;
-    confirmationDue = awaited && !(predictionConfirmed && isPredictionCommitted());
+    confirmationDue = awaited && !(earlyRuleConfirmed && isEarlyRuleCommitted());
     updateContent(previousTarget);
   }
 
-  @Nullable PredictedRule getPredicted() {
-    return predicted;
+  @Nullable EarlyRule getEarlyRule() {
+    return earlyRule;
   }
 
-  void setPredicted(@Nullable PredictedRule rule) {
+  void setEarlyRule(@Nullable EarlyRule rule) {
     HopRule previousTarget = getTarget();
-    predicted = rule;
-    predictionConfirmed = false;
+    earlyRule = rule;
+    earlyRuleConfirmed = false;
     updateContent(previousTarget);
   }
 
@@ -83,7 +83,7 @@ final class HopEntry extends TableEntry {
 
   /** Returns the rule that the switch must hold, or null if it must hold none. */
   @Nullable HopRule getTarget() {
-    return predicted == null ? committed : predicted.rule();
+    return earlyRule == null ? committed : earlyRule.rule();
   }
 
   boolean isInstalled(HopId hop) {
@@ -111,9 +111,9 @@ final class HopEntry extends TableEntry {
         confirmationDue = false;
         exchange.sendConfirmation(committed);
       }
-    } else if (predicted != null && !predictionConfirmed) {
-      predictionConfirmed = true;
-      exchange.sendEarlyConfirmation(predicted);
+    } else if (earlyRule != null && !earlyRuleConfirmed) {
+      earlyRuleConfirmed = true;
+      exchange.sendEarlyConfirmation(earlyRule);
     }
     return null;
   }
@@ -128,15 +128,15 @@ final class HopEntry extends TableEntry {
   }
 
   private boolean holdsCommittedRule() {
-    return content == Content.TARGET_RULE && (predicted == null || isPredictionCommitted());
+    return content == Content.TARGET_RULE && (earlyRule == null || isEarlyRuleCommitted());
   }
 
-  private boolean isPredictionCommitted() {
+  private boolean isEarlyRuleCommitted() {
     return committed != null
-        && predicted != null
-        && committed.pathRevision() == predicted.rule().pathRevision()
-        && committed.hop() == predicted.rule().hop()
-        && committed.hasActionsOf(predicted.rule().toFlowRule());
+        && earlyRule != null
+        && committed.pathRevision() == earlyRule.rule().pathRevision()
+        && committed.hop() == earlyRule.rule().hop()
+        && committed.hasActionsOf(earlyRule.rule().toFlowRule());
   }
 
   private void updateContent(@Nullable HopRule previousTarget) {

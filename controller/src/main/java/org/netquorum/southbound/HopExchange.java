@@ -65,17 +65,18 @@ final class HopExchange {
         .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
   }
 
-  /** Tells the owner of the path's ingress that the {@code predicted} rule is installed. */
-  void sendEarlyConfirmation(PredictedRule predicted) {
-    HopRule rule = predicted.rule();
+  /** Tells the owner of the path's ingress that the {@code earlyRule} rule is installed. */
+  void sendEarlyConfirmation(EarlyRule earlyRule) {
+    HopRule rule = earlyRule.rule();
     getBatch(owners.getOwner(rule.source()).controllerId())
         .addEarlyConfirmations(
             EarlyConfirmation.newBuilder()
+                .setSlot(rule.slot())
                 .setPathRevision(rule.pathRevision())
-                .setTerm(predicted.term())
+                .setTerm(earlyRule.term())
                 .setIndex(rule.hop())
-                .setLink(predicted.link())
-                .setEpoch(predicted.epoch())
+                .setLink(earlyRule.link())
+                .setEpoch(earlyRule.epoch())
                 .setLabel(rule.label())
                 .setOutPort(rule.outPort())
                 .setOutLabel(rule.outLabel())

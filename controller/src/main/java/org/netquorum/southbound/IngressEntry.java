@@ -186,7 +186,7 @@ final class IngressEntry extends TableEntry {
         continue;
       }
       context.ingressGate().cancel(claim.record.slot(), this);
-      if (!context.ingressGate().awaitVisibility(claim.record.revision(), this)) {
+      if (!context.ingressGate().awaitVisibility(claim.record.modifiedIndex(), this)) {
         obsolete &= !drops; // A read may still return the record as unreleased.
       } else if (claim.equals(holder)) {
         obsolete = true;
@@ -222,7 +222,8 @@ final class IngressEntry extends TableEntry {
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
       releaseNextMeter();
       gate.cancel(record.slot(), this);
-      if (!gate.awaitVisibility(record.revision(), this) || !awaitPacer(actualKbps, rateKbps)) {
+      if (!gate.awaitVisibility(record.modifiedIndex(), this)
+          || !awaitPacer(actualKbps, rateKbps)) {
         return null;
       }
       Command meterChange = getMeterCommand(meterId, rateKbps);
@@ -240,7 +241,9 @@ final class IngressEntry extends TableEntry {
     }
     boolean hopsConfirmed = gate.awaitHops(record, path, this);
     Command meterChange = getMeterCommand(meterId, rateKbps);
-    if (meterChange != null || !hopsConfirmed || !gate.awaitVisibility(record.revision(), this)) {
+    if (meterChange != null
+        || !hopsConfirmed
+        || !gate.awaitVisibility(record.modifiedIndex(), this)) {
       return meterChange;
     }
     return getAddCommand(

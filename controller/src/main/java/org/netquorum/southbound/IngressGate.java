@@ -1,7 +1,6 @@
 package org.netquorum.southbound;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -29,7 +28,7 @@ final class IngressGate implements HopExchange.Listener {
   /** The confirmed hops of one path; they may arrive before the record does. */
   private record Confirmations(long pathRevision, BitSet hops) {}
 
-  private record VisibilityWait(long revision, IngressEntry entry) {}
+  private record VisibilityWait(long logIndex, IngressEntry entry) {}
 
   private static final class HopWait {
     final IngressEntry entry;
@@ -56,11 +55,8 @@ final class IngressGate implements HopExchange.Listener {
 
   private final Int2ObjectOpenHashMap<HopWait> hopWaits = new Int2ObjectOpenHashMap<>();
 
-  /** The paths of a restoration share a revision, but they get no early confirmations. */
-  private final Long2ObjectOpenHashMap<HopWait> hopWaitsByRevision = new Long2ObjectOpenHashMap<>();
-
   private final PriorityQueue<VisibilityWait> visibilityWaits =
-      new PriorityQueue<>(Comparator.comparingLong(VisibilityWait::revision));
+      new PriorityQueue<>(Comparator.comparingLong(VisibilityWait::logIndex));
   private long visibleIndex;
 
   IngressGate(
@@ -80,17 +76,17 @@ final class IngressGate implements HopExchange.Listener {
     earlyConfirmations.setAppliedTerm(term);
   }
 
-  /** Returns whether {@code revision} is visible; if not, wakes {@code entry} when it is. */
-  boolean awaitVisibility(long revision, IngressEntry entry) {
-    if (revision > visibleIndex) {
-      visibilityWaits.add(new VisibilityWait(revision, entry));
+  /** Returns whether {@code logIndex} is visible; if not, wakes {@code entry} when it is. */
+  boolean awaitVisibility(long logIndex, IngressEntry entry) {
+    if (logIndex > visibleIndex) {
+      visibilityWaits.add(new VisibilityWait(logIndex, entry));
     }
-    return revision <= visibleIndex;
+    return logIndex <= visibleIndex;
   }
 
   void onVisible(long index) {
     visibleIndex = Math.max(visibleIndex, index);
-    while (!visibilityWaits.isEmpty() && visibilityWaits.element().revision() <= visibleIndex) {
+    while (!visibilityWaits.isEmpty() && visibilityWaits.element().logIndex() <= visibleIndex) {
       visibilityWaits.remove().entry().wake();
     }
   }
@@ -103,12 +99,10 @@ final class IngressGate implements HopExchange.Listener {
     }
     HopWait wait = hopWaits.get(record.slot());
     if (wait == null || !wait.entry.equals(entry) || wait.path.revision() != path.revision()) {
-      removeWait(record.slot());
       wait = new HopWait(entry, record, path, scheduler.getNanos());
       hopWaits.put(record.slot(), wait);
-      hopWaitsByRevision.put(path.revision(), wait);
       for (EarlyConfirmation confirmation :
-          earlyConfirmations.removeConfirmations(path.revision())) {
+          earlyConfirmations.removeConfirmations(record.slot(), path.revision())) {
         acceptEarly(wait, confirmation);
       }
     }
@@ -127,7 +121,7 @@ final class IngressGate implements HopExchange.Listener {
   void cancel(int slot, IngressEntry entry) {
     HopWait wait = hopWaits.get(slot);
     if (wait != null && wait.entry.equals(entry)) {
-      removeWait(slot);
+      hopWaits.remove(slot);
       Confirmations confirmed = confirmations.get(slot);
       if (confirmed != null && confirmed.pathRevision() <= wait.path.revision()) {
         confirmations.remove(slot);
@@ -146,8 +140,8 @@ final class IngressGate implements HopExchange.Listener {
 
   @Override
   public void onConfirmedEarly(EarlyConfirmation confirmation) {
-    HopWait wait = hopWaitsByRevision.get(confirmation.getPathRevision());
-    if (wait == null) {
+    HopWait wait = hopWaits.get(confirmation.getSlot());
+    if (wait == null || wait.path.revision() != confirmation.getPathRevision()) {
       earlyConfirmations.addConfirmation(confirmation);
     } else {
       acceptEarly(wait, confirmation);
@@ -175,13 +169,6 @@ final class IngressGate implements HopExchange.Listener {
   private void wakeIfConfirmed(HopWait wait) {
     if (isConfirmed(wait.record.slot(), wait.path)) {
       wait.entry.wake();
-    }
-  }
-
-  private void removeWait(int slot) {
-    HopWait wait = hopWaits.remove(slot);
-    if (wait != null) {
-      hopWaitsByRevision.remove(wait.path.revision(), wait);
     }
   }
 

@@ -46,7 +46,7 @@ final class OwnedSwitches {
       previous.close();
       owned.copyConditions(previous);
       if (previous.getEpoch() == epoch) {
-        owned.getRules().copyPredictions(previous.getRules());
+        owned.getRules().copyEarlyRules(previous.getRules());
       }
     } else {
       inheritConditions(owned);
@@ -126,15 +126,15 @@ final class OwnedSwitches {
     return Objects.requireNonNull(switches.get(switchIndex)).getRules();
   }
 
-  void putPrediction(PredictedRule predicted) {
-    getRules(context.inventory().get().getTarget(predicted.link())).putPrediction(predicted);
+  void putEarlyRule(EarlyRule earlyRule) {
+    getRules(context.inventory().get().getTarget(earlyRule.link())).putEarlyRule(earlyRule);
   }
 
-  /** The switch may have been released since the prediction. */
-  void removePrediction(PredictedRule predicted) {
-    OwnedSwitch owned = switches.get(context.inventory().get().getTarget(predicted.link()));
+  /** The switch may have been released since the rule was put. */
+  void removeEarlyRule(EarlyRule earlyRule) {
+    OwnedSwitch owned = switches.get(context.inventory().get().getTarget(earlyRule.link()));
     if (owned != null) {
-      owned.getRules().removePrediction(predicted);
+      owned.getRules().removeEarlyRule(earlyRule);
     }
   }
 

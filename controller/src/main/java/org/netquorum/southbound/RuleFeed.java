@@ -13,6 +13,7 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
@@ -48,7 +49,7 @@ final class RuleFeed implements ReservationTable.Listener {
   private SwitchSelection scanning = new SwitchSelection();
 
   private boolean scanScheduled;
-  private long lastAwaitedRevision;
+  private long lastAwaitedIndex;
 
   RuleFeed(
       Scheduler scheduler,
@@ -169,8 +170,12 @@ final class RuleFeed implements ReservationTable.Listener {
   }
 
   @Override
-  public void onRecordChanged(
-      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+  public void onRecordChanged(RecordChange change) {
+    if (!owned.hasChangedRule(change)) {
+      return;
+    }
+    ReservationRecord before = change.decodeBefore();
+    ReservationRecord after = change.decodeAfter();
     if (before != null) {
       sendRemovals(before, after);
     }
@@ -218,19 +223,19 @@ final class RuleFeed implements ReservationTable.Listener {
       }
     }
     if (selection.switches.get(source)) {
-      awaitVisibility(after.revision());
+      awaitVisibility(after.modifiedIndex());
       long appliedTerm = log.getAppliedTerm();
       toSwitchThread.execute(() -> switches.putIngress(after, appliedTerm));
     }
   }
 
-  private void awaitVisibility(long revision) {
-    if (revision > lastAwaitedRevision) {
-      lastAwaitedRevision = revision;
-      log.runWhenVisible(StateClass.RESERVATION, revision, () -> sendVisibleIndex(revision));
-      // Older revisions that a scan finds later must not wait for this one.
+  private void awaitVisibility(long logIndex) {
+    if (logIndex > lastAwaitedIndex) {
+      lastAwaitedIndex = logIndex;
+      log.runWhenVisible(StateClass.RESERVATION, logIndex, () -> sendVisibleIndex(logIndex));
+      // Older records that a scan finds later must not wait for this one.
       long visibleIndex = log.getVisibleIndex(StateClass.RESERVATION);
-      if (visibleIndex < revision) {
+      if (visibleIndex < logIndex) {
         sendVisibleIndex(visibleIndex);
       }
     }

@@ -52,32 +52,32 @@ final class RuleTable {
     }
   }
 
-  /** Installs {@code predicted} if the switch is reconciled and nothing else uses the match. */
-  void putPrediction(PredictedRule predicted) {
-    long key = predicted.rule().getKey();
+  /** Installs {@code earlyRule} if the switch is reconciled and nothing else uses the match. */
+  void putEarlyRule(EarlyRule earlyRule) {
+    long key = earlyRule.rule().getKey();
     if (writer != null && !hops.containsKey(key)) {
       HopEntry entry = getHopEntry(key);
-      entry.setPredicted(predicted);
+      entry.setEarlyRule(earlyRule);
       writer.enqueue(entry);
     }
   }
 
-  /** The log entry of {@code predicted} is decided, and its committed rules were put. */
-  void removePrediction(PredictedRule predicted) {
-    long key = predicted.rule().getKey();
+  /** The log entry of {@code earlyRule} is decided, and its committed rules were put. */
+  void removeEarlyRule(EarlyRule earlyRule) {
+    long key = earlyRule.rule().getKey();
     HopEntry entry = hops.get(key);
-    if (entry != null && predicted.equals(entry.getPredicted())) {
-      entry.setPredicted(null);
+    if (entry != null && earlyRule.equals(entry.getEarlyRule())) {
+      entry.setEarlyRule(null);
       updateHop(key, entry);
     }
   }
 
-  /** Keeps the predicted rules of a table of the same epoch, since they may be confirmed. */
-  void copyPredictions(RuleTable previous) {
+  /** Keeps the early rules of a table of the same epoch, since they may be confirmed. */
+  void copyEarlyRules(RuleTable previous) {
     for (HopEntry entry : previous.hops.values()) {
-      PredictedRule predicted = entry.getPredicted();
-      if (predicted != null) {
-        getHopEntry(predicted.rule().getKey()).setPredicted(predicted);
+      EarlyRule earlyRule = entry.getEarlyRule();
+      if (earlyRule != null) {
+        getHopEntry(earlyRule.rule().getKey()).setEarlyRule(earlyRule);
       }
     }
   }

@@ -15,7 +15,6 @@ import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PathForecast;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
@@ -39,7 +38,6 @@ public final class Southbound {
       Scheduler switchScheduler,
       ReplicatedLog log,
       ReservationTable reservations,
-      PathForecast forecast,
       OwnerTable owners,
       PeerChannel hopChannel,
       InstallListener installListener,
@@ -71,14 +69,7 @@ public final class Southbound {
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toLogThread);
     SwitchSelection owned = new SwitchSelection();
     log.addListener(
-        new RulePredictor(
-            log,
-            forecast,
-            reservations::getInventory,
-            owners,
-            owned,
-            toSwitchThread,
-            ownedSwitches));
+        new EarlyRuleFeed(log, reservations, owners, owned, toSwitchThread, ownedSwitches));
     feed =
         new RuleFeed(
             logScheduler,

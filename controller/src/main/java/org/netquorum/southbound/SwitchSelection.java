@@ -1,7 +1,10 @@
 package org.netquorum.southbound;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.RecordChange;
 
 /** A set of switches, and the directed links that end at them: a filter that fits the cache. */
 final class SwitchSelection {
@@ -15,8 +18,30 @@ final class SwitchSelection {
     }
   }
 
-  /** Returns whether either end of the directed {@code link} is selected. */
-  boolean isAdjacent(int link) {
-    return incomingLinks.get(link) || incomingLinks.get(link ^ 1);
+  /**
+   * Returns whether {@code change} concerns a selected ingress, or adds or removes a path with a
+   * selected hop. Decodes nothing.
+   */
+  boolean hasChangedRule(RecordChange change) {
+    return hasChangedRule(change.getAfter(), change.getBefore())
+        || hasChangedRule(change.getBefore(), change.getAfter());
+  }
+
+  private boolean hasChangedRule(@Nullable EncodedRecord record, @Nullable EncodedRecord other) {
+    if (record == null) {
+      return false;
+    }
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      if (other == null || !other.hasPath(record.getPathRevision(path))) {
+        for (int hop = 0; hop < record.getHopCount(path); hop++) {
+          if (incomingLinks.get(record.getLink(path, hop))) {
+            return true;
+          }
+        }
+      }
+    }
+    return switches.get(record.getSource());
   }
 }

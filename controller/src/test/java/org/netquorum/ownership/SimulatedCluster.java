@@ -106,6 +106,11 @@ final class SimulatedCluster implements ReservationTable {
   }
 
   @Override
+  public long getLastSequence() {
+    return 0;
+  }
+
+  @Override
   public int getSlotLimit() {
     return 0;
   }

@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,11 +18,11 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
-import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.state.BlockWriter;
 
 /**
  * Three controllers, a full mesh of five switches and the committed log, in virtual time. Port
@@ -33,8 +34,8 @@ final class DataPlaneFixture {
   static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
   static final long INCARNATION = 77;
 
-  /** The path that the controllers expect of an appended entry. */
-  record AppendedPath(long index, long term, PathForecast.Path path) {}
+  /** A block that the controllers see before its commit. */
+  record AppendedBlock(long index, long term, ByteString block) {}
 
   final EventQueue events = new EventQueue();
   final SeededBug bug;
@@ -44,7 +45,7 @@ final class DataPlaneFixture {
   final List<FakeSwitch> switches = new ArrayList<>();
   final List<Consumer<FakeController>> log = new ArrayList<>();
   final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
-  final List<AppendedPath> appendedPaths = new ArrayList<>();
+  final List<AppendedBlock> appendedBlocks = new ArrayList<>();
   BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
 
@@ -54,6 +55,8 @@ final class DataPlaneFixture {
   private final List<FakeController> controllers = new ArrayList<>();
   private final Map<Integer, List<Owner>> ownerHistory = new HashMap<>();
   private final BitSet usedSlots = new BitSet();
+  private final BitSet appendedSlots = new BitSet();
+  private final int[] appendedCountByLink = new int[DIRECTED_LINK_COUNT];
   private final int[] nextLabelByLink = new int[DIRECTED_LINK_COUNT];
 
   /** Each element commits one appended entry. */
@@ -94,6 +97,11 @@ final class DataPlaneFixture {
     }
     fixture.events.runFor(100);
     return fixture;
+  }
+
+  /** Each entry is one decision, whose sequence number is far above every log index. */
+  static long toSequence(long logIndex) {
+    return logIndex + 1_000_000;
   }
 
   /** The links have disjoint label ranges, so a label identifies its hop. */
@@ -173,15 +181,39 @@ final class DataPlaneFixture {
   }
 
   /**
-   * Appends an entry that is expected to reserve {@code route}, whatever {@code commitAction} does.
+   * Appends a block that reserves {@code route}. {@code commitAction} may commit something else
+   * with its sequence number, as the leader of another term may.
    */
   void appendReservation(int[] route, Runnable commitAction) {
-    appendEntry(commitAction);
+    int[] links = findLinks(route);
+    int[] labels =
+        Arrays.stream(links)
+            .map(link -> nextLabelByLink[link] + appendedCountByLink[link]++)
+            .toArray();
+    appendEntry(() -> {
+      Arrays.stream(links).forEach(link -> appendedCountByLink[link]--);
+      commitAction.run();
+    });
     long index = (long) log.size() + uncommitted.size();
+    int slot = usedSlots.nextClearBit(0);
+    while (appendedSlots.get(slot)) {
+      slot = usedSlots.nextClearBit(slot + 1);
+    }
+    appendedSlots.set(slot);
+    announceBlock(index, term, toSequence(index), slot, route, labels);
+  }
+
+  /** Shows the controllers an appended block that reserves {@code route}, without committing it. */
+  void announceBlock(
+      long index, long blockTerm, long sequence, int slot, int[] route, int... labels) {
     Demand demand = new Demand(route[0], route[route.length - 1], 1000, null);
-    appendedPaths.add(
-        new AppendedPath(index, term, new PathForecast.Path(findLinks(route), index, demand)));
-    invariants.onAppended(index);
+    BlockWriter writer = new BlockWriter();
+    writer.startBlock(sequence, 0);
+    writer.addCreate(
+        slot, "r" + index, demand, (1 << 19) + (int) index, 100, findLinks(route), labels, 0);
+    writer.endDecision();
+    appendedBlocks.add(new AppendedBlock(index, blockTerm, writer.finishBlock()));
+    invariants.onAppended(sequence);
   }
 
   /** Appends an entry that reserves {@code route} as expected. */
@@ -193,6 +225,9 @@ final class DataPlaneFixture {
   void commitAppended(int count) {
     for (int position = 0; position < count && !uncommitted.isEmpty(); position++) {
       uncommitted.remove().run();
+    }
+    if (uncommitted.isEmpty()) {
+      appendedSlots.clear();
     }
   }
 
@@ -207,6 +242,8 @@ final class DataPlaneFixture {
   /** Truncates the uncommitted entries, and commits the first entry of a new term. */
   void startTerm() {
     uncommitted.clear();
+    appendedSlots.clear();
+    Arrays.fill(appendedCountByLink, 0);
     long newTerm = ++term;
     log.add(controller -> controller.applyTerm(newTerm));
   }
@@ -221,12 +258,12 @@ final class DataPlaneFixture {
         new ReservationRecord(
             "r" + index,
             slot,
-            index,
+            toSequence(index),
             demand,
             (1 << 19) + (int) index,
             Phase.ACTIVE,
             bandwidthMbps,
-            index,
+            toSequence(index),
             0,
             index,
             List.of(createPath(bandwidthMbps, route))));
@@ -274,7 +311,14 @@ final class DataPlaneFixture {
   private void revise(int slot, Phase phase, long bandwidthMbps, List<PathVersion> paths) {
     ReservationRecord record = records.get(slot);
     commit(
-        slot, copy(record, phase, bandwidthMbps, log.size() + 1, record.retiredRevision(), paths));
+        slot,
+        copy(
+            record,
+            phase,
+            bandwidthMbps,
+            toSequence(log.size() + 1),
+            record.retiredRevision(),
+            paths));
   }
 
   private ReservationRecord copy(
@@ -301,7 +345,7 @@ final class DataPlaneFixture {
   private PathVersion createPath(long bandwidthMbps, int[] route) {
     int[] links = findLinks(route);
     int[] labels = Arrays.stream(links).map(link -> nextLabelByLink[link]++).toArray();
-    return new PathVersion(log.size() + 1, links, labels, bandwidthMbps);
+    return new PathVersion(toSequence(log.size() + 1), links, labels, bandwidthMbps);
   }
 
   private int[] findLinks(int[] route) {

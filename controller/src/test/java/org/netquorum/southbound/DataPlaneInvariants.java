@@ -23,7 +23,7 @@ final class DataPlaneInvariants {
   /** By path revision: the restart counts of the switches when the path was appended. */
   private final Map<Long, int[]> restartCounts = new HashMap<>();
 
-  private boolean hasPredictions;
+  private boolean hasEarlyRules;
 
   DataPlaneInvariants(DataPlaneFixture fixture) {
     this.fixture = fixture;
@@ -61,15 +61,15 @@ final class DataPlaneInvariants {
   }
 
   /**
-   * No command may disturb a hop that an ingress rule leads to. Without predictions, no rule of a
-   * committed path is deleted at all; with them, a lagging owner may delete a predicted rule whose
+   * No command may disturb a hop that an ingress rule leads to. Without early rules, no rule of a
+   * committed path is deleted at all; with them, a lagging owner may delete a earlyRule rule whose
    * label is committed.
    */
   private void checkHopChange(FlowMatch match, Command command) {
     for (ReservationRecord record : fixture.records.values()) {
       for (PathVersion path : record.paths()) {
         if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
-          require(hasPredictions || command instanceof AddRule, "NoValidRuleRemoved", command);
+          require(hasEarlyRules || command instanceof AddRule, "NoValidRuleRemoved", command);
           for (FlowRule ingress : findIngressRules(record)) {
             require(
                 ingress.outLabel() != path.labels()[0]
@@ -104,7 +104,7 @@ final class DataPlaneInvariants {
   }
 
   void onAppended(long index) {
-    hasPredictions = true;
+    hasEarlyRules = true;
     recordRestartCounts(index);
   }
 
@@ -134,7 +134,10 @@ final class DataPlaneInvariants {
     for (ReservationRecord record : fixture.records.values()) {
       for (PathVersion path : record.paths()) {
         if (path.labels()[0] == rule.outLabel()) {
-          require(path.revision() <= fixture.getVisibleIndex(), "VisibleIngress", rule);
+          require(
+              path.revision() <= DataPlaneFixture.toSequence(fixture.getVisibleIndex()),
+              "VisibleIngress",
+              rule);
           require(
               source.meterRates.get(rule.meterId()) <= path.bookedMbps() * 1000,
               "BookedIngress",

@@ -24,11 +24,11 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PathForecast;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PortState;
 import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
@@ -40,12 +40,7 @@ import org.netquorum.southbound.wire.HopId;
 
 /** A production {@link Southbound} on a replica that applies the fixture's log, and may lag. */
 final class FakeController
-    implements ReplicatedLog,
-        ReservationTable,
-        PathForecast,
-        OwnerTable,
-        PeerChannel,
-        SwitchObserver {
+    implements ReplicatedLog, ReservationTable, OwnerTable, PeerChannel, SwitchObserver {
   final int id;
   final PausableScheduler scheduler;
   final Southbound southbound;
@@ -75,16 +70,13 @@ final class FakeController
   private Consumer<int[]> ownerListener;
   private Receiver receiver;
   private ReplicatedLog.Listener logListener;
-  private final int[] nextLabelByLink = new int[DataPlaneFixture.DIRECTED_LINK_COUNT];
   private int appliedIndex;
   private long appliedTerm;
   private int announcedCount;
-  private PathForecast.Path announcedPath;
 
   FakeController(DataPlaneFixture fixture, int id) {
     this.fixture = fixture;
     this.id = id;
-    rewindLabels();
     scheduler = new PausableScheduler(fixture.events);
     ConnectionListener connectionListener =
         new ConnectionListener() {
@@ -102,7 +94,6 @@ final class FakeController
         new Southbound(
             scheduler,
             scheduler,
-            this,
             this,
             this,
             this,
@@ -148,12 +139,11 @@ final class FakeController
   }
 
   private void catchUp() {
-    while (!partitioned && announcedCount < fixture.appendedPaths.size()) {
-      DataPlaneFixture.AppendedPath appended = fixture.appendedPaths.get(announcedCount++);
+    while (!partitioned && announcedCount < fixture.appendedBlocks.size()) {
+      DataPlaneFixture.AppendedBlock appended = fixture.appendedBlocks.get(announcedCount++);
       if (appended.index() > appliedIndex) {
-        announcedPath = appended.path();
         logListener.onAppended(
-            appended.index(), appended.term(), StateClass.RESERVATION, ByteString.EMPTY);
+            appended.index(), appended.term(), StateClass.RESERVATION, appended.block());
       }
     }
     applyCommitted();
@@ -161,11 +151,6 @@ final class FakeController
     while (!visibilityWaits.isEmpty() && visibilityWaits.firstKey() <= getVisibleIndex(null)) {
       visibilityWaits.pollFirstEntry().getValue().forEach(Runnable::run);
     }
-  }
-
-  /** Makes the predictions start at the first label of each link, as after a wrap. */
-  void rewindLabels() {
-    Arrays.setAll(nextLabelByLink, DataPlaneFixture::getFirstLabel);
   }
 
   void applyTerm(long term) {
@@ -184,12 +169,8 @@ final class FakeController
 
   void applyRecord(int slot, ReservationRecord after) {
     ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
-    tableListener.onRecordChanged(before, after);
+    tableListener.onRecordChanged(RecordChange.encode(before, after));
     PathVersion path = after == null ? null : after.getCurrentPath();
-    for (int hop = 0; path != null && hop < path.links().length; hop++) {
-      int link = path.links()[hop];
-      nextLabelByLink[link] = Math.max(nextLabelByLink[link], path.labels()[hop] + 1);
-    }
     if (fixture.bug == SeededBug.INGRESS_FIRST && path != null) {
       HopBatch.Builder batch = HopBatch.newBuilder();
       for (int hop = 0; hop < path.links().length; hop++) {
@@ -286,15 +267,8 @@ final class FakeController
   }
 
   @Override
-  public List<PathForecast.Path> predictPaths(long index, ByteString command, IntPredicate links) {
-    return Arrays.stream(announcedPath.links()).anyMatch(links)
-        ? List.of(announcedPath)
-        : List.of();
-  }
-
-  @Override
-  public int predictLabel(int link, int skipCount) {
-    return nextLabelByLink[link] + skipCount;
+  public long getLastSequence() {
+    return DataPlaneFixture.toSequence(appliedIndex);
   }
 
   @Override

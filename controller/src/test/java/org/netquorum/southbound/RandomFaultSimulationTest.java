@@ -30,7 +30,7 @@ class RandomFaultSimulationTest {
   }
 
   @Test
-  void invariantsHoldAndTablesConvergeWithPredictedRules() {
+  void invariantsHoldAndTablesConvergeWithEarlyRules() {
     runSeeds(SeededBug.NONE, true);
   }
 
@@ -46,22 +46,22 @@ class RandomFaultSimulationTest {
     assertTrue(message.contains(expectedText), message);
   }
 
-  private static void runSeeds(SeededBug bug, boolean withPredictions) {
+  private static void runSeeds(SeededBug bug, boolean withEarlyRules) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        runSeed(bug, withPredictions, new SplittableRandom(seed));
+        runSeed(bug, withEarlyRules, new SplittableRandom(seed));
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("seed " + seed + ": " + failure, failure);
       }
     }
   }
 
-  private static void runSeed(SeededBug bug, boolean withPredictions, RandomGenerator random) {
+  private static void runSeed(SeededBug bug, boolean withEarlyRules, RandomGenerator random) {
     DataPlaneFixture fixture = DataPlaneFixture.start(bug);
     fixture.messageLoss = () -> random.nextInt(10) == 0;
     fixture.switches.forEach(fake -> fake.refusal = _ -> random.nextInt(50) == 0);
     for (int step = 0; step < STEP_COUNT; step++) {
-      if (withPredictions && random.nextInt(3) == 0) {
+      if (withEarlyRules && random.nextInt(3) == 0) {
         replicateEntries(fixture, random);
       } else if (random.nextInt(4) == 0) {
         injectFault(fixture, random);

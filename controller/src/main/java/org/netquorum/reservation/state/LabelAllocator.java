@@ -92,11 +92,6 @@ final class LabelAllocator implements LabelPool {
     }
   }
 
-  /** Returns the label of the allocation after {@code skipCount} others, if none is in use. */
-  int predictLabel(int scope, int skipCount) {
-    return firstLabel + (cursors[scope] + skipCount) % labelCount;
-  }
-
   @Override
   public void releaseLabel(int scope, int label) {
     IntSet labelsInUse = labelsOfWrappedScopes.get(scope);

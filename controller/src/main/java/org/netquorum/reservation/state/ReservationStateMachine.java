@@ -220,7 +220,8 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.copy();
   }
 
-  /** See {@link ReplicaState#getLastSequence}. */
+  /** Callable from any thread, which may get an outdated value. */
+  @Override
   public long getLastSequence() {
     return state.getLastSequence();
   }
@@ -228,10 +229,6 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   /** See {@link ReplicaState#findNextNoticeSlot}. */
   public int findNextNoticeSlot(int firstSlot) {
     return state.findNextNoticeSlot(firstSlot);
-  }
-
-  RecordStore getStore() {
-    return state.store;
   }
 
   /** Callable from any thread. */

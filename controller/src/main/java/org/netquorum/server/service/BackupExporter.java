@@ -60,7 +60,7 @@ public final class BackupExporter {
 
   private Backup captureBackup() {
     return new Backup(
-        log.getAppliedIndex(),
+        Math.max(log.getAppliedIndex(), reservations.getLastSequence()),
         owners.getMaxEpoch(),
         owners.getFirstMeterId(),
         reservations.captureSnapshot());

@@ -7,11 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 
 /** Hop rules that are installed before their entry is committed. Durations are virtual time. */
-class PredictionTest {
+class EarlyRuleTest {
   private static final int[] ROUTE = {0, 1, 2};
 
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
@@ -25,6 +26,18 @@ class PredictionTest {
 
   private List<Integer> countRules() {
     return fixture.switches.stream().map(fake -> fake.rules.size()).toList();
+  }
+
+  private int getFirstLabel(int sourceIndex, int targetIndex) {
+    return DataPlaneFixture.getFirstLabel(fixture.inventory.findLink(sourceIndex, targetIndex + 1));
+  }
+
+  /** Appends a block with {@code labels}, whose sequence number commits with the next free ones. */
+  private void appendRouteWithLabels(int... labels) {
+    long index = fixture.log.size() + 1L;
+    fixture.announceBlock(
+        index, 0, DataPlaneFixture.toSequence(index), fixture.records.size(), ROUTE, labels);
+    fixture.appendEntry(() -> fixture.reserve(null, 100, ROUTE));
   }
 
   /** Commits while the transit switch executes nothing, so only its early confirmation exists. */
@@ -63,36 +76,33 @@ class PredictionTest {
   }
 
   @Test
-  void mispredictedInputLabelIsNotAccepted() {
-    fixture.appendReservation(new int[] {0, 1}, fixture::commitNoOperation);
-    fixture.appendReservation(ROUTE);
+  void confirmationOfAnotherInputLabelIsNotAccepted() {
+    appendRouteWithLabels(getFirstLabel(0, 1) + 1, getFirstLabel(1, 2));
     fixture.events.runFor(50);
-    assertEquals(2, transit.rules.size());
+    assertEquals(1, transit.rules.size());
     assertIngressWaitsForTransitSwitch(fixture::commitAppended);
   }
 
   @Test
-  void mispredictedOutputLabelIsNotAccepted() {
-    fixture.appendReservation(new int[] {1, 2}, fixture::commitNoOperation);
-    fixture.appendReservation(ROUTE);
+  void confirmationOfAnotherOutputLabelIsNotAccepted() {
+    appendRouteWithLabels(getFirstLabel(0, 1), getFirstLabel(1, 2) + 1);
     fixture.events.runFor(50);
     assertIngressWaitsForTransitSwitch(fixture::commitAppended);
   }
 
   @Test
-  void mispredictedPathIsNotAccepted() {
+  void confirmationOfAnotherPathIsNotAccepted() {
     fixture.appendReservation(ROUTE, () -> fixture.reserve(null, 100, 0, 1, 3, 2));
     fixture.events.runFor(50);
     assertIngressWaitsForTransitSwitch(fixture::commitAppended);
   }
 
   @Test
-  void predictionDoesNotReplaceACommittedRule() {
+  void earlyRuleDoesNotReplaceACommittedRule() {
     fixture.reserve(null, 100, 0, 1);
     awaitConvergence();
     Map<FlowMatch, FlowRule> expectedRules = Map.copyOf(transit.rules);
-    fixture.getController(2).rewindLabels();
-    fixture.appendReservation(ROUTE);
+    appendRouteWithLabels(getFirstLabel(0, 1), getFirstLabel(1, 2));
     fixture.events.runFor(50);
     assertEquals(expectedRules, transit.rules);
     fixture.commitAppended();
@@ -100,14 +110,14 @@ class PredictionTest {
   }
 
   @Test
-  void committedRuleWaitsUntilThePredictionOnItsMatchIsDecided() {
+  void committedRuleWaitsUntilTheEarlyRuleOnItsMatchIsDecided() {
     fixture.appendEntry(() -> fixture.reserve(null, 100, 0, 1));
     fixture.appendReservation(ROUTE);
     fixture.events.runFor(50);
-    Map<FlowMatch, FlowRule> predictedRules = Map.copyOf(transit.rules);
+    Map<FlowMatch, FlowRule> earlyRules = Map.copyOf(transit.rules);
     fixture.commitAppended(1);
     fixture.events.runFor(500);
-    assertEquals(predictedRules, transit.rules);
+    assertEquals(earlyRules, transit.rules);
     assertFalse(fixture.records.get(0).isSettled());
     fixture.commitAppended();
     awaitConvergence();
@@ -121,6 +131,65 @@ class PredictionTest {
     assertEquals(List.of(0, 1, 1, 0, 0), countRules());
     fixture.startTerm();
     awaitConvergence();
+  }
+
+  @Test
+  void ruleOutlivesItsLogIndexUntilItsSequenceNumberIsApplied() {
+    long index = fixture.log.size() + 1L;
+    fixture.announceBlock(
+        index,
+        1,
+        DataPlaneFixture.toSequence(index + 1),
+        0,
+        ROUTE,
+        getFirstLabel(0, 1),
+        getFirstLabel(1, 2));
+    fixture.events.runFor(50);
+    // The leader of term 2 commits entries of term 0, which replace that block.
+    fixture.commitNoOperation();
+    fixture.events.runFor(3000);
+    assertEquals(List.of(0, 1, 1, 0, 0), countRules());
+    fixture.commitNoOperation();
+    awaitConvergence();
+    assertEquals(List.of(0, 0, 0, 0, 0), countRules());
+  }
+
+  @Test
+  void hopsOfAMoveAreInstalledBeforeTheCommit() {
+    int slot = fixture.reserve(null, 100, 0, 2);
+    awaitConvergence();
+    announceMove(slot, fixture.inventory.findLink(1, 3));
+    assertEquals(List.of(1, 1, 2, 0, 0), countRules());
+    fixture.messageLoss = () -> true;
+    fixture.reroute(slot, 100, ROUTE);
+    awaitConvergence();
+  }
+
+  @Test
+  void pathOfAnUnappliedRecordOrLinkGetsNoEarlyRule() {
+    int slot = fixture.reserve(null, 100, 0, 2);
+    awaitConvergence();
+    announceMove(slot + 1, fixture.inventory.findLink(1, 3));
+    announceMove(slot, DataPlaneFixture.DIRECTED_LINK_COUNT);
+    assertEquals(List.of(1, 0, 1, 0, 0), countRules());
+  }
+
+  /**
+   * Appends a block that moves {@code slot} to the link from switch 0 to 1 and {@code lastLink}.
+   */
+  private void announceMove(int slot, int lastLink) {
+    long index = fixture.log.size() + 1L;
+    BlockWriter writer = new BlockWriter();
+    writer.startBlock(DataPlaneFixture.toSequence(index), 0);
+    writer.addMove(
+        slot,
+        100,
+        new int[] {fixture.inventory.findLink(0, 2), lastLink},
+        new int[] {getFirstLabel(0, 1), getFirstLabel(1, 2)},
+        0);
+    writer.endDecision();
+    fixture.appendedBlocks.add(new DataPlaneFixture.AppendedBlock(index, 0, writer.finishBlock()));
+    fixture.events.runFor(50);
   }
 
   @Test
@@ -147,7 +216,7 @@ class PredictionTest {
   }
 
   @Test
-  void successorAfterTheEntryKeepsThePredictedRule() {
+  void successorAfterTheEntryKeepsTheEarlyRule() {
     fixture.appendReservation(ROUTE);
     fixture.appendEntry(() -> fixture.assignOwner(transit.index, 3));
     fixture.events.runFor(50);
