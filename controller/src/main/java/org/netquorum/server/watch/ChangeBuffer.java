@@ -35,17 +35,22 @@ final class ChangeBuffer<T> {
   }
 
   void add(long index, T change) {
+    int[] data = encoder.apply(change);
+    System.arraycopy(data, 0, addCell(index, data.length), 0, data.length);
+  }
+
+  /** Adds a change, and returns the array to whose start the caller writes its encoding. */
+  int[] addCell(long index, int length) {
     int position = toPosition(nextSequence);
     if (nextSequence++ - firstSequence == indexes.length) {
       completeAfterIndex = Math.max(completeAfterIndex, indexes[position]);
       firstSequence++;
     }
     indexes[position] = index;
-    int[] data = encoder.apply(change);
-    if (data.length > cells[position].length || 4 * data.length < cells[position].length) {
-      cells[position] = new int[data.length + data.length / 4];
+    if (length > cells[position].length || 4 * length < cells[position].length) {
+      cells[position] = new int[length + length / 4];
     }
-    System.arraycopy(data, 0, cells[position], 0, data.length);
+    return cells[position];
   }
 
   /** Records that the changes through {@code index} were replaced by a snapshot. */

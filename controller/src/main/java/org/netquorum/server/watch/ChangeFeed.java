@@ -71,6 +71,11 @@ abstract class ChangeFeed<T, M> {
     buffer.add(index, change);
   }
 
+  /** See {@link ChangeBuffer#addCell}. */
+  final int[] addCell(long index, int length) {
+    return buffer.addCell(index, length);
+  }
+
   /** Makes all watchers start again from the full state, after the change that is being applied. */
   final void resetWatchers() {
     hasGap = true;

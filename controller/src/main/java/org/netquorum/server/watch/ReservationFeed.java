@@ -8,11 +8,12 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -50,13 +51,14 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
     table.addListener(
         new ReservationTable.Listener() {
           @Override
-          public void onRecordChanged(
-              @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
+          public void onRecordChanged(RecordChange change) {
+            EncodedRecord before = change.getBefore();
+            EncodedRecord after = change.getAfter();
             if (after != null
                 && (before == null
-                    || after.revision() != before.revision()
-                    || (after.phase() == Phase.ACTIVE && after.isSettled()))) {
-              addChange(after.modifiedIndex(), after);
+                    || after.getRevision() != before.getRevision()
+                    || (after.getPhase() == Phase.ACTIVE && after.isSettled()))) {
+              after.copyTo(addCell(after.getModifiedIndex(), after.getLength()), 0);
             }
           }
 
@@ -96,7 +98,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
     if (records.size() > MAX_DELAY_CHANGES) {
       resetWatchers();
     } else {
-      records.forEach(record -> addChange(after.getRevision(), record));
+      records.forEach(record -> addChange(after.getLogIndex(), record));
     }
   }
 
