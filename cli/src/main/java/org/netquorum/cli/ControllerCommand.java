@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.server.Controller;
-import org.netquorum.transport.LinkConditions;
+import org.netquorum.transport.ConnectionInterceptor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,7 +21,7 @@ final class ControllerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Controller.start(ConfigFile.read(configFile), LinkConditions.NONE);
+    Controller.start(ConfigFile.read(configFile), ConnectionInterceptor.NONE);
     Thread.currentThread().join();
     return 0;
   }

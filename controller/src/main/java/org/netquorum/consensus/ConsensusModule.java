@@ -14,6 +14,7 @@ import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.PauseDetector;
 
 /**
  * The replicated log of one controller. It may be constructed on any thread; everything else runs
@@ -29,9 +30,10 @@ public final class ConsensusModule implements ReplicatedLog {
   private final PeerRegistry peers;
   private final QuorumReader reader;
   private final Administration administration;
+  private final PauseDetector pauses;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private volatile List<Member> members;
-  private long lastTickNanos;
+
   private boolean tickSkipped;
   private boolean restored;
 
@@ -52,6 +54,7 @@ public final class ConsensusModule implements ReplicatedLog {
     this.storage = storage;
     replica = Replica.create(options, scheduler, channel, health, storage, records, random);
     peers = new PeerRegistry(replica);
+    pauses = new PauseDetector(scheduler::getNanos, 3 * Timing.TICK_NANOS);
     members = MemberCodec.mergeMembers(List.of(options.members()));
     snapshots = new SnapshotManager(replica, storage);
     snapshotReceiver = new SnapshotReceiver(replica, storage, snapshots);
@@ -69,7 +72,6 @@ public final class ConsensusModule implements ReplicatedLog {
     replica.log().setCommandListener(this::notifyAppended);
     replica.blocks().setBlockReceiver(this::receiveBlock);
     replica.channel().setReceiver(this::receive);
-    lastTickNanos = replica.getNanos();
     replica.scheduler().repeat(Timing.TICK_NANOS, this::handleTick);
     snapshots.restore(
         recovery,
@@ -233,9 +235,7 @@ public final class ConsensusModule implements ReplicatedLog {
 
   private void handleTick() {
     // After a pause of this process, unread messages must get a turn before any timeout fires.
-    long nowNanos = replica.getNanos();
-    tickSkipped = !tickSkipped && nowNanos - lastTickNanos > 3 * Timing.TICK_NANOS;
-    lastTickNanos = nowNanos;
+    tickSkipped = pauses.detectPause() > 0 && !tickSkipped;
     if (stopReason != null) {
       // The last announcements have left by now. A hung disk delays the exit, but cannot prevent
       // it.
@@ -293,6 +293,7 @@ public final class ConsensusModule implements ReplicatedLog {
   private void notifyLeaderChanged() {
     administration.completeCalls();
     listeners.forEach(Listener::onLeaderChanged);
+    listeners.forEach(Listener::onProposalTargetChanged);
   }
 
   /** A new leader has measured no stall yet, but a quorum has stored its term. */

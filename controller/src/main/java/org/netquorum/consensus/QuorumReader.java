@@ -161,7 +161,7 @@ final class QuorumReader {
       candidateIds.sort(Comparator.comparingLong(id -> roundTripNanos[id]));
       int readQuorum = round.getReadQuorum();
       long expectedNanos = roundTripNanos[candidateIds.get(readQuorum - 1)];
-      int spareCount = readQuorum == 1 || replica.isShortOfCpu() ? 0 : SPARE_REPLICA_COUNT;
+      int spareCount = readQuorum == 1 ? 0 : SPARE_REPLICA_COUNT;
       askReplicas(
           round,
           candidateIds.stream()

@@ -53,10 +53,7 @@ final class RegionRelay {
     }
   }
 
-  /**
-   * Queues {@code ack}; a batch waits for the slowest member for a third of the batch interval, or
-   * all of it on a host that is short of CPU.
-   */
+  /** Queues {@code ack}; a batch waits for the slowest member for a third of the batch interval. */
   void addAck(Ack ack) {
     pendingAcks.put(ack.getControllerId(), ack);
     if (pendingAcks.size() >= route.ackCount()) {
@@ -66,7 +63,7 @@ final class RegionRelay {
       replica
           .scheduler()
           .schedule(
-              replica.getBatchIntervalNanos() / (replica.isShortOfCpu() ? 1 : 3),
+              replica.getBatchIntervalNanos() / 3,
               () -> {
                 if (batchNumber == timedBatchNumber) {
                   sendAcks();

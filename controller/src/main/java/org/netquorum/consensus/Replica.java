@@ -66,15 +66,9 @@ record Replica(
     return scheduler.getNanos();
   }
 
-  /** Returns the minimum time between batches. A shortage of CPU makes batches larger and rarer. */
+  /** Returns the minimum time between batches. */
   long getBatchIntervalNanos() {
-    return Timing.getBatchIntervalNanos(
-        configurations.getNewest().getMemberCount(), scheduler.getLagNanos());
-  }
-
-  /** Returns whether messages that only save latency should be omitted. */
-  boolean isShortOfCpu() {
-    return scheduler.getLagNanos() > 0;
+    return Timing.getBatchIntervalNanos(configurations.getNewest().getMemberCount());
   }
 
   Configuration getAppliedConfiguration() {

@@ -38,6 +38,14 @@ public interface ReplicatedLog {
   int getLeaderId();
 
   /**
+   * Returns the controller to send proposals to, or 0. That is the leader, or during a leadership
+   * transfer its successor, which holds them until it leads.
+   */
+  default int getProposalTargetId() {
+    return getLeaderId();
+  }
+
+  /**
    * Returns whether this controller is confirmed, has caught up since boot, has a live leader, and
    * is not stalled by its disk.
    */
@@ -85,6 +93,12 @@ public interface ReplicatedLog {
   interface Listener {
     /** A leader of a new term is known; commands sent to an earlier leader may be lost. */
     default void onLeaderChanged() {}
+
+    /**
+     * Proposals that were sent earlier may be lost, and {@link #getProposalTargetId} takes them
+     * now. A leadership transfer causes one call, before the successor is elected.
+     */
+    default void onProposalTargetChanged() {}
 
     /** A command was appended to the local log. It may never be committed. */
     default void onAppended(long index, long term, StateClass stateClass, ByteString command) {}

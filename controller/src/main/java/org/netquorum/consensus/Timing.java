@@ -44,10 +44,9 @@ final class Timing {
 
   /**
    * Returns the minimum time between batches: 3 ms for 48 members. Every batch costs each member an
-   * fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second. A
-   * thread whose timers lag waits up to 10 ms longer.
+   * fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second.
    */
-  static long getBatchIntervalNanos(int memberCount, long lagNanos) {
-    return memberCount * 62_500L + Math.clamp(10 * (lagNanos - 400_000), 0, 10 * MILLISECOND);
+  static long getBatchIntervalNanos(int memberCount) {
+    return memberCount * 62_500L;
   }
 }

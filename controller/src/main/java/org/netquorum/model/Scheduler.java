@@ -35,11 +35,6 @@ public interface Scheduler extends Executor {
     return 0;
   }
 
-  /** Returns the share of the host's processor time that was recently in use, from 0 to 1. */
-  default double getHostUtilization() {
-    return 0;
-  }
-
   /** Runs {@code task} repeatedly, with {@code periodNanos} between runs. */
   default void repeat(long periodNanos, Runnable task) {
     schedule(

@@ -5,8 +5,10 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.ControllerReport;
+import org.netquorum.runtime.PauseDetector;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,17 +27,21 @@ final class OwnerAssigner {
   private final ReservationTable reservations;
   private final ReportTable reports;
   private final AssignmentPlanner planner;
+  private final PauseDetector pauses;
   private List<ControllerStatus> plannedStatuses = List.of();
-  private long lastTickNanos;
   private long proposalDeadlineNanos;
-  private long resumeNanos;
 
   OwnerAssigner(
-      ReplicatedLog log, OwnerTable owners, ReservationTable reservations, PeerHealth health) {
+      Scheduler scheduler,
+      ReplicatedLog log,
+      OwnerTable owners,
+      ReservationTable reservations,
+      PeerHealth health) {
     this.log = log;
     this.reservations = reservations;
     reports = new ReportTable(health);
     planner = new AssignmentPlanner(owners);
+    pauses = new PauseDetector(scheduler::getNanos, PAUSE_THRESHOLD_NANOS);
   }
 
   /** Returns whether the sender suspects more peers than before. */
@@ -50,11 +56,8 @@ final class OwnerAssigner {
   }
 
   void onTick(long nowNanos) {
-    if (nowNanos - lastTickNanos > PAUSE_THRESHOLD_NANOS) {
-      resumeNanos = nowNanos + OwnershipManager.REPORT_INTERVAL_NANOS;
-    }
-    lastTickNanos = nowNanos;
-    if (log.getLeaderId() != log.getLocalId() || !log.isReady() || nowNanos < resumeNanos) {
+    boolean hasOldReports = pauses.getNanosSincePause() < OwnershipManager.REPORT_INTERVAL_NANOS;
+    if (log.getLeaderId() != log.getLocalId() || !log.isReady() || hasOldReports) {
       reports.resetTimers();
     } else {
       proposeChanges(nowNanos);

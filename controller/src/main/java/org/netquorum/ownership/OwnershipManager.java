@@ -49,7 +49,7 @@ public final class OwnershipManager implements ConnectionListener {
     this.reservations = reservations;
     this.channel = channel;
     this.health = health;
-    assigner = new OwnerAssigner(log, owners, reservations, health);
+    assigner = new OwnerAssigner(scheduler, log, owners, reservations, health);
   }
 
   /** Callable from any thread. */

@@ -60,6 +60,11 @@ public final class CountingLog implements ReplicatedLog {
   }
 
   @Override
+  public int getProposalTargetId() {
+    return log.getProposalTargetId();
+  }
+
+  @Override
   public boolean isReady() {
     return log.isReady();
   }

@@ -10,7 +10,7 @@ import org.netquorum.model.Member;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.server.api.ApiServer;
-import org.netquorum.transport.LinkConditions;
+import org.netquorum.transport.ConnectionInterceptor;
 import org.netquorum.transport.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +27,9 @@ public final class Controller {
   /**
    * Returns once all three listeners are bound; the controller then catches up in the background.
    */
-  public static void start(ControllerConfig config, LinkConditions conditions) throws IOException {
-    ProcessEnvironment environment = new ProcessEnvironment(config, conditions);
+  public static void start(ControllerConfig config, ConnectionInterceptor interceptor)
+      throws IOException {
+    ProcessEnvironment environment = new ProcessEnvironment(config, interceptor);
     bindListeners(config, environment, startAssembly(config, environment));
   }
 

@@ -211,15 +211,9 @@ public final class ControllerAssembly {
           public void onMembersChanged(List<Member> members) {
             network.setMembers(members);
           }
-
-          @Override
-          public void onLeaderChanged() {
-            // The whole cluster waits for the leader's log thread, and elects another if it is
-            // starved (journal/overload.md).
-            environment.setHighPriority(ControllerThread.STATE, log.getLeaderId() == config.id());
-          }
         });
     log.start(reservationState, ownershipState);
+    view.setProbeExtensionMillis(Integer.getInteger("netquorum.probeExtensionMillis", 0));
     view.start();
     ownership.start();
     southbound.start();

@@ -21,9 +21,6 @@ import org.netquorum.token.TokenStore;
 public interface ControllerEnvironment {
   Scheduler getScheduler(ControllerThread thread);
 
-  /** Sets whether the operating system prefers {@code thread} to the others. */
-  void setHighPriority(ControllerThread thread, boolean isHigh);
-
   Executor getPool(WorkerPool pool);
 
   PeerTransport getPeerTransport();

@@ -26,8 +26,8 @@ import org.netquorum.storage.FileLogStorage;
 import org.netquorum.storage.RuntimeRecordFile;
 import org.netquorum.token.FileTokenStore;
 import org.netquorum.token.TokenStore;
+import org.netquorum.transport.ConnectionInterceptor;
 import org.netquorum.transport.EventLoopScheduler;
-import org.netquorum.transport.LinkConditions;
 import org.netquorum.transport.PeerNetwork;
 
 /** The threads, sockets, files and clocks of a controller that runs as a process. */
@@ -41,12 +41,11 @@ final class ProcessEnvironment implements ControllerEnvironment {
   private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
   private final PeerNetwork network;
 
-  ProcessEnvironment(ControllerConfig config, LinkConditions conditions) throws IOException {
+  ProcessEnvironment(ControllerConfig config, ConnectionInterceptor interceptor)
+      throws IOException {
     this.config = config;
     for (ControllerThread thread : ControllerThread.values()) {
-      // If requests starve the switch thread, the view goes stale, and their retries keep it so.
-      int priority = thread == ControllerThread.SWITCH ? Thread.MAX_PRIORITY : Thread.NORM_PRIORITY;
-      schedulers.put(thread, new EventLoopScheduler(getThreadName(thread), priority));
+      schedulers.put(thread, new EventLoopScheduler(getThreadName(thread)));
     }
     for (WorkerPool pool : WorkerPool.values()) {
       pools.put(pool, createPool(pool));
@@ -60,7 +59,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
             getScheduler(ControllerThread.SWITCH),
             credentials == null ? null : TlsContexts.createPeerServer(credentials),
             credentials == null ? null : TlsContexts.createPeerClient(credentials),
-            conditions);
+            interceptor);
   }
 
   private static String getThreadName(Enum<?> threadOrPool) {
@@ -82,11 +81,6 @@ final class ProcessEnvironment implements ControllerEnvironment {
   @Override
   public EventLoopScheduler getScheduler(ControllerThread thread) {
     return Objects.requireNonNull(schedulers.get(thread));
-  }
-
-  @Override
-  public void setHighPriority(ControllerThread thread, boolean isHigh) {
-    getScheduler(thread).setPriority(isHigh ? Thread.MAX_PRIORITY : Thread.NORM_PRIORITY);
   }
 
   @Override

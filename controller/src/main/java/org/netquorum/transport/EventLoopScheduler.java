@@ -21,43 +21,22 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   /** EX_SOFTWARE of sysexits.h. */
   private static final int HALT_STATUS = 70;
 
-  private static final long LAG_SAMPLE_PERIOD_NANOS = 50_000_000;
-
-  /** Keeps one long pause from looking like a lasting shortage of CPU. */
-  private static final long MAX_LAG_SAMPLE_NANOS = 10_000_000;
-
   private final EventLoopGroup group;
   private final EventLoop eventLoop;
   private final Consumer<Throwable> failureHandler;
-  private volatile long lagNanos;
 
   public EventLoopScheduler(String threadName) {
-    this(threadName, Thread.NORM_PRIORITY);
-  }
-
-  public EventLoopScheduler(String threadName, int priority) {
-    this(threadName, priority, EventLoopScheduler::haltProcess);
+    this(threadName, EventLoopScheduler::haltProcess);
   }
 
   /** Calls {@code failureHandler} instead of halting; for tests. */
   public EventLoopScheduler(String threadName, Consumer<Throwable> failureHandler) {
-    this(threadName, Thread.NORM_PRIORITY, failureHandler);
-  }
 
-  private EventLoopScheduler(String threadName, int priority, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     group =
         new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory(threadName, priority),
-            SocketTransport.createHandlerFactory());
+            1, new DefaultThreadFactory(threadName), SocketTransport.createHandlerFactory());
     eventLoop = group.next();
-    sampleLag(getNanos());
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // No result depends on the priority, only latency.
-  public void setPriority(int priority) {
-    execute(() -> Thread.currentThread().setPriority(priority));
   }
 
   public EventLoop getEventLoop() {
@@ -90,28 +69,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     } catch (RejectedExecutionException e) {
       LOGGER.debug("timer discarded: the event loop is shut down", e);
     }
-  }
-
-  /**
-   * Timers also lag behind this thread's own tasks, and on virtual machines when idle. Longer
-   * intervals would then only add latency, so lag counts as far as the host is short of CPU.
-   */
-  @Override
-  public long getLagNanos() {
-    return (long) (lagNanos * HostLoad.getSaturation());
-  }
-
-  @Override
-  public double getHostUtilization() {
-    return HostLoad.getUtilization();
-  }
-
-  private void sampleLag(long dueNanos) {
-    long nowNanos = getNanos();
-    long previousNanos = lagNanos;
-    lagNanos =
-        previousNanos + (Math.min(nowNanos - dueNanos, MAX_LAG_SAMPLE_NANOS) - previousNanos) / 16;
-    schedule(LAG_SAMPLE_PERIOD_NANOS, () -> sampleLag(nowNanos + LAG_SAMPLE_PERIOD_NANOS));
   }
 
   /** Runs {@code task} now. For channel handlers, whose exceptions Netty would only log. */

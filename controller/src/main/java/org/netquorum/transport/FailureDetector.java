@@ -9,6 +9,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PauseDetector;
 import org.netquorum.transport.wire.Heartbeat;
 
 /**
@@ -24,7 +25,7 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
 
   private static final long IDLE_HEARTBEAT_NANOS = 200_000_000;
   private static final long ROUND_TRIP_SAMPLE_NANOS = 1_000_000_000;
-  private static final long MAX_COUNTED_GAP_NANOS = 3 * TICK_NANOS;
+  private static final long PAUSE_THRESHOLD_NANOS = 3 * TICK_NANOS;
 
   /** Peers close their connections during a long local pause; this is the time to reconnect. */
   private static final long RECONNECT_GRACE_NANOS = 1_500_000_000;
@@ -33,7 +34,7 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
     boolean connected;
 
     /** The running time at the last receipt. */
-    long heardNanos;
+    long lastReceivedNanos;
 
     long sentNanos;
     long heartbeatSentNanos;
@@ -48,10 +49,8 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
   private final Peer[] peers = new Peer[Member.MAX_ID + 1];
   private final AtomicIntegerArray aliveFlags = new AtomicIntegerArray(peers.length);
   private final AtomicLongArray roundTripNanos = new AtomicLongArray(peers.length);
+  private final PauseDetector pauses;
   private long observedNanos;
-
-  /** Elapsed time without local pauses. */
-  private long runningNanos;
 
   private long graceEndNanos;
 
@@ -62,6 +61,7 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
     this.channel = channel;
     this.disconnectAction = disconnectAction;
     Arrays.setAll(peers, _ -> new Peer());
+    pauses = new PauseDetector(scheduler::getNanos, PAUSE_THRESHOLD_NANOS);
     observedNanos = scheduler.getNanos();
   }
 
@@ -92,7 +92,7 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
   public void onDisconnected(int peerId) {
     advanceClock();
     peers[peerId].connected = false;
-    if (runningNanos >= graceEndNanos) {
+    if (pauses.getRunningNanos() >= graceEndNanos) {
       aliveFlags.set(peerId, 0);
     }
   }
@@ -105,17 +105,14 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
   @Override
   public void onReceived(int peerId) {
     advanceClock();
-    peers[peerId].heardNanos = runningNanos;
+    peers[peerId].lastReceivedNanos = pauses.getRunningNanos();
     aliveFlags.setRelease(peerId, 1);
   }
 
   private void advanceClock() {
-    long nowNanos = scheduler.getNanos();
-    long gapNanos = nowNanos - observedNanos;
-    observedNanos = nowNanos;
-    runningNanos += Math.min(gapNanos, MAX_COUNTED_GAP_NANOS);
-    if (gapNanos > DISCONNECT_TIMEOUT_NANOS - SILENCE_TIMEOUT_NANOS) {
-      graceEndNanos = runningNanos + RECONNECT_GRACE_NANOS;
+    observedNanos = scheduler.getNanos();
+    if (pauses.detectPause() > DISCONNECT_TIMEOUT_NANOS - SILENCE_TIMEOUT_NANOS) {
+      graceEndNanos = pauses.getRunningNanos() + RECONNECT_GRACE_NANOS;
     }
   }
 
@@ -123,8 +120,8 @@ final class FailureDetector implements PeerHealth, PeerEndpoint.Observer {
     advanceClock();
     for (int peerId = 1; peerId < peers.length; peerId++) {
       Peer peer = peers[peerId];
-      long silenceNanos = runningNanos - peer.heardNanos;
-      if (runningNanos >= graceEndNanos
+      long silenceNanos = pauses.getRunningNanos() - peer.lastReceivedNanos;
+      if (pauses.getRunningNanos() >= graceEndNanos
           && (!peer.connected || silenceNanos >= SILENCE_TIMEOUT_NANOS)) {
         aliveFlags.setRelease(peerId, 0);
       }

@@ -2,8 +2,6 @@ package org.netquorum.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Scheduler;
 
@@ -20,20 +18,15 @@ final class FrameWriter {
   /** A larger buffer is flushed at once, which bounds the cost of growing it. */
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  private record DelayedBatch(long dueNanos, ByteBuf frames) {}
-
   private final Channel channel;
   private final Scheduler scheduler;
-  private final LongSupplier delayNanos;
-  private final ArrayDeque<DelayedBatch> delayedBatches = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private @Nullable ByteBuf batch;
   private long queuedBytes;
 
-  FrameWriter(Channel channel, Scheduler scheduler, LongSupplier delayNanos) {
+  FrameWriter(Channel channel, Scheduler scheduler) {
     this.channel = channel;
     this.scheduler = scheduler;
-    this.delayNanos = delayNanos;
   }
 
   static ByteBuf appendFrame(ByteBuf buffer, int topic, byte[] payload) {
@@ -61,31 +54,8 @@ final class FrameWriter {
       return;
     }
     batch = null;
-    long batchDelayNanos = delayNanos.getAsLong();
-    if (batchDelayNanos <= 0 && delayedBatches.isEmpty()) {
-      transmit(frames);
-      return;
-    }
-    delayedBatches.add(new DelayedBatch(scheduler.getNanos() + batchDelayNanos, frames));
-    if (delayedBatches.size() == 1) {
-      scheduler.schedule(batchDelayNanos, this::transmitDueBatches);
-    }
-  }
-
-  private void transmitDueBatches() {
-    while (!delayedBatches.isEmpty()) {
-      long remainingNanos = delayedBatches.getFirst().dueNanos() - scheduler.getNanos();
-      if (remainingNanos > 0) {
-        scheduler.schedule(remainingNanos, this::transmitDueBatches);
-        return;
-      }
-      transmit(delayedBatches.removeFirst().frames());
-    }
-  }
-
-  /** A closed channel fails the write and releases the buffer. */
-  private void transmit(ByteBuf frames) {
     int byteCount = frames.readableBytes();
+    // A closed channel fails the write and releases the buffer.
     channel.writeAndFlush(frames).addListener(_ -> queuedBytes -= byteCount);
   }
 }

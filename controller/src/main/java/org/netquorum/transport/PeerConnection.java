@@ -61,14 +61,15 @@ final class PeerConnection extends ByteToMessageDecoder {
     settings = endpoint.getSettings();
     state = dialedMember == null ? State.AWAITING_HELLO : State.AWAITING_SELECTOR;
     peerId = dialedMember == null ? 0 : dialedMember.id();
-    writer =
-        new FrameWriter(
-            channel, endpoint.getScheduler(), () -> settings.conditions().getDelayNanos(peerId));
+    writer = new FrameWriter(channel, endpoint.getScheduler());
   }
 
   /** Starts the handshake on a connected channel that is registered with the endpoint's thread. */
   void start() {
     channel.pipeline().addLast(this);
+    if (dialedMember != null) {
+      settings.interceptor().interceptConnection(peerId, channel);
+    }
     channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {endpoint.getSelector()}));
     SslContext context = settings.serverContext();
     if (dialedMember == null && context != null) {
@@ -229,8 +230,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (!hello.getRefusal().isEmpty()) {
       throw new IOException("a peer refuses this controller: " + hello.getRefusal());
     }
-    if (dialedMember == null && !endpoint.shouldAccept(peerId)) {
-      return null;
+    if (dialedMember == null) {
+      settings.interceptor().interceptConnection(peerId, channel);
+      if (!channel.isOpen() || !endpoint.shouldAccept(peerId)) {
+        return null;
+      }
     }
     String remoteHost =
         channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "?";

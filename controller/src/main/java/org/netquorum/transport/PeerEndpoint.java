@@ -137,7 +137,7 @@ final class PeerEndpoint {
 
   void send(int peerId, int topic, byte[] message) {
     PeerConnection connection = peers[peerId].established;
-    if (connection != null && !isBlocked(peerId)) {
+    if (connection != null) {
       connection.send(topic, message);
       observer.onSent(peerId);
     }
@@ -160,7 +160,7 @@ final class PeerEndpoint {
   boolean shouldAccept(int peerId) {
     PeerConnection dialed = peers[peerId].dialed;
     boolean ownDialWins = settings.localId() < peerId && dialed != null && dialed.isAwaitingHello();
-    return running && !ownDialWins && !isBlocked(peerId);
+    return running && !ownDialWins;
   }
 
   void onEstablished(PeerConnection connection) {
@@ -193,15 +193,13 @@ final class PeerEndpoint {
   }
 
   void onBytesReceived(int peerId) {
-    if (!isBlocked(peerId)) {
-      observer.onReceived(peerId);
-    }
+    observer.onReceived(peerId);
   }
 
   /** Ignores a topic without a receiver. */
   void deliver(int peerId, int topic, byte[] message) throws IOException {
     PeerChannel.Receiver receiver = receivers[topic];
-    if (receiver != null && !isBlocked(peerId)) {
+    if (receiver != null) {
       receiver.receive(peerId, message);
     }
   }
@@ -211,10 +209,6 @@ final class PeerEndpoint {
       nextErrorLogNanos = scheduler.getNanos() + ERROR_LOG_INTERVAL_NANOS;
       LOGGER.warn("closing the peer connection with {}: {}", address, cause.getMessage());
     }
-  }
-
-  private boolean isBlocked(int peerId) {
-    return settings.conditions().isBlocked(peerId);
   }
 
   /** Returns the member to dial, or null if no new connection is needed. */
@@ -243,10 +237,6 @@ final class PeerEndpoint {
   private void dial(Peer peer) {
     Member member = getDialTarget(peer);
     if (member == null || peer.dialPending) {
-      return;
-    }
-    if (isBlocked(member.id())) {
-      scheduleDial(peer);
       return;
     }
     peer.dialPending = true;

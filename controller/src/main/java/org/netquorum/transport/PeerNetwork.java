@@ -66,14 +66,14 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
       EventLoopScheduler switchScheduler,
       @Nullable SslContext serverContext,
       @Nullable SslContext clientContext,
-      LinkConditions conditions) {
+      ConnectionInterceptor interceptor) {
     settings =
         new PeerSettings(
             clusterId,
             localId,
             serverContext,
             clientContext,
-            conditions,
+            interceptor,
             new PeerProcesses(logScheduler::getNanos, peerId -> getHealth().isAlive(peerId)),
             new HandshakeProblems(logScheduler::getNanos));
     var logEndpoint = new PeerEndpoint(settings, logScheduler, LOG_SELECTOR);

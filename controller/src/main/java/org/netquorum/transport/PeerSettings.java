@@ -13,7 +13,7 @@ record PeerSettings(
     int localId,
     @Nullable SslContext serverContext,
     @Nullable SslContext clientContext,
-    LinkConditions conditions,
+    ConnectionInterceptor interceptor,
     PeerProcesses processes,
     HandshakeProblems problems) {
   /** Release 0.1.0 has version 1. */

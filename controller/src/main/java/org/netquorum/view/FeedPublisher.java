@@ -36,7 +36,7 @@ final class FeedPublisher implements SwitchObserver {
   private final TopologyTable table;
   private final LoadPoller loadPoller;
   private final Runnable changeListener;
-  private final ProbePeriod probePeriod = new ProbePeriod();
+  private volatile long probeExtensionNanos;
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Map<SwitchCondition, String>> conditionsBySwitch =
       new Int2ObjectOpenHashMap<>();
@@ -177,7 +177,11 @@ final class FeedPublisher implements SwitchObserver {
 
   @Override
   public long getProbeExtensionNanos() {
-    return probePeriod.getExtensionNanos();
+    return probeExtensionNanos;
+  }
+
+  void setProbeExtensionNanos(long extensionNanos) {
+    probeExtensionNanos = extensionNanos;
   }
 
   @Override
@@ -185,8 +189,7 @@ final class FeedPublisher implements SwitchObserver {
     return loadPoller.isPolled(switchIndex);
   }
 
-  void onTick(double hostUtilization) {
-    probePeriod.onTick(hostUtilization);
+  void onTick() {
     if (clock.getTick() % DECAY_PERIOD_TICKS == 0) {
       long nowNanos = clock.getNanos();
       for (OwnedSwitch owned : switches.values()) {

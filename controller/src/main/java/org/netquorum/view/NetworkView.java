@@ -38,6 +38,7 @@ public final class NetworkView implements WeakQuorums {
   private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
 
   static final int MAX_PENDING_READS = 1024;
+  private static final int MAX_PROBE_EXTENSION_MILLIS = 140;
 
   private final Scheduler scheduler;
   private final ReplicatedState state;
@@ -202,6 +203,21 @@ public final class NetworkView implements WeakQuorums {
     return result;
   }
 
+  /**
+   * Lengthens the time between the probes of an idle switch. The maximum saves about half of the
+   * CPU time of an idle controller. The default is 0, because the view becomes older by as much.
+   * Use it where many controllers and their emulated switches share one machine
+   * (journal/host-load.md).
+   */
+  public void setProbeExtensionMillis(int extensionMillis) {
+    if (extensionMillis < 0 || extensionMillis > MAX_PROBE_EXTENSION_MILLIS) {
+      throw new IllegalArgumentException(
+          "probeExtensionMillis %d must be in the range 0 to %d"
+              .formatted(extensionMillis, MAX_PROBE_EXTENSION_MILLIS));
+    }
+    publisher.setProbeExtensionNanos(extensionMillis * ViewClock.MILLISECOND_NANOS);
+  }
+
   private Inventory refreshInventory() {
     Inventory inventory = state.getInventory();
     Inventory previous = table.getInventory();
@@ -216,7 +232,7 @@ public final class NetworkView implements WeakQuorums {
     clock.advanceTick();
     peers.refreshMembers();
     refreshInventory();
-    publisher.onTick(scheduler.getHostUtilization());
+    publisher.onTick();
     publisher.advanceWatermark();
     store.expireFeeds();
     table.getRecentFailures().removeExpired();
@@ -237,11 +253,8 @@ public final class NetworkView implements WeakQuorums {
       return;
     }
     flushPending = true;
-    long delayNanos =
-        flushedNanos
-            + FLUSH_SPACING_NANOS
-            + Math.min(4 * scheduler.getLagNanos(), ViewClock.TICK_NANOS)
-            - clock.getNanos();
+    long delayNanos = flushedNanos + FLUSH_SPACING_NANOS - clock.getNanos();
+
     if (delayNanos > 0) {
       scheduler.schedule(delayNanos, this::flushChanges);
     } else {

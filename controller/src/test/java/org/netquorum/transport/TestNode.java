@@ -4,7 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +25,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.PeerChannel;
 
 /** A peer network on a loopback port. It rejects messages whose first byte is -1 as malformed. */
-final class TestNode implements AutoCloseable, LinkConditions {
+final class TestNode implements AutoCloseable {
   static final int DATA_TOPIC = 1;
   private static final int PROBE_TOPIC = 2;
 
@@ -49,7 +54,13 @@ final class TestNode implements AutoCloseable, LinkConditions {
       throws IOException {
     network =
         new PeerNetwork(
-            clusterId, id, logScheduler, switchScheduler, serverContext, clientContext, this);
+            clusterId,
+            id,
+            logScheduler,
+            switchScheduler,
+            serverContext,
+            clientContext,
+            this::interceptConnection);
     logChannel = network.openChannel(logScheduler, DATA_TOPIC);
     switchChannel = network.openChannel(switchScheduler, DATA_TOPIC);
     probeChannel = network.openChannel(logScheduler, PROBE_TOPIC);
@@ -94,21 +105,52 @@ final class TestNode implements AutoCloseable, LinkConditions {
   }
 
   @Override
-  public long getDelayNanos(int peerId) {
-    return delayNanos;
-  }
-
-  @Override
-  public boolean isBlocked(int peerId) {
-    return blocked;
-  }
-
-  @Override
   public void close() {
     network.close();
     logScheduler.close();
     switchScheduler.close();
     assertEquals(List.of(), failures);
+  }
+
+  /** Only this end injects faults, so it also discards what it receives while it is blocked. */
+  private void interceptConnection(int peerId, Channel channel) {
+    if (blocked) {
+      channel.close();
+      return;
+    }
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelDuplexHandler() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object bytes) {
+                if (blocked) {
+                  ReferenceCountUtil.release(bytes);
+                } else {
+                  context.fireChannelRead(bytes);
+                }
+              }
+
+              @Override
+              public void write(
+                  ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+                if (blocked) {
+                  ReferenceCountUtil.release(bytes);
+                  promise.setSuccess();
+                } else if (delayNanos == 0) {
+                  context.write(bytes, promise);
+                } else {
+                  context
+                      .executor()
+                      .schedule(
+                          () -> {
+                            context.writeAndFlush(bytes, promise);
+                          },
+                          delayNanos,
+                          TimeUnit.NANOSECONDS);
+                }
+              }
+            });
   }
 
   private void receive(int senderId, byte[] payload) throws IOException {

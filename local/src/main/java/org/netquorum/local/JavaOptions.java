@@ -46,9 +46,11 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     common.addAll(selectCompilerOptions(coreCount, controllerCount, switchCount));
     common.addAll(PRIORITY_OPTIONS);
     List<String> controllerOptions = new ArrayList<>(common);
-    // Lowers all threads of a controller, except the collector, the switch thread and the leader's
-    // log thread, below the emulators.
-    controllerOptions.add("-XX:JavaPriority5_To_OSPriority=8");
+    controllerOptions.add("-XX:JavaPriority" + ThreadPriorities.LOW_PRIORITY + "_To_OSPriority=8");
+    // At most 3,500 probes/s per core, which is a quarter of its time (journal/host-load.md).
+    controllerOptions.add(
+        "-Dnetquorum.probeExtensionMillis="
+            + Math.clamp(switchCount * 1000L / (3500L * coreCount) - 120, 0, 140));
 
     // A maximum heap costs only address space until it is used. The initial heap avoids full
     // collections while the state grows, and the young generation's size bounds the pauses.

@@ -8,12 +8,12 @@ import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.WanFile;
 import org.netquorum.model.Member;
 import org.netquorum.server.Controller;
-import org.netquorum.transport.LinkConditions;
+import org.netquorum.transport.ConnectionInterceptor;
 import org.slf4j.LoggerFactory;
 
 /**
- * The main class of a local cluster's controllers. It adds WAN delays and partitions, which the
- * {@code controller} command therefore does not contain.
+ * The main class of a local cluster's controllers. It adds WAN delays, partitions and thread
+ * priorities, which the {@code controller} command therefore does not contain.
  */
 public final class LocalController {
   private LocalController() {}
@@ -23,9 +23,9 @@ public final class LocalController {
     try {
       Path directory = Path.of(arguments[0]);
       ControllerConfig config = ConfigFile.read(getConfigFile(directory, arguments[1]));
-      Controller.start(config, createConditions(directory, config));
-      Thread.currentThread().join();
-    } catch (IOException | InterruptedException | RuntimeException failure) {
+      Controller.start(config, createInterceptor(directory, config));
+      ThreadPriorities.maintainPriorities();
+    } catch (IOException | RuntimeException failure) {
       LoggerFactory.getLogger(LocalController.class).error("cannot start the controller", failure);
       System.exit(1);
     }
@@ -35,7 +35,7 @@ public final class LocalController {
     return directory.resolve(id).resolve("config.json");
   }
 
-  private static LinkConditions createConditions(Path directory, ControllerConfig config)
+  private static ConnectionInterceptor createInterceptor(Path directory, ControllerConfig config)
       throws IOException {
     WanFile wan = WanFile.read(ClusterFile.read(directory).wanFile());
     long[] delaysNanos = new long[Member.MAX_ID + 1];
@@ -44,16 +44,11 @@ public final class LocalController {
           wan.getDelayNanos(config.getLocalMember().region(), member.region());
     }
     PartitionFile partition = new PartitionFile(directory);
-    return new LinkConditions() {
-      @Override
-      public long getDelayNanos(int peerId) {
-        return delaysNanos[peerId];
-      }
-
-      @Override
-      public boolean isBlocked(int peerId) {
-        return partition.areSeparated(config.id(), peerId);
-      }
-    };
+    return (peerId, channel) ->
+        channel
+            .pipeline()
+            .addLast(
+                new LinkEmulator(
+                    delaysNanos[peerId], () -> partition.areSeparated(config.id(), peerId)));
   }
 }

@@ -1,0 +1,54 @@
+package org.netquorum.local;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Delays what one end of a peer connection sends, or silently discards it during a partition. The
+ * other end has an instance too. A connection that opens during a partition is closed.
+ */
+final class LinkEmulator extends ChannelOutboundHandlerAdapter {
+  private final long delayNanos;
+  private final BooleanSupplier partitioned;
+
+  LinkEmulator(long delayNanos, BooleanSupplier partitioned) {
+    this.delayNanos = delayNanos;
+    this.partitioned = partitioned;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    if (partitioned.getAsBoolean()) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object frames, ChannelPromise promise) {
+    if (partitioned.getAsBoolean()) {
+      ReferenceCountUtil.release(frames);
+      promise.setSuccess();
+    } else {
+      runAfterDelay(context, () -> context.writeAndFlush(frames, promise));
+    }
+  }
+
+  /** The close follows the delayed writes, such as the refusal of a handshake. */
+  @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    runAfterDelay(context, () -> context.close(promise));
+  }
+
+  /** An event loop runs tasks of equal delay in the order in which they were scheduled. */
+  private void runAfterDelay(ChannelHandlerContext context, Runnable action) {
+    if (delayNanos == 0) {
+      action.run();
+    } else {
+      context.executor().schedule(action, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+}
