@@ -101,6 +101,23 @@ public record ReservationRecord(
     return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
   }
 
+  /**
+   * Returns whether a notice may have told a caller {@code INSTALLED} for the current revision,
+   * whose confirmation is not logged.
+   */
+  public boolean hasOpenNotice() {
+    return phase == Phase.ACTIVE && noticeRevision == revision;
+  }
+
+  /**
+   * Returns whether the confirmation of the current revision frees a path or lowers its booking.
+   */
+  public boolean hasRetiringBandwidth() {
+    return phase == Phase.ACTIVE
+        ? paths.size() > 1 || paths.getLast().bookedMbps() > bandwidthMbps
+        : !paths.isEmpty();
+  }
+
   public boolean isSettled() {
     return retiredRevision == revision;
   }

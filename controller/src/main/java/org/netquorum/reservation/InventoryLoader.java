@@ -15,6 +15,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryRefusal;
@@ -68,6 +69,7 @@ public final class InventoryLoader implements CommandListener {
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
+  private final NoticeBarrier barrier;
   private final StateLimit stateLimit;
   private final Scheduler scheduler;
   private final Executor backgroundPool;
@@ -77,12 +79,14 @@ public final class InventoryLoader implements CommandListener {
   InventoryLoader(
       ReservationLog log,
       ReservationStateMachine state,
+      NoticeBarrier barrier,
       StateLimit stateLimit,
       Scheduler scheduler,
       Executor backgroundPool,
       RandomGenerator random) {
     this.log = log;
     this.state = state;
+    this.barrier = barrier;
     this.stateLimit = stateLimit;
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
@@ -155,7 +159,11 @@ public final class InventoryLoader implements CommandListener {
       return;
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
-    log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
+    // The change must not be refused for a booking that an earlier reply reported as freed.
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        base,
+        () -> barrier.awaitReleases(_ -> true, () -> base.complete(state.getInventory())));
     base.thenApplyAsync(load.computeChange, backgroundPool)
         .whenCompleteAsync(
             (change, failure) -> {

@@ -12,9 +12,12 @@ import org.netquorum.fairness.ClientId;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.NoticeListener;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.installation.InstallTracker;
+import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Request;
@@ -46,6 +49,8 @@ public final class ReservationManager {
   private final AdmissionLimiter readLimiter;
   private final StateLimit stateLimit;
   private final ReservationCounters counters = new ReservationCounters();
+  private final NoticeBarrier barrier;
+  private final InstallTracker installs;
   private final WriteCoordinator writes;
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
@@ -80,17 +85,26 @@ public final class ReservationManager {
         new SearchScheduler(scheduler, routing.searchPool(), routing.longSearchPool());
     PathPlanner planner =
         new PathPlanner(routing.pathFinders(), routing.linkStates(), routing.switchStates());
-    InstallTracker installs = new InstallTracker(state, scheduler, routing.switchStates());
+    barrier =
+        new NoticeBarrier(
+            state,
+            scheduler,
+            (firstSlot, _) -> {
+              throw new IllegalStateException(
+                  "no command opens a notice, but slot " + firstSlot + " has one");
+            });
+    installs = new InstallTracker(state, scheduler, routing.switchStates(), barrier);
     writes =
         new WriteCoordinator(
             log, state, scheduler, searches, stateLimit, planner, installs, counters);
-    reader = new ReservationReader(log, state);
+    reader = new ReservationReader(log, state, barrier);
     inventoryLoader =
-        new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
+        new InventoryLoader(log, state, barrier, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
     ConflictRepairer repairer = new ConflictRepairer(state, scheduler, planner, counters);
     state.setProposalReviser(repairer::reviseProposal);
     state.addListener(repairer);
+    state.addListener(barrier);
     state.addListener(installs);
     state.addCommandListener(writes);
     state.addCommandListener(inventoryLoader);
@@ -159,6 +173,14 @@ public final class ReservationManager {
 
   public InventoryLoader getInventoryLoader() {
     return inventoryLoader;
+  }
+
+  public NoticeBarrier getNoticeBarrier() {
+    return barrier;
+  }
+
+  public NoticeListener getNoticeListener() {
+    return installs;
   }
 
   public InstallListener getInstallListener() {

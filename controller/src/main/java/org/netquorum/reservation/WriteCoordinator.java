@@ -9,6 +9,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.state.CommandListener;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationKeys;

@@ -3,9 +3,10 @@ package org.netquorum.reservation;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
@@ -36,7 +37,6 @@ final class WriteReplier {
   /** Call it while entry {@code index} is applied. */
   void sendReply(PendingWrite write, long index, Outcome outcome) {
     WriteRequest request = write.request;
-    Inventory inventory = state.getInventory();
     boolean isRelease = request.kind() == Request.Kind.RELEASE;
     // In a retry, the outcome is that of an earlier entry.
     long outcomeIndex = state.getOutcomeIndex(write.historyKey);
@@ -53,28 +53,33 @@ final class WriteReplier {
     } else if (record == null || record.createdIndex() > outcomeIndex) {
       log.runWhenVisible(
           index, () -> finishWrite(write).completeExceptionally(write.createReleasedError()));
-    } else if (request.waitsForInstall()) {
-      installs.awaitInstall(
-          record,
-          index,
-          write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
-          (view, dependencyIndex) ->
-              log.runWhenVisible(
-                  dependencyIndex, () -> finishWrite(write).complete(Optional.of(view))));
     } else {
-      // The switches' work is part of the write: otherwise their backlog would have no bound.
-      AdmissionLimiter.Permit permit = write.transferPermit();
-      installs.awaitInstall(
+      long deadlineNanos = write.arrivalNanos + INSTALL_TIMEOUT_NANOS;
+      if (!request.waitsForInstall()) {
+        // The switches' work is part of the write: otherwise their backlog would have no bound.
+        AdmissionLimiter.Permit permit = write.transferPermit();
+        installs.awaitInstall(
+            record,
+            index,
+            deadlineNanos,
+            (_, _) -> write.reply.whenComplete((_, _) -> permit.release()));
+      }
+      installs.awaitReply(
           record,
+          /* createdRevision= */ record.revision() == state.getLastSequence(),
+          request.waitsForInstall(),
           index,
-          write.arrivalNanos + INSTALL_TIMEOUT_NANOS,
-          (_, _) -> write.reply.whenComplete((_, _) -> permit.release()));
-      log.runWhenVisible(
-          index,
-          () ->
-              finishWrite(write)
-                  .complete(
-                      Optional.of(new ReservationView(record, inventory, record.isSettled()))));
+          deadlineNanos,
+          (view, dependencyIndex) ->
+              log.runWhenVisible(dependencyIndex, () -> sendView(write, view)));
+    }
+  }
+
+  private void sendView(PendingWrite write, @Nullable ReservationView view) {
+    if (view == null && write.request.kind() != Request.Kind.RELEASE) {
+      finishWrite(write).completeExceptionally(write.createReleasedError());
+    } else {
+      finishWrite(write).complete(Optional.ofNullable(view));
     }
   }
 

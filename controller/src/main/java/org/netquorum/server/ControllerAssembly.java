@@ -159,6 +159,7 @@ public final class ControllerAssembly {
             ownershipState,
             network.openChannel(switchThread, HOP_TOPIC),
             reservations.getInstallListener(),
+            reservations.getNoticeListener(),
             ownership,
             view.getObserver(),
             view.getSwitchStates()::getConditions,
@@ -234,7 +235,12 @@ public final class ControllerAssembly {
         new ReservationEncoder(
             reservationState::getBookings, view.getLinkStates(), view.getSwitchStates());
     ReservationFeed reservationFeed =
-        new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
+        new ReservationFeed(
+            stateThread,
+            log,
+            reservationState,
+            reservations.getNoticeBarrier(),
+            encoder::encodeReservation);
     Lifecycle lifecycle =
         new Lifecycle(log, log.getAdministration(), network.getHealth(), ownership);
     return List.of(

@@ -382,6 +382,9 @@ final class IngressEntry extends TableEntry {
     ReservationRecord record = claim.record;
     if (!record.isSettled() && claim.reportedRevision != record.revision()) {
       claim.reportedRevision = record.revision();
+      if (record.noticeRevision() == record.revision()) {
+        context.hopExchange().sendNotice(record);
+      }
       context.installListener().onIngressConfirmed(record.slot(), record.revision());
     }
   }

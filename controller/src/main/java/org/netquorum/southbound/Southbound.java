@@ -14,6 +14,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.model.NoticeListener;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationTable;
@@ -41,6 +42,7 @@ public final class Southbound {
       OwnerTable owners,
       PeerChannel hopChannel,
       InstallListener installListener,
+      NoticeListener noticeListener,
       ConnectionListener connectionListener,
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
@@ -51,7 +53,12 @@ public final class Southbound {
     Executor toLogThread = new ThreadHandoff(switchScheduler, logScheduler);
     Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
     HopExchange hopExchange =
-        new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId());
+        new HopExchange(
+            switchScheduler,
+            hopChannel,
+            owners,
+            log.getLocalId(),
+            (slot, revision) -> toLogThread.execute(() -> noticeListener.onNotice(slot, revision)));
     SwitchContext context =
         new SwitchContext(
             switchScheduler,

@@ -99,6 +99,7 @@ final class FakeController
             this,
             this,
             fixture::retire,
+            (_, _) -> {},
             connectionListener,
             this,
             this::findPublishedConditions,

@@ -46,7 +46,7 @@ public final class BackupExporter {
             CAPTURE_BYTES,
             () ->
                 Replies.<Backup>submit(
-                        logThread, reply -> reader.readClass(_ -> captureBackup(), reply))
+                        logThread, reply -> reader.readRecords(this::captureBackup, reply))
                     .thenAcceptAsync(
                         backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {

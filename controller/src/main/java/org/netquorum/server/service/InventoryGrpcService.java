@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.InventoryServiceGrpc;
@@ -91,7 +92,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
                 .startLargeReply(
                     ELEMENT_BYTES * elementCount,
                     () ->
-                        readClass(LinkBookings::getInventory)
+                        readBookings(_ -> false, LinkBookings::getInventory)
                             .thenApplyAsync(
                                 InventoryGrpcService::encodeInventory, backgroundPool)));
   }
@@ -113,13 +114,23 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
               ? ApiCall.getCurrent()
                   .startLargeReply(
                       replyBytes,
-                      () -> readClass(LinkBookings::copy).thenApplyAsync(encode, backgroundPool))
-              : readClass(encode);
+                      () ->
+                          readBookings(_ -> true, LinkBookings::copy)
+                              .thenApplyAsync(encode, backgroundPool))
+              : readBookings(link -> hasEndAt(link, request.getSwitch()), encode);
         });
   }
 
-  private <T> CompletableFuture<T> readClass(Function<LinkBookings, T> query) {
-    return Replies.submit(logThread, reply -> manager.getReader().readClass(query, reply));
+  private <T> CompletableFuture<T> readBookings(
+      IntPredicate links, Function<LinkBookings, T> query) {
+    return Replies.submit(
+        logThread, reply -> manager.getReader().readBookings(links, query, reply));
+  }
+
+  private boolean hasEndAt(int link, String switchId) {
+    Inventory inventory = manager.getReader().getLocalInventory();
+    int switchIndex = inventory.findSwitch(switchId);
+    return inventory.getSource(link) == switchIndex || inventory.getTarget(link) == switchIndex;
   }
 
   private static int[] selectLinks(LinkBookings bookings, ListLinksRequest request) {

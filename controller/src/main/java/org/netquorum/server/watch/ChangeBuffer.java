@@ -17,7 +17,6 @@ final class ChangeBuffer<T> {
 
   private final long[] indexes;
   private final int[][] cells;
-  private final Function<T, int[]> encoder;
   private final Function<int[], T> decoder;
   private long firstSequence;
   private long nextSequence;
@@ -25,22 +24,18 @@ final class ChangeBuffer<T> {
   /** Every change after this index is in the buffer. */
   private long completeAfterIndex;
 
-  /** {@code decoder} gets an array that begins with the result of {@code encoder}. */
-  ChangeBuffer(int capacity, Function<T, int[]> encoder, Function<int[], T> decoder) {
-    this.encoder = encoder;
+  /** {@code decoder} gets an array that begins with an encoded change. */
+  ChangeBuffer(int capacity, Function<int[], T> decoder) {
     this.decoder = decoder;
     indexes = new long[capacity];
     cells = new int[capacity][];
     Arrays.fill(cells, IntArrays.EMPTY_ARRAY);
   }
 
-  void add(long index, T change) {
-    int[] data = encoder.apply(change);
-    System.arraycopy(data, 0, addCell(index, data.length), 0, data.length);
-  }
-
-  /** Adds a change, and returns the array to whose start the caller writes its encoding. */
-  int[] addCell(long index, int length) {
+  /**
+   * Adds a change at log {@code index}. The caller writes its {@code length} values to the result.
+   */
+  int[] allocateChange(long index, int length) {
     int position = toPosition(nextSequence);
     if (nextSequence++ - firstSequence == indexes.length) {
       completeAfterIndex = Math.max(completeAfterIndex, indexes[position]);

@@ -12,6 +12,7 @@ import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.netquorum.api.Reason;
@@ -49,14 +50,10 @@ abstract class ChangeFeed<T, M> {
 
   private boolean hasGap;
 
-  /** {@code encoder} and {@code decoder} are those of the {@link ChangeBuffer}. */
+  /** {@code decoder} is that of the {@link ChangeBuffer}. */
   ChangeFeed(
-      Scheduler logThread,
-      ReplicatedLog log,
-      StateClass stateClass,
-      Function<T, int[]> encoder,
-      Function<int[], T> decoder) {
-    buffer = new ChangeBuffer<>(BUFFER_CAPACITY, encoder, decoder);
+      Scheduler logThread, ReplicatedLog log, StateClass stateClass, Function<int[], T> decoder) {
+    buffer = new ChangeBuffer<>(BUFFER_CAPACITY, decoder);
     this.logThread = logThread;
     this.log = log;
     this.stateClass = stateClass;
@@ -65,15 +62,21 @@ abstract class ChangeFeed<T, M> {
   /** Captures the full state on the log thread; the watcher's thread reads it. */
   abstract Stream<T> captureState();
 
-  abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
-
-  final void addChange(long index, T change) {
-    buffer.add(index, change);
+  /** Runs {@code capture} once the local state contradicts no reply that preceded the last read. */
+  void awaitCapture(BooleanSupplier isAbandoned, Runnable capture) {
+    capture.run();
   }
 
-  /** See {@link ChangeBuffer#addCell}. */
-  final int[] addCell(long index, int length) {
-    return buffer.addCell(index, length);
+  abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
+
+  final void addChange(long index, int[] encodedChange) {
+    System.arraycopy(
+        encodedChange, 0, allocateChange(index, encodedChange.length), 0, encodedChange.length);
+  }
+
+  /** See {@link ChangeBuffer#allocateChange}. */
+  final int[] allocateChange(long index, int length) {
+    return buffer.allocateChange(index, length);
   }
 
   /** Makes all watchers start again from the full state, after the change that is being applied. */
@@ -189,12 +192,17 @@ abstract class ChangeFeed<T, M> {
         stateClass,
         ReplicatedLog.ALL_KEYS,
         confirmed -> {
-          Update<T> update =
-              confirmed
-                  ? Update.createReset(captureState().spliterator(), log.getAppliedIndex())
-                  : Update.createUnavailable();
-          log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
+          if (confirmed) {
+            awaitCapture(result::isDone, () -> readFullState(result));
+          } else {
+            result.complete(Update.createUnavailable());
+          }
         });
+  }
+
+  private void readFullState(CompletableFuture<Update<T>> result) {
+    Update<T> update = Update.createReset(captureState().spliterator(), log.getAppliedIndex());
+    log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
   }
 
   /**

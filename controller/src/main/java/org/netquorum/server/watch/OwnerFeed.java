@@ -38,7 +38,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
 
   public OwnerFeed(
       Scheduler logThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
-    super(logThread, log, StateClass.OWNERSHIP, Change::encode, Change::decode);
+    super(logThread, log, StateClass.OWNERSHIP, Change::decode);
     this.owners = owners;
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {
@@ -46,7 +46,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
         if (!reservations.getInventory().isSwitchRemoved(switchIndex)) {
           addChange(
               owners.getOwner(switchIndex).index(),
-              new Change(switchIndex, owners.getOwner(switchIndex)));
+              new Change(switchIndex, owners.getOwner(switchIndex)).encode());
         }
       }
     });

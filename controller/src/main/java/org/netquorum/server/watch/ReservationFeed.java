@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.installation.NoticeBarrier;
 
 /** The watch stream of reservations. Construct it on the log thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
@@ -31,6 +33,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   private static final int MAX_DELAY_CHANGES = 2000;
 
   private final ReservationTable table;
+  private final NoticeBarrier barrier;
   private final Function<ReservationView, Reservation> encoder;
   private Inventory lastInventory;
 
@@ -38,14 +41,12 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
       Scheduler logThread,
       ReplicatedLog log,
       ReservationTable table,
+      NoticeBarrier barrier,
       Function<ReservationView, Reservation> encoder) {
     super(
-        logThread,
-        log,
-        StateClass.RESERVATION,
-        RecordCodec::encode,
-        data -> RecordCodec.decode(data, 0));
+        logThread, log, StateClass.RESERVATION, data -> new EncodedRecord().wrap(data, 0).decode());
     this.table = table;
+    this.barrier = barrier;
     this.encoder = encoder;
     lastInventory = table.getInventory();
     table.addListener(
@@ -58,7 +59,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
                 && (before == null
                     || after.getRevision() != before.getRevision()
                     || (after.getPhase() == Phase.ACTIVE && after.isSettled()))) {
-              after.copyTo(addCell(after.getModifiedIndex(), after.getLength()), 0);
+              after.copyTo(allocateChange(after.getModifiedIndex(), after.getLength()), 0);
             }
           }
 
@@ -98,8 +99,13 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
     if (records.size() > MAX_DELAY_CHANGES) {
       resetWatchers();
     } else {
-      records.forEach(record -> addChange(after.getLogIndex(), record));
+      records.forEach(record -> addChange(after.getLogIndex(), RecordCodec.encode(record)));
     }
+  }
+
+  @Override
+  void awaitCapture(BooleanSupplier isAbandoned, Runnable capture) {
+    barrier.awaitStates(0, Integer.MAX_VALUE, isAbandoned, capture);
   }
 
   @Override

@@ -78,8 +78,7 @@ class StallTimeoutTest {
 
   /** Its full state exceeds every flow control window. */
   private final ChangeFeed<Integer, OwnerEvents> feed =
-      new ChangeFeed<>(
-          scheduler, log, StateClass.OWNERSHIP, epoch -> new int[] {epoch}, data -> data[0]) {
+      new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
         Stream<Integer> captureState() {
           return IntStream.range(0, 100_000).boxed();
