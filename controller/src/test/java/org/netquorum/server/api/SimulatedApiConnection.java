@@ -1,0 +1,90 @@
+package org.netquorum.server.api;
+
+import com.google.protobuf.ByteString;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.metric.NoopMeterRegistry;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Context;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.StatusRuntimeException;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.transport.ConnectionLimiter;
+
+/** A client's connection without a socket, on which a test calls the services of a controller. */
+public final class SimulatedApiConnection {
+  private static final int LARGE_REPLY_BYTES = 1 << 28;
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final ServiceRequestContext context;
+  private final CallMemoryLimiter.Account account;
+  private LargeReplyLimiter largeReplies;
+
+  /** The services tell clients apart by {@code clientPort}. */
+  public SimulatedApiConnection(int clientPort) {
+    channel.freezeTime();
+    context =
+        ServiceRequestContext.builder(
+                com.linecorp.armeria.common.HttpRequest.of(HttpMethod.POST, "/"))
+            .eventLoop(channel.eventLoop())
+            .meterRegistry(NoopMeterRegistry.get())
+            .remoteAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), clientPort))
+            .build();
+    ApiConnection connection = new ApiConnection(channel, new ConnectionLimiter(1 << 20, 1 << 20));
+    account = new CallMemoryLimiter(Long.MAX_VALUE).openAccount(connection);
+  }
+
+  /**
+   * Starts a unary call, and returns the action that cancels it.
+   *
+   * @param apiThread runs the callbacks
+   * @param onResponse receives the encoded response
+   */
+  public <Q, R> Runnable startCall(
+      ServerMethodDefinition<Q, R> method,
+      ByteString request,
+      Executor apiThread,
+      Consumer<ByteString> onResponse,
+      Consumer<NetquorumException> onError) {
+    MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
+    // The one request context never completes, so the limiter never gets its memory back.
+    if (largeReplies == null || largeReplies.getTotalBytes() > LARGE_REPLY_BYTES / 2) {
+      largeReplies = new LargeReplyLimiter(LARGE_REPLY_BYTES);
+      var _ = new ApiCall(context, account, largeReplies);
+    }
+    Context.CancellableContext grpcContext = Context.ROOT.withCancellation();
+    Context previous = grpcContext.attach();
+    LocalCall<Q, R> call;
+    try (var _ = context.push()) {
+      call = LocalCall.start(apiThread, method, descriptor.parseRequest(request.newInput()));
+      channel.runPendingTasks();
+    } finally {
+      grpcContext.detach(previous);
+    }
+    // The callbacks run in a task of their own, since a future would swallow their exceptions.
+    var _ =
+        call.getResult()
+            .whenComplete((response, failure) ->
+                apiThread.execute(() -> {
+                  if (failure != null) {
+                    onError.accept(NetquorumException.fromThrowable(failure));
+                    return;
+                  }
+                  try {
+                    onResponse.accept(ByteString.readFrom(descriptor.streamResponse(response)));
+                  } catch (IOException | StatusRuntimeException encodingFailure) {
+                    onError.accept(NetquorumException.fromThrowable(encodingFailure));
+                  }
+                }));
+    return () -> {
+      grpcContext.cancel(null);
+      call.cancel();
+    };
+  }
+}

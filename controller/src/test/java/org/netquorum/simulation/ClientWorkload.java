@@ -1,0 +1,320 @@
+package org.netquorum.simulation;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.model.EventQueue;
+
+/**
+ * Clients that race on a few reservation ids through the public API, and retry or abandon writes.
+ * Each reserve has its own {@code max_delay_us} and {@code egress_port}, by which the checkers
+ * recognize its reservation in replies and in packets.
+ */
+final class ClientWorkload {
+  private static final int MAX_BANDWIDTH_MBPS = 100;
+  private static final int FIRST_EGRESS_PORT = 100;
+  private static final int CALLS_PER_ID = 60;
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** What the clients know of an id, which may be outdated. */
+  private static final class IdState {
+    final int number;
+    int callCount;
+    ReserveRequest lastReserve;
+    Reservation lastReply;
+
+    IdState(int number) {
+      this.number = number;
+    }
+
+    String getId() {
+      return "r" + number;
+    }
+  }
+
+  private final SimulatedDeployment deployment;
+  private final RandomGenerator random;
+  private final List<IdState> activeIds = new ArrayList<>();
+  private int idCount;
+  private int reserveCount;
+  private int openWriteCount;
+  private String sessionToken = "";
+  private boolean sessionBusy;
+
+  ClientWorkload(SimulatedDeployment deployment) {
+    this.deployment = deployment;
+    random = deployment.getRandom();
+    for (int count = random.nextInt(2, 24); count > 0; count--) {
+      activeIds.add(new IdState(idCount++));
+    }
+  }
+
+  /** Returns whether no write is in progress or waits for a retry. */
+  boolean isIdle() {
+    return openWriteCount == 0;
+  }
+
+  /** Starts one call, or sometimes a burst that shares batches and races for capacity. */
+  void startCalls() {
+    for (int count = random.nextInt(20) == 0 ? random.nextInt(2, 12) : 1; count > 0; count--) {
+      switch (random.nextInt(16)) {
+        case 0 -> listReservations("", random.nextBoolean() ? 500 : random.nextInt(3, 10));
+        case 1 ->
+            deployment.startCall(
+                drawControllerId(),
+                InventoryServiceGrpc.getListLinksMethod(),
+                ListLinksRequest.getDefaultInstance());
+        case 2 ->
+            deployment.startCall(
+                drawControllerId(),
+                OwnershipServiceGrpc.getGetOwnerMethod(),
+                GetOwnerRequest.newBuilder().setId(drawSwitchId()).build());
+        case 3, 4 -> readTopology();
+        case 5 ->
+            deployment.startCall(
+                drawControllerId(),
+                ViewServiceGrpc.getGetLoadMethod(),
+                ViewRequest.newBuilder().setSwitch(drawSwitchId()).build());
+        case 6 ->
+            deployment.startCall(
+                drawControllerId(),
+                ClusterServiceGrpc.getGetStatusMethod(),
+                GetStatusRequest.getDefaultInstance());
+        default -> startReservationCall(drawId());
+      }
+    }
+  }
+
+  /** A few ids are far busier than the rest. An id that is replaced keeps its reservation. */
+  private IdState drawId() {
+    int index = (int) (activeIds.size() * Math.pow(random.nextDouble(), 2));
+    if (activeIds.get(index).callCount++ == CALLS_PER_ID) {
+      activeIds.set(index, new IdState(idCount++));
+    }
+    return activeIds.get(index);
+  }
+
+  private void startReservationCall(IdState state) {
+    switch (state.lastReply == null && random.nextBoolean() ? 0 : random.nextInt(8)) {
+      case 0 -> startReserve(state);
+      case 1, 2, 3 ->
+          startWrite(
+              state,
+              ReservationServiceGrpc.getResizeMethod(),
+              ResizeRequest.newBuilder()
+                  .setId(state.getId())
+                  .setBandwidthMbps(drawBandwidthMbps())
+                  .setExpectedRevision(drawExpectedRevision(state))
+                  .setWaitFor(drawWaitFor())
+                  .setRequestId(drawRequestId())
+                  .build());
+      case 4 ->
+          startWrite(
+              state,
+              ReservationServiceGrpc.getReleaseMethod(),
+              ReleaseRequest.newBuilder()
+                  .setId(state.getId())
+                  .setExpectedRevision(drawExpectedRevision(state))
+                  .setCancelRequestId(
+                      state.lastReserve != null && random.nextInt(3) == 0
+                          ? state.lastReserve.getRequestId()
+                          : 0)
+                  .setWaitFor(drawWaitFor())
+                  .setRequestId(drawRequestId())
+                  .build());
+      default -> readReservation(state);
+    }
+  }
+
+  private void startReserve(IdState state) {
+    boolean repeatsBody = state.lastReserve != null && random.nextInt(8) == 0;
+    ReserveRequest.Builder request =
+        repeatsBody ? state.lastReserve.toBuilder() : drawReserveBody(state);
+    state.lastReserve = request.setWaitFor(drawWaitFor()).setRequestId(drawRequestId()).build();
+    startWrite(state, ReservationServiceGrpc.getReserveMethod(), state.lastReserve);
+  }
+
+  private ReserveRequest.Builder drawReserveBody(IdState state) {
+    int switchCount = deployment.getDataPlane().getSwitches().size();
+    int source =
+        random.nextInt(4) == 0 ? random.nextInt(switchCount) : state.number / 4 % switchCount;
+    int tag = ++reserveCount;
+    ReserveRequest.Builder request =
+        ReserveRequest.newBuilder()
+            .setId(state.getId())
+            .setSource(Topologies.formatSwitchId(source))
+            .setDestination(
+                Topologies.formatSwitchId((source + random.nextInt(1, switchCount)) % switchCount))
+            .setBandwidthMbps(drawBandwidthMbps())
+            .setMaxDelayUs(random.nextInt(2, 30) * Topologies.DELAY_UNIT_MICROS + tag);
+    // Of four consecutive ids, one has a wide match, two have matches inside it, and one has none.
+    int groupOffset = state.number % 4;
+    if (groupOffset < 3) {
+      request
+          .getMatchBuilder()
+          .setIpv4Destination(
+              "10.%d.%d.0/%d".formatted(state.number / 4, groupOffset, groupOffset == 0 ? 16 : 24))
+          .setEgressPort(FIRST_EGRESS_PORT + tag);
+    }
+    return request;
+  }
+
+  private <Q extends Message, R extends Message> void startWrite(
+      IdState state, MethodDescriptor<Q, R> method, Q request) {
+    openWriteCount++;
+    sendAttempt(state, method, request, deployment.getNanos(), random.nextInt(MAX_ATTEMPT_COUNT));
+  }
+
+  private <Q extends Message, R extends Message> void sendAttempt(
+      IdState state,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      long firstAttemptNanos,
+      int remainingRetryCount) {
+    ClientCall<Q, R> call = deployment.startCall(drawControllerId(), method, request);
+    if (random.nextInt(8) == 0) {
+      deployment.getEvents().schedule(drawShortDelayNanos(), call::abandon);
+    }
+    call.addCallback(() -> {
+      recordResult(state, call);
+      if (call.isRetryable() && remainingRetryCount > 0) {
+        deployment
+            .getEvents()
+            .schedule(
+                drawShortDelayNanos(),
+                () ->
+                    sendAttempt(
+                        state,
+                        method,
+                        setRetryAge(request, deployment.getNanos() - firstAttemptNanos),
+                        firstAttemptNanos,
+                        remainingRetryCount - 1));
+      } else {
+        openWriteCount--;
+      }
+    });
+  }
+
+  @SuppressWarnings("unchecked") // The builder of a Q builds a Q.
+  private static <Q extends Message> Q setRetryAge(Q request, long ageNanos) {
+    return (Q)
+        request.toBuilder()
+            .setField(
+                request.getDescriptorForType().findFieldByName("retry_age_ms"),
+                (int) Math.ceilDiv(ageNanos, EventQueue.MILLISECOND))
+            .build();
+  }
+
+  private void readReservation(IdState state) {
+    var call =
+        deployment.startCall(
+            drawControllerId(),
+            ReservationServiceGrpc.getGetReservationMethod(),
+            GetReservationRequest.newBuilder().setId(state.getId()).build());
+    call.addCallback(() -> recordResult(state, call));
+  }
+
+  /** A stale answer is most likely directly after a reply, so a read often follows at once. */
+  private void recordResult(IdState state, ClientCall<?, ?> call) {
+    if (call.isSuccessful() || call.getReason() == Reason.NOT_FOUND) {
+      state.lastReply = call.getResponse() instanceof Reservation reservation ? reservation : null;
+      switch (random.nextInt(12)) {
+        case 0, 1, 2, 3 -> readReservation(state);
+        case 4 -> listReservations("", 500);
+        case 5 -> startReservationCall(state);
+        default -> {}
+      }
+    }
+  }
+
+  private void listReservations(String pageToken, int pageSize) {
+    var call =
+        deployment.startCall(
+            drawControllerId(),
+            ReservationServiceGrpc.getListReservationsMethod(),
+            ListReservationsRequest.newBuilder()
+                .setPageSize(pageSize)
+                .setPageToken(pageToken)
+                .build());
+    call.addCallback(() -> {
+      if (call.isSuccessful() && !call.getResponse().getNextPageToken().isEmpty()) {
+        listReservations(call.getResponse().getNextPageToken(), pageSize);
+      }
+    });
+  }
+
+  /** All reads of the topology form one session, so one runs at a time. */
+  private void readTopology() {
+    if (sessionBusy) {
+      return;
+    }
+    sessionBusy = true;
+    var call =
+        deployment.startCall(
+            drawControllerId(),
+            ViewServiceGrpc.getGetTopologyMethod(),
+            ViewRequest.newBuilder()
+                .setSwitch(random.nextBoolean() ? "" : drawSwitchId())
+                .setPartial(random.nextBoolean())
+                .setSessionToken(sessionToken)
+                .build());
+    deployment.getEvents().schedule(600 * EventQueue.MILLISECOND, call::abandon);
+    call.addCallback(() -> {
+      sessionBusy = false;
+      if (call.isSuccessful()) {
+        sessionToken = call.getResponse().getSessionToken();
+        if (random.nextBoolean()) {
+          readTopology();
+        }
+      }
+    });
+  }
+
+  /** Returns up to 1 s, and mostly a few milliseconds. */
+  private long drawShortDelayNanos() {
+    return (long) (Math.pow(1000, random.nextDouble()) * EventQueue.MILLISECOND);
+  }
+
+  private long drawExpectedRevision(IdState state) {
+    return state.lastReply != null && random.nextInt(3) == 0 ? state.lastReply.getRevision() : 0;
+  }
+
+  private ReservationState drawWaitFor() {
+    return random.nextInt(4) == 0 ? ReservationState.COMMITTED : ReservationState.INSTALLED;
+  }
+
+  private long drawRequestId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  private int drawBandwidthMbps() {
+    return random.nextInt(1, MAX_BANDWIDTH_MBPS + 1);
+  }
+
+  private int drawControllerId() {
+    return deployment.drawElement(deployment.getHosts()).getId();
+  }
+
+  private String drawSwitchId() {
+    return deployment.drawElement(deployment.getSettings().topology().getNodesList()).getId();
+  }
+}

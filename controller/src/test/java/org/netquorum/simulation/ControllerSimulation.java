@@ -1,0 +1,169 @@
+package org.netquorum.simulation;
+
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.netquorum.api.Reason;
+import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.EventQueue;
+import org.netquorum.simulation.checker.BoundedViews;
+import org.netquorum.simulation.checker.CatchUpFirst;
+import org.netquorum.simulation.checker.Convergence;
+import org.netquorum.simulation.checker.CorrectEgress;
+import org.netquorum.simulation.checker.Durability;
+import org.netquorum.simulation.checker.ExactAdmission;
+import org.netquorum.simulation.checker.InstalledDelivery;
+import org.netquorum.simulation.checker.Linearizability;
+import org.netquorum.simulation.checker.LinkCapacity;
+import org.netquorum.simulation.checker.MinorityRefusal;
+import org.netquorum.simulation.checker.MonotonicRevisions;
+import org.netquorum.simulation.checker.NetworkHistory;
+import org.netquorum.simulation.checker.ReservationHistory;
+import org.netquorum.simulation.checker.SingleOwner;
+import org.netquorum.simulation.checker.TimelyAnswers;
+import org.netquorum.simulation.checker.TruthfulRefusals;
+
+/** One seeded run of whole controllers: a fault phase under load, then a liveness phase. */
+public final class ControllerSimulation {
+  private static final long FAULT_PHASE_MILLIS = 12_000;
+
+  /** Exceeds the attempts of one write with their backoff. */
+  private static final long CLIENT_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * The summary of a run that passed.
+   *
+   * @param callCounts the number of calls by their result
+   */
+  public record Result(long trafficHash, Map<Reason, Integer> callCounts) {}
+
+  private final SimulatedDeployment deployment;
+  private final RandomGenerator random;
+  private final SimulatedOperator operator;
+  private final CallCounter callCounter = new CallCounter();
+  private final Consumer<String> trace;
+  private boolean faultPhase = true;
+
+  private ControllerSimulation(long seed, PrintStream traceOutput) {
+    random = new SplittableRandom(seed).split();
+    deployment = new SimulatedDeployment(drawSettings(random), random);
+    operator = new SimulatedOperator(deployment);
+    deployment.addObserver(callCounter);
+    if (traceOutput == null) {
+      trace = _ -> {};
+    } else {
+      TracePrinter printer = new TracePrinter(deployment, traceOutput);
+      deployment.addObserver(printer);
+      trace = printer::printEvent;
+    }
+  }
+
+  /** Throws an {@link AssertionError} that names the checker if a promise is broken. */
+  public static Result runSeed(long seed) {
+    return runSeed(seed, null);
+  }
+
+  /** Prints every fault, call and switch command to {@code traceOutput}, unless that is null. */
+  static Result runSeed(long seed, PrintStream traceOutput) {
+    return new ControllerSimulation(seed, traceOutput).runPhases();
+  }
+
+  private static DeploymentSettings drawSettings(RandomGenerator random) {
+    // Small limits make a short run evict entries, compact the log and send snapshots.
+    ConsensusOptions.Limits limits =
+        random.nextInt(4) == 0
+            ? ConsensusOptions.Limits.DEFAULT
+            : new ConsensusOptions.Limits(
+                random.nextInt(1000, 8000), random.nextInt(8000), random.nextInt(2000, 40_000), 16);
+    return new DeploymentSettings(
+        random.nextInt(10) == 0 ? random.nextInt(6, 10) : random.nextInt(3, 6),
+        random.nextInt(3),
+        random.nextInt(1, 4),
+        random.nextInt(20),
+        random.nextBoolean() ? 100 : random.nextInt(5000),
+        limits,
+        Topologies.drawRingWithChords(random.nextInt(4, 10), random));
+  }
+
+  private Result runPhases() {
+    ReservationHistory history = new ReservationHistory();
+    NetworkHistory networkHistory = new NetworkHistory(deployment);
+    List.of(
+            history,
+            networkHistory,
+            new TimelyAnswers(),
+            new MonotonicRevisions(history),
+            new LinkCapacity(deployment.getDataPlane(), networkHistory),
+            new SingleOwner(deployment),
+            new BoundedViews(deployment.getDataPlane(), networkHistory),
+            new MinorityRefusal(deployment, operator),
+            new CatchUpFirst(deployment),
+            new TruthfulRefusals(deployment.getDataPlane(), networkHistory),
+            new CorrectEgress(deployment.getDataPlane()),
+            new InstalledDelivery(deployment.getDataPlane(), history, networkHistory))
+        .forEach(deployment::addObserver);
+    connectSwitches();
+    deployment.loadInventory();
+    Convergence convergence = new Convergence(deployment, operator);
+    convergence.awaitConvergence();
+
+    FaultInjector faults = new FaultInjector(deployment, operator, trace);
+    ClientWorkload workload = new ClientWorkload(deployment);
+    repeatDuringFaults(random.nextInt(8, 40), workload::startCalls);
+    repeatDuringFaults(random.nextInt(150, 1200), faults::injectFault);
+    deployment.getEvents().runFor(FAULT_PHASE_MILLIS);
+    faultPhase = false;
+    faults.awaitRecoveries();
+
+    trace.accept("liveness phase");
+    deployment.runUntil(CLIENT_TIMEOUT_MILLIS, "the clients have finished", workload::isIdle);
+    new Linearizability().checkHistory(history);
+    operator.finishChanges();
+    convergence.awaitConvergence();
+    new ExactAdmission(deployment, operator).probeAdmission();
+    new Durability(deployment, convergence).checkPowerLoss();
+    convergence.releaseReservations();
+    new Linearizability().checkHistory(history);
+    return new Result(deployment.getTrafficHash(), callCounter.counts);
+  }
+
+  /** Each switch dials enough controllers that two of them are members at any time. */
+  private void connectSwitches() {
+    List<Integer> ids =
+        new ArrayList<>(deployment.getHosts().stream().map(ControllerHost::getId).toList());
+    for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
+      Collections.shuffle(ids, random);
+      simulatedSwitch.setControllers(
+          ids.subList(0, Math.max(3, deployment.getSettings().spareCount() + 2)));
+      simulatedSwitch.dialPeriodically();
+    }
+  }
+
+  private void repeatDuringFaults(long meanIntervalMillis, Runnable action) {
+    deployment
+        .getEvents()
+        .schedule(
+            (long) (random.nextExponential() * meanIntervalMillis * EventQueue.MILLISECOND),
+            () -> {
+              if (faultPhase) {
+                action.run();
+                repeatDuringFaults(meanIntervalMillis, action);
+              }
+            });
+  }
+
+  private static final class CallCounter implements DeploymentObserver {
+    final Map<Reason, Integer> counts = new EnumMap<>(Reason.class);
+
+    @Override
+    public void onCallCompleted(ClientCall<?, ?> call) {
+      counts.merge(call.getReason(), 1, Integer::sum);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.netquorum.simulation;
+
+import com.google.common.base.Throwables;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.netquorum.api.Reason;
+import org.netquorum.consensus.simulation.InvariantViolation;
+
+/** Runs a range of seeds, or traces one seed. Exits with 1 on a failure. */
+public final class ControllerSimulationMain {
+  private ControllerSimulationMain() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length == 1) {
+      System.out.println(ControllerSimulation.runSeed(Long.parseLong(arguments[0]), System.out));
+      System.exit(0);
+    }
+    if (arguments.length != 3) {
+      System.err.println(
+          "usage: ControllerSimulationMain SEED | FIRST_SEED SEED_COUNT THREAD_COUNT");
+      System.exit(2);
+    }
+    Map<Reason, Integer> callCounts = new ConcurrentSkipListMap<>();
+    AtomicLong failedCount = new AtomicLong();
+    long firstSeed = Long.parseLong(arguments[0]);
+    long seedCount = Long.parseLong(arguments[1]);
+    try (ExecutorService threads = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]))) {
+      LongStream.range(firstSeed, firstSeed + seedCount)
+          .forEach(seed ->
+              threads.execute(() -> {
+                try {
+                  ControllerSimulation.runSeed(seed)
+                      .callCounts()
+                      .forEach((reason, count) -> callCounts.merge(reason, count, Integer::sum));
+                } catch (RuntimeException | AssertionError failure) {
+                  failedCount.incrementAndGet();
+                  System.out.println(
+                      "seed "
+                          + seed
+                          + " failed: "
+                          + (failure instanceof InvariantViolation
+                              ? failure.getMessage()
+                              : Throwables.getStackTraceAsString(failure)));
+                }
+              }));
+    }
+    Integer successCount = callCounts.remove(Reason.REASON_UNSPECIFIED);
+    System.out.printf(
+        "%d runs passed, %s failed; %s calls succeeded; errors: %s%n",
+        seedCount - failedCount.get(),
+        failedCount,
+        Objects.requireNonNullElse(successCount, 0),
+        callCounts);
+    System.exit(failedCount.get() == 0 ? 0 : 1);
+  }
+}

@@ -1,0 +1,31 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ControllerSimulationTest {
+  private static final int SEED_COUNT = 24;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, SEED_COUNT);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void faultsBreakNoPromiseAndTheClusterConverges(long seed) {
+    assertDoesNotThrow(() -> ControllerSimulation.runSeed(seed));
+  }
+
+  @Test
+  void oneSeedAlwaysGivesTheSameRun() {
+    ControllerSimulation.Result result = ControllerSimulation.runSeed(1);
+    assertEquals(result, ControllerSimulation.runSeed(1));
+    assertNotEquals(result, ControllerSimulation.runSeed(2));
+  }
+}

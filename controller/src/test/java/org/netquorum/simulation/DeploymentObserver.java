@@ -1,0 +1,25 @@
+package org.netquorum.simulation;
+
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.Role;
+
+/** Receives what can be observed from outside the controllers. */
+public interface DeploymentObserver {
+  default void onProcessStarted(ControllerHost host) {}
+
+  default void onCallStarted(ClientCall<?, ?> call) {}
+
+  /**
+   * The call has its final result; it is reported at the moment at which the controller sends it.
+   */
+  default void onCallCompleted(ClientCall<?, ?> call) {}
+
+  /** A switch made a connection that it opened at {@code connectedNanos} its master. */
+  default void onMasterAccepted(
+      int switchIndex, int controllerId, long generation, long connectedNanos) {}
+
+  default void onCommandExecuted(
+      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {}
+
+  default void onLinkChanged(int linkIndex, boolean isUp) {}
+}

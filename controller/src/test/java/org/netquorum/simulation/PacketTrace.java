@@ -1,0 +1,31 @@
+package org.netquorum.simulation;
+
+import java.util.List;
+import org.netquorum.southbound.openflow.FlowRule;
+
+/**
+ * The route of one packet through the flow tables, as if all links were up.
+ *
+ * @param ingressRule the rule that takes the packet at its first switch, or null
+ * @param rateKbps the rate that the ingress rule admits
+ * @param directions the links that the packet crosses; see {@link DataPlane}
+ * @param lastSwitch the index of the switch at which the route ends
+ * @param egressPort the port on which a delivered packet leaves
+ */
+public record PacketTrace(
+    Result result,
+    FlowRule ingressRule,
+    long rateKbps,
+    List<Integer> directions,
+    int lastSwitch,
+    int egressPort) {
+  /** How the route ends. */
+  public enum Result {
+    DELIVERED,
+    DROP_RULE,
+    TABLE_MISS,
+    LOOP,
+    /** The packet leaves the network with a label, or enters a link without one. */
+    WRONG_ENCAPSULATION
+  }
+}

@@ -1,0 +1,200 @@
+package org.netquorum.simulation;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.netquorum.api.AddControllerRequest;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.Done;
+import org.netquorum.api.DrainRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.Link;
+import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.QuorumServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.SetQuorumRequest;
+import org.netquorum.api.Topology;
+import org.netquorum.model.EventQueue;
+import org.netquorum.model.Member;
+import org.netquorum.model.StateClass;
+
+/** Changes the members, the quorums, the leader and the inventory through the public API. */
+public final class SimulatedOperator {
+  private static final long RETRY_PERIOD_NANOS = 300 * EventQueue.MILLISECOND;
+  private static final long MEMBERSHIP_TIMEOUT_MILLIS = 60_000;
+
+  private final SimulatedDeployment deployment;
+  private final RandomGenerator random;
+  private final BitSet changedLinks = new BitSet();
+  private List<Integer> memberIds;
+
+  /** Differs from {@link #memberIds} until the requested change is acknowledged. */
+  private List<Integer> nextMemberIds;
+
+  SimulatedOperator(SimulatedDeployment deployment) {
+    this.deployment = deployment;
+    random = deployment.getRandom();
+    memberIds = IntStream.rangeClosed(1, deployment.getSettings().memberCount()).boxed().toList();
+    nextMemberIds = memberIds;
+  }
+
+  public List<Integer> getMemberIds() {
+    return memberIds;
+  }
+
+  /** Returns each set of members that may be the committed one. */
+  public List<List<Integer>> getPossibleMemberships() {
+    return List.of(memberIds, nextMemberIds);
+  }
+
+  /** Reads the bookings of all links, by direction. */
+  public Map<Integer, LinkBooking> readBookings() {
+    return deployment
+        .retryCall(
+            memberIds,
+            InventoryServiceGrpc.getListLinksMethod(),
+            ListLinksRequest.getDefaultInstance())
+        .awaitResponse()
+        .getLinksList()
+        .stream()
+        .collect(
+            Collectors.toMap(
+                link ->
+                    deployment.getDataPlane().getDirection(link.getSource(), link.getSourcePort()),
+                link -> link));
+  }
+
+  /** Adds or removes one controller. The cluster never gets smaller than it was at first. */
+  void changeMembers() {
+    DeploymentSettings settings = deployment.getSettings();
+    if (!memberIds.equals(nextMemberIds) || settings.spareCount() == 0) {
+      return;
+    }
+    List<Integer> spareIds =
+        deployment.getHosts().stream()
+            .map(ControllerHost::getId)
+            .filter(id -> !memberIds.contains(id))
+            .toList();
+    if (memberIds.size() == settings.memberCount()
+        || (!spareIds.isEmpty() && random.nextBoolean())) {
+      Member added = settings.createMember(deployment.drawElement(spareIds));
+      nextMemberIds = Stream.concat(memberIds.stream(), Stream.of(added.id())).toList();
+      requestMembershipChange(
+          ClusterServiceGrpc.getAddControllerMethod(),
+          AddControllerRequest.newBuilder()
+              .setId(Member.formatId(added.id()))
+              .setRegion(added.region())
+              .setHost(added.host())
+              .setPeerPort(added.peerPort())
+              .setApiPort(added.apiPort())
+              .setOpenflowPort(added.openflowPort())
+              .build());
+    } else {
+      int removedId = deployment.drawElement(memberIds);
+      nextMemberIds = memberIds.stream().filter(id -> id != removedId).toList();
+      requestMembershipChange(
+          ClusterServiceGrpc.getRemoveControllerMethod(),
+          RemoveControllerRequest.newBuilder().setId(Member.formatId(removedId)).build());
+    }
+  }
+
+  private <Q extends Message> void requestMembershipChange(
+      MethodDescriptor<Q, Done> method, Q request) {
+    var call = deployment.startCall(deployment.drawElement(memberIds), method, request);
+    call.addCallback(() -> {
+      if (call.isSuccessful() || call.getReason() == Reason.NOT_FOUND) {
+        memberIds = nextMemberIds;
+      } else {
+        deployment
+            .getEvents()
+            .schedule(RETRY_PERIOD_NANOS, () -> requestMembershipChange(method, request));
+      }
+    });
+  }
+
+  /** Pins a class to any size, unsafe ones included, or returns it to the policy. */
+  void changeQuorum() {
+    StateClass stateClass =
+        random.nextBoolean()
+            ? StateClass.RESERVATION
+            : deployment.drawElement(List.of(StateClass.values()));
+    SetQuorumRequest.Builder request =
+        SetQuorumRequest.newBuilder().setClass_(stateClass.getApiName());
+    if (random.nextInt(4) == 0) {
+      request.setAdaptive(true);
+    } else {
+      int writeQuorum = random.nextInt(memberIds.size() / 2, memberIds.size() + 1);
+      request
+          .setWriteQuorum(writeQuorum)
+          .setReadQuorum(
+              memberIds.size() - writeQuorum + (random.nextInt(4) == 0 ? random.nextInt(3) : 1));
+    }
+    deployment.startCall(
+        deployment.drawElement(memberIds), QuorumServiceGrpc.getSetQuorumMethod(), request.build());
+  }
+
+  /** A drained controller transfers its leadership and its switches. */
+  void setDraining(int controllerId, boolean isDraining) {
+    deployment.startCall(
+        controllerId,
+        ClusterServiceGrpc.getDrainMethod(),
+        DrainRequest.newBuilder().setCancel(!isDraining).build());
+  }
+
+  /** Removes a link of limited capacity, or loads it with another capacity. */
+  void changeInventory() {
+    int linkIndex =
+        random.nextBoolean() && !changedLinks.isEmpty()
+            ? changedLinks.nextSetBit(0)
+            : random.nextInt(deployment.getDataPlane().getLinkCount());
+    Link link = deployment.getDataPlane().getLink(linkIndex);
+    if (link.getCapacityMbps() == Topologies.UNLIMITED_MBPS) {
+      return;
+    }
+    changedLinks.set(linkIndex);
+    int controllerId = deployment.drawElement(memberIds);
+    if (random.nextInt(3) == 0) {
+      deployment.startCall(
+          controllerId,
+          InventoryServiceGrpc.getRemoveLinkMethod(),
+          RemoveLinkRequest.newBuilder()
+              .setSwitch(link.getSource())
+              .setPort(link.getSourcePort())
+              .build());
+    } else {
+      long capacityMbps = random.nextLong(link.getCapacityMbps() / 2, 2 * link.getCapacityMbps());
+      deployment.startCall(
+          controllerId,
+          InventoryServiceGrpc.getLoadTopologyMethod(),
+          Topology.newBuilder().addLinks(link.toBuilder().setCapacityMbps(capacityMbps)).build());
+    }
+  }
+
+  /** Ends all drains, completes the membership change, and restores the removed links. */
+  void finishChanges() {
+    deployment.getHosts().forEach(host -> setDraining(host.getId(), false));
+    deployment.runUntil(
+        MEMBERSHIP_TIMEOUT_MILLIS,
+        "the members " + memberIds + " become " + nextMemberIds,
+        () -> memberIds.equals(nextMemberIds));
+    Topology.Builder topology = Topology.newBuilder();
+    changedLinks.stream()
+        .mapToObj(deployment.getDataPlane()::getLink)
+        .forEach(link ->
+            topology.addLinks(link.toBuilder().setCapacityMbps(2 * link.getCapacityMbps())));
+    if (!changedLinks.isEmpty()) {
+      deployment
+          .retryCall(memberIds, InventoryServiceGrpc.getLoadTopologyMethod(), topology.build())
+          .awaitResponse();
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package org.netquorum.simulation.checker;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
+import org.netquorum.consensus.simulation.InvariantViolation;
+import org.netquorum.model.EventQueue;
+import org.netquorum.simulation.DataPlane;
+import org.netquorum.simulation.PacketTrace;
+import org.netquorum.simulation.SimulatedDeployment;
+import org.netquorum.simulation.SimulatedOperator;
+
+/**
+ * Without faults and without an operator, all members become ready and own all switches. Every
+ * reservation is {@code INSTALLED}, or {@code DOWN} because no path fits. The bookings, rules and
+ * meters are exactly those of the reservations.
+ */
+public final class Convergence {
+  private static final long TIMEOUT_MILLIS = 60_000;
+  private static final long POLL_PERIOD_MILLIS = 250;
+
+  private final SimulatedDeployment deployment;
+  private final SimulatedOperator operator;
+  private final DataPlane dataPlane;
+
+  public Convergence(SimulatedDeployment deployment, SimulatedOperator operator) {
+    this.deployment = deployment;
+    this.operator = operator;
+    dataPlane = deployment.getDataPlane();
+  }
+
+  public void awaitConvergence() {
+    long deadlineNanos = deployment.getNanos() + TIMEOUT_MILLIS * EventQueue.MILLISECOND;
+    while (true) {
+      // A read can cause a confirmation, so the status must converge before the first one.
+      Optional<String> problem = findStatusProblem().or(this::findReservationProblem);
+      if (problem.isEmpty()) {
+        return;
+      }
+      InvariantViolation.check(
+          deployment.getNanos() < deadlineNanos,
+          this,
+          () ->
+              "after " + TIMEOUT_MILLIS + " ms, " + problem.orElseThrow().replaceAll("\\s+", " "));
+      deployment.getEvents().runFor(POLL_PERIOD_MILLIS);
+    }
+  }
+
+  /** Releases every reservation; no booking, rule or meter may remain. */
+  public void releaseReservations() {
+    for (Reservation reservation : listReservations()) {
+      deployment.retryCall(
+          operator.getMemberIds(),
+          ReservationServiceGrpc.getReleaseMethod(),
+          ReleaseRequest.newBuilder()
+              .setId(reservation.getId())
+              .setRequestId(deployment.getRandom().nextLong())
+              .build());
+    }
+    awaitConvergence();
+  }
+
+  List<Reservation> listReservations() {
+    return deployment
+        .retryCall(
+            operator.getMemberIds(),
+            ReservationServiceGrpc.getListReservationsMethod(),
+            ListReservationsRequest.newBuilder().setPageSize(500).build())
+        .awaitResponse()
+        .getReservationsList();
+  }
+
+  private Optional<String> findStatusProblem() {
+    int reconciledCount = 0;
+    for (int id : operator.getMemberIds()) {
+      ClusterStatus status = deployment.readStatus(id);
+      if (!status.getReady()
+          || status.getControllersCount() != operator.getMemberIds().size()
+          || status.getPendingReservationCount() > 0
+          || status.getFreshLinkCount() != dataPlane.getLinkCount()
+          || status.getDownLinkCount() > 0
+          || !status.getProblemsList().stream().allMatch(problem -> problem.contains("DOWN"))) {
+        return Optional.of("the status is " + status);
+      }
+      reconciledCount += status.getReconciledSwitchCount();
+    }
+    return reconciledCount == dataPlane.getSwitches().size()
+        ? Optional.empty()
+        : Optional.of(reconciledCount + " switches are reconciled");
+  }
+
+  private Optional<String> findReservationProblem() {
+    List<Reservation> reservations = listReservations();
+    Map<Integer, LinkBooking> bookings = operator.readBookings();
+    long[] reservedMbps = new long[2 * dataPlane.getLinkCount()];
+    int expectedRuleCount = 0;
+    int expectedMeterCount = 0;
+    for (Reservation reservation : reservations) {
+      PacketTrace trace = dataPlane.tracePacket(reservation);
+      if (!isSettled(reservation, trace, bookings)) {
+        return Optional.of("the packets of " + reservation + " take " + trace);
+      }
+      trace
+          .directions()
+          .forEach(direction -> reservedMbps[direction] += reservation.getBandwidthMbps());
+      expectedRuleCount += trace.directions().size() + 1;
+      expectedMeterCount += trace.directions().isEmpty() ? 0 : 1;
+    }
+    for (int direction = 0; direction < reservedMbps.length; direction++) {
+      LinkBooking booking = bookings.get(direction);
+      if (booking.getReservedMbps() != reservedMbps[direction] || booking.getRetiringMbps() != 0) {
+        return Optional.of(
+            "the reservations use " + reservedMbps[direction] + " Mbit/s of " + booking);
+      }
+    }
+    int ruleCount =
+        dataPlane.getSwitches().stream()
+            .mapToInt(each -> each.getTables().listRules().size())
+            .sum();
+    int meterCount =
+        dataPlane.getSwitches().stream()
+            .mapToInt(each -> each.getTables().listMeters().size())
+            .sum();
+    return ruleCount == expectedRuleCount && meterCount == expectedMeterCount
+        ? Optional.empty()
+        : Optional.of(
+            "the switches hold %d rules and %d meters instead of %d and %d"
+                .formatted(ruleCount, meterCount, expectedRuleCount, expectedMeterCount));
+  }
+
+  private boolean isSettled(
+      Reservation reservation, PacketTrace trace, Map<Integer, LinkBooking> bookings) {
+    if (reservation.getState() == ReservationState.DOWN) {
+      return trace.result() == PacketTrace.Result.DROP_RULE
+          && dataPlane.computeMinDelayMicros(
+                  reservation.getSource(),
+                  reservation.getDestination(),
+                  direction ->
+                      ExactAdmission.getFreeMbps(bookings.get(direction))
+                          >= reservation.getBandwidthMbps())
+              > reservation.getMaxDelayUs();
+    }
+    return reservation.getState() == ReservationState.INSTALLED
+        && dataPlane.isDelivered(reservation, trace)
+        && trace.directions().equals(dataPlane.getDirections(reservation))
+        && trace.rateKbps() == 1000 * reservation.getBandwidthMbps()
+        && trace.directions().stream()
+                .mapToLong(direction -> dataPlane.getLink(direction / 2).getDelayUs())
+                .sum()
+            <= reservation.getMaxDelayUs();
+  }
+}

@@ -1,0 +1,80 @@
+package org.netquorum.simulation.checker;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.consensus.simulation.InvariantViolation;
+import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.DataPlane;
+import org.netquorum.simulation.DeploymentObserver;
+import org.netquorum.simulation.PacketTrace;
+import org.netquorum.simulation.SimulatedSwitch;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Role;
+
+/**
+ * After every switch command, no packet loops, and a packet that leaves the network does so at the
+ * egress of a reserve with its match. The packets of one reservation always leave at the same
+ * egress.
+ */
+public final class CorrectEgress implements DeploymentObserver {
+  /** {@code match} is null for a binding label. */
+  private record Flow(int source, FlowMatch match, int destination, int egressPort) {}
+
+  private final DataPlane dataPlane;
+  private final Set<Flow> requestedFlows = new HashSet<>();
+  private final Map<Long, Flow> flowsByCookie = new HashMap<>();
+
+  public CorrectEgress(DataPlane dataPlane) {
+    this.dataPlane = dataPlane;
+  }
+
+  @Override
+  public void onCallStarted(ClientCall<?, ?> call) {
+    if (call.getRequest() instanceof ReserveRequest request) {
+      requestedFlows.add(
+          new Flow(
+              dataPlane.getSwitchIndex(request.getSource()),
+              request.hasMatch() ? DataPlane.convertMatch(request.getMatch()) : null,
+              dataPlane.getSwitchIndex(request.getDestination()),
+              request.hasMatch() ? request.getMatch().getEgressPort() : FlowRule.LOCAL_PORT));
+    }
+  }
+
+  @Override
+  public void onCommandExecuted(
+      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+    for (SimulatedSwitch source : dataPlane.getSwitches()) {
+      for (PacketTrace trace : dataPlane.traceIngressRules(source)) {
+        boolean isCorrect =
+            switch (trace.result()) {
+              case DELIVERED -> isRequested(source, trace);
+              case DROP_RULE, TABLE_MISS -> true;
+              case LOOP, WRONG_ENCAPSULATION -> false;
+            };
+        InvariantViolation.check(
+            isCorrect,
+            this,
+            () ->
+                "after %s on s%d, a packet from s%d takes %s"
+                    .formatted(command, switchIndex, source.getIndex(), trace));
+      }
+    }
+  }
+
+  private boolean isRequested(SimulatedSwitch source, PacketTrace trace) {
+    FlowRule rule = trace.ingressRule();
+    Flow flow =
+        new Flow(
+            source.getIndex(),
+            rule.match().isMpls() ? null : rule.match(),
+            trace.lastSwitch(),
+            trace.egressPort());
+    return requestedFlows.contains(flow)
+        && flowsByCookie.computeIfAbsent(rule.createdIndex(), _ -> flow).equals(flow);
+  }
+}

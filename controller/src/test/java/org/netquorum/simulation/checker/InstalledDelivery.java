@@ -1,0 +1,219 @@
+package org.netquorum.simulation.checker;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.consensus.simulation.InvariantViolation;
+import org.netquorum.model.EventQueue;
+import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.DataPlane;
+import org.netquorum.simulation.DeploymentObserver;
+import org.netquorum.simulation.PacketTrace;
+import org.netquorum.simulation.SimulatedSwitch;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.Role;
+
+/**
+ * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and
+ * rate, and from then on every switch command keeps the packets flowing, through all moves and
+ * resizes. Only a release, a failed link or a switch without power interrupts them. After a
+ * confirmed release they never flow again.
+ */
+public final class InstalledDelivery implements DeploymentObserver {
+  /**
+   * Restoration acts on a link report for 10 s, so a failure before the reserve can still count.
+   */
+  private static final long MAX_REPORT_AGE_NANOS = 10_000 * EventQueue.MILLISECOND;
+
+  private record Route(FlowMatch match, List<Integer> directions, int egressPort, long rateKbps) {}
+
+  /** {@code firstReserve} is the first attempt that may have created the reservation. */
+  private record InstalledReservation(Reservation reservation, ClientCall<?, ?> firstReserve) {}
+
+  private final DataPlane dataPlane;
+  private final ReservationHistory history;
+  private final NetworkHistory networkHistory;
+  private final Set<Route> deliveredRoutes = new HashSet<>();
+
+  /** By {@code max_delay_us}, which identifies the body of a reserve. */
+  private final Map<Long, InstalledReservation> installed = new TreeMap<>();
+
+  /** By {@code max_delay_us}: the bodies whose release is confirmed. */
+  private final Map<Long, Reservation> stopped = new TreeMap<>();
+
+  public InstalledDelivery(
+      DataPlane dataPlane, ReservationHistory history, NetworkHistory networkHistory) {
+    this.dataPlane = dataPlane;
+    this.history = history;
+    this.networkHistory = networkHistory;
+  }
+
+  @Override
+  public void onCallStarted(ClientCall<?, ?> call) {
+    if (call.getRequest() instanceof ReserveRequest reserve) {
+      stopped.remove(reserve.getMaxDelayUs());
+    } else if (call.getRequest() instanceof ReleaseRequest release) {
+      installed.values().removeIf(entry -> entry.reservation().getId().equals(release.getId()));
+    }
+  }
+
+  @Override
+  public void onCallCompleted(ClientCall<?, ?> call) {
+    for (Reservation reservation : ReservationHistory.listReturnedReservations(call)) {
+      if (reservation.getState() == ReservationState.INSTALLED) {
+        checkInstalledReply(call, reservation);
+      }
+    }
+    if (call.getResponse() instanceof ReleaseResponse release && release.getConfirmed()) {
+      checkConfirmedRelease(call, release.getId());
+    }
+  }
+
+  @Override
+  public void onCommandExecuted(
+      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+    for (SimulatedSwitch source : dataPlane.getSwitches()) {
+      dataPlane.traceIngressRules(source).stream()
+          .filter(trace -> trace.result() == PacketTrace.Result.DELIVERED)
+          .forEach(trace ->
+              deliveredRoutes.add(
+                  new Route(
+                      trace.ingressRule().match(),
+                      trace.directions(),
+                      trace.egressPort(),
+                      trace.rateKbps())));
+    }
+    installed.values().forEach(this::checkDelivery);
+    stopped.values().forEach(this::checkStopped);
+  }
+
+  private void checkInstalledReply(ClientCall<?, ?> call, Reservation reservation) {
+    List<WriteOperation> writes = history.getWrites(reservation.getId());
+    ClientCall<?, ?> firstReserve =
+        writes.stream()
+            .filter(write ->
+                write.getRequest() instanceof ReserveRequest reserve
+                    && reserve.getMaxDelayUs() == reservation.getMaxDelayUs())
+            .findFirst()
+            .orElseThrow()
+            .attempts()
+            .getFirst();
+    // The owner may merge a resize with a concurrent one on the same path.
+    Stream<Long> concurrentMbps =
+        writes.stream()
+            .filter(write ->
+                write.getRequest() instanceof ResizeRequest
+                    && write.mayHaveTakenEffect()
+                    && write.getEndTimestamp() > call.getStartTimestamp())
+            .map(write -> ((ResizeRequest) write.getRequest()).getBandwidthMbps());
+    boolean wasDelivered =
+        Stream.concat(Stream.of(reservation.getBandwidthMbps()), concurrentMbps)
+            .anyMatch(mbps ->
+                deliveredRoutes.contains(
+                    new Route(
+                        DataPlane.getIngressMatch(reservation),
+                        dataPlane.getDirections(reservation),
+                        DataPlane.getEgressPort(reservation),
+                        1000 * mbps)));
+    InvariantViolation.check(
+        wasDelivered
+            || reservation.getPathList().stream()
+                .anyMatch(
+                    hop -> hasLostTables(dataPlane.getSwitchIndex(hop.getSwitch()), firstReserve)),
+        this,
+        () ->
+            "the switches never had the path and rate of id %s, revision %d, in %s; its packets take %s"
+                .formatted(
+                    reservation.getId(),
+                    reservation.getRevision(),
+                    call,
+                    dataPlane.tracePacket(reservation)));
+    boolean mayBeReleased =
+        writes.stream()
+            .anyMatch(write ->
+                write.getRequest() instanceof ReleaseRequest
+                    && write.mayHaveTakenEffect()
+                    && write.getEndTimestamp() > firstReserve.getStartTimestamp());
+    if (!mayBeReleased) {
+      InstalledReservation entry = new InstalledReservation(reservation, firstReserve);
+      installed.put(reservation.getMaxDelayUs(), entry);
+      checkDelivery(entry);
+    }
+  }
+
+  private void checkDelivery(InstalledReservation entry) {
+    Reservation reservation = entry.reservation();
+    PacketTrace trace = dataPlane.tracePacket(reservation);
+    InvariantViolation.check(
+        dataPlane.isDelivered(reservation, trace)
+            || hasLostTables(
+                dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
+            || (trace.result() == PacketTrace.Result.TABLE_MISS
+                && hasLostTables(trace.lastSwitch(), entry.firstReserve()))
+            || (trace.result() == PacketTrace.Result.DROP_RULE
+                && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS)),
+        this,
+        () ->
+            "id %s was INSTALLED in revision %d, but its packets take %s"
+                .formatted(reservation.getId(), reservation.getRevision(), trace));
+  }
+
+  private boolean hasLostTables(int switchIndex, ClientCall<?, ?> firstReserve) {
+    return dataPlane.getSwitch(switchIndex).hasLostTablesSince(firstReserve.getStartNanos());
+  }
+
+  private boolean hasLinkFailedSince(long nanos) {
+    return !IntStream.range(0, dataPlane.getLinkCount())
+        .allMatch(link -> networkHistory.isUsableSince(link, nanos));
+  }
+
+  /**
+   * The released reservation is known if one reserve follows all others and precedes the release.
+   */
+  private void checkConfirmedRelease(ClientCall<?, ?> call, String id) {
+    List<WriteOperation> writes = history.getWrites(id);
+    long releaseTimestamp =
+        writes.stream()
+            .filter(write -> write.getLastAttempt().equals(call))
+            .findFirst()
+            .orElseThrow()
+            .getStartTimestamp();
+    List<WriteOperation> reserves =
+        writes.stream()
+            .filter(
+                write -> write.getRequest() instanceof ReserveRequest && write.mayHaveTakenEffect())
+            .toList();
+    for (WriteOperation last : reserves) {
+      if (last.getEndTimestamp() < releaseTimestamp
+          && reserves.stream()
+              .allMatch(
+                  other -> other.equals(last) || other.getEndTimestamp() < last.getStartTimestamp())
+          && last.getLastAttempt().getResponse() instanceof Reservation reservation
+          && reservation.hasMatch()) {
+        stopped.put(reservation.getMaxDelayUs(), reservation);
+        checkStopped(reservation);
+      }
+    }
+  }
+
+  private void checkStopped(Reservation reservation) {
+    PacketTrace trace = dataPlane.tracePacket(reservation);
+    InvariantViolation.check(
+        !dataPlane.isDelivered(reservation, trace),
+        this,
+        () ->
+            "the release of id %s is confirmed, but its packets take %s"
+                .formatted(reservation.getId(), trace));
+  }
+}

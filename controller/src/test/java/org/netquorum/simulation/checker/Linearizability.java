@@ -1,0 +1,241 @@
+package org.netquorum.simulation.checker;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.consensus.simulation.InvariantViolation;
+import org.netquorum.simulation.ClientCall;
+
+/**
+ * P1 and P2: the writes, reads and listings of each id have a sequential order that respects real
+ * time. In it an acknowledged write takes effect once and a refused one never. A write with an
+ * unknown outcome takes effect at most once, and not after a write that began once it was
+ * abandoned.
+ *
+ * <p>The value is the body with the current bandwidth; {@link MonotonicRevisions} checks the rest.
+ */
+public final class Linearizability {
+  private static final int MAX_CONFIGURATION_COUNT = 2_000_000;
+  private static final Value ABSENT = new Value(0, 0);
+
+  /** {@code maxDelayMicros} identifies the body of the reserve. */
+  private record Value(long maxDelayMicros, long bandwidthMbps) {
+    static Value fromReservation(Reservation reservation) {
+      return reservation == null
+          ? ABSENT
+          : new Value(reservation.getMaxDelayUs(), reservation.getBandwidthMbps());
+    }
+  }
+
+  /**
+   * One atomic step of the sequential specification.
+   *
+   * @param endTimestamp {@code Long.MAX_VALUE} for a step that may be omitted
+   * @param abandonmentTimestamp no acknowledged write that starts after this may precede the step
+   * @param predecessor the index of a step that must precede this one, or -1
+   * @param effect null for a read
+   */
+  private record Step(
+      long startTimestamp,
+      long endTimestamp,
+      long abandonmentTimestamp,
+      int predecessor,
+      Predicate<Value> precondition,
+      UnaryOperator<Value> effect) {}
+
+  /** {@code finishedSteps} are those that are ordered, or that can no longer take effect. */
+  private record Configuration(BitSet finishedSteps, Value value) {}
+
+  public void checkHistory(ReservationHistory history) {
+    for (String id : history.getIds()) {
+      List<Step> steps = new ArrayList<>();
+      Map<Long, Value> valuesByRevision = new HashMap<>();
+      Stream.concat(
+              history.getReads(id).stream().map(ReservationHistory.Observation::reservation),
+              history.getWrites(id).stream().map(write -> write.getLastAttempt().getResponse()))
+          .forEach(response -> {
+            if (response instanceof Reservation reservation) {
+              valuesByRevision.put(reservation.getRevision(), Value.fromReservation(reservation));
+            }
+          });
+      history
+          .getWrites(id)
+          .forEach(write ->
+              addWriteSteps(steps, write, valuesByRevision.get(write.getExpectedRevision())));
+      for (ReservationHistory.Observation read : history.getReads(id)) {
+        steps.add(
+            new Step(
+                read.call().getStartTimestamp(),
+                read.call().getEndTimestamp(),
+                Long.MAX_VALUE,
+                -1,
+                Value.fromReservation(read.reservation())::equals,
+                null));
+      }
+      long blockedTimestamp = searchOrder(steps);
+      InvariantViolation.check(
+          blockedTimestamp == Long.MAX_VALUE,
+          this,
+          () ->
+              "no order explains the call on id "
+                  + id
+                  + " that is marked with *"
+                  + describeCalls(history, id, blockedTimestamp));
+    }
+  }
+
+  /**
+   * {@code expectedValue} is that of the write's {@code expected_revision}, or null without one.
+   */
+  private static void addWriteSteps(List<Step> steps, WriteOperation write, Value expectedValue) {
+    Predicate<Value> isAbsent = ABSENT::equals;
+    Predicate<Value> precondition =
+        expectedValue == null ? isAbsent.negate() : expectedValue::equals;
+    UnaryOperator<Value> effect = _ -> ABSENT;
+    if (write.getRequest() instanceof ReserveRequest reserve) {
+      Value body = new Value(reserve.getMaxDelayUs(), reserve.getBandwidthMbps());
+      precondition = isAbsent.or(body::equals);
+      effect = _ -> body;
+    } else if (write.getRequest() instanceof ResizeRequest resize) {
+      effect = value -> new Value(value.maxDelayMicros(), resize.getBandwidthMbps());
+    }
+    if (write.mayHaveTakenEffect()) {
+      steps.add(
+          new Step(
+              write.getStartTimestamp(),
+              write.getEndTimestamp(),
+              write.isOutcomeUnknown() ? write.getAbandonmentTimestamp() : Long.MAX_VALUE,
+              -1,
+              precondition,
+              effect));
+    }
+    ClientCall<?, ?> call = write.getLastAttempt();
+    boolean isReserve = write.getRequest() instanceof ReserveRequest;
+    Predicate<Value> observation =
+        switch (call.getReason()) {
+          case REASON_UNSPECIFIED ->
+              call.getResponse() instanceof Reservation reservation
+                  ? Value.fromReservation(reservation)::equals
+                  : null;
+          // The id of a released or cancelled reservation may be in use again.
+          case NOT_FOUND -> isReserve || write.hasTakenEffect() ? null : isAbsent;
+          case ALREADY_EXISTS -> precondition.negate();
+          case NO_PATH, NO_CAPACITY, REVISION_MISMATCH -> isReserve ? isAbsent : isAbsent.negate();
+          default -> null;
+        };
+    if (observation != null) {
+      steps.add(
+          new Step(
+              write.getStartTimestamp(),
+              write.getEndTimestamp(),
+              Long.MAX_VALUE,
+              write.hasTakenEffect() ? steps.size() - 1 : -1,
+              observation,
+              null));
+    }
+  }
+
+  /**
+   * Searches depth-first (Wing and Gong). Returns {@code Long.MAX_VALUE} if an order exists, and
+   * otherwise the end of the step that no order gets past.
+   */
+  private long searchOrder(List<Step> steps) {
+    Set<Configuration> visited = new HashSet<>();
+    ArrayDeque<Configuration> stack =
+        new ArrayDeque<>(List.of(new Configuration(new BitSet(), ABSENT)));
+    long furthestTimestamp = 0;
+    while (!stack.isEmpty() && furthestTimestamp != Long.MAX_VALUE) {
+      Configuration current = stack.pop();
+      int[] openIndexes =
+          IntStream.range(0, steps.size())
+              .filter(index -> !current.finishedSteps().get(index))
+              .toArray();
+      long firstEndTimestamp =
+          Arrays.stream(openIndexes)
+              .mapToLong(index -> steps.get(index).endTimestamp())
+              .min()
+              .orElse(Long.MAX_VALUE);
+      furthestTimestamp = Math.max(furthestTimestamp, firstEndTimestamp);
+      List<Integer> enabled = new ArrayList<>();
+      for (int index : openIndexes) {
+        Step step = steps.get(index);
+        if (step.startTimestamp() < firstEndTimestamp
+            && (step.predecessor() < 0 || current.finishedSteps().get(step.predecessor()))
+            && step.precondition().test(current.value())) {
+          if (step.effect() == null) {
+            // Taking an enabled read first loses no solution.
+            enabled.clear();
+            enabled.add(index);
+            break;
+          }
+          enabled.add(index);
+        }
+      }
+      // The step that ends first is the most likely next one, so it is pushed last.
+      enabled.sort(Comparator.comparingLong(index -> -steps.get(index).endTimestamp()));
+      enabled.stream()
+          .map(index -> applyStep(steps, current, index))
+          .filter(visited::add)
+          .forEach(stack::push);
+      InvariantViolation.check(
+          visited.size() < MAX_CONFIGURATION_COUNT,
+          this,
+          () -> "the search exceeds " + MAX_CONFIGURATION_COUNT + " configurations");
+    }
+    return furthestTimestamp;
+  }
+
+  private static Configuration applyStep(List<Step> steps, Configuration current, int index) {
+    Step step = steps.get(index);
+    BitSet finishedSteps = (BitSet) current.finishedSteps().clone();
+    finishedSteps.set(index);
+    if (step.effect() == null) {
+      return new Configuration(finishedSteps, current.value());
+    }
+    if (step.endTimestamp() != Long.MAX_VALUE) {
+      IntStream.range(0, steps.size())
+          .filter(other -> steps.get(other).abandonmentTimestamp() < step.startTimestamp())
+          .forEach(finishedSteps::set);
+    }
+    return new Configuration(finishedSteps, step.effect().apply(current.value()));
+  }
+
+  private static String describeCalls(
+      ReservationHistory history, String id, long blockedTimestamp) {
+    Map<ClientCall<?, ?>, String> descriptions =
+        new TreeMap<>(Comparator.comparingLong(ClientCall::getStartTimestamp));
+    history
+        .getWrites(id)
+        .forEach(
+            write -> write.attempts().forEach(call -> descriptions.put(call, call.toString())));
+    for (ReservationHistory.Observation read : history.getReads(id)) {
+      descriptions.put(
+          read.call(),
+          read.call()
+              .toString()
+              .replaceFirst("->.*", "-> " + Value.fromReservation(read.reservation())));
+    }
+    return descriptions.entrySet().stream()
+        .filter(entry -> entry.getKey().getStartTimestamp() < blockedTimestamp)
+        .map(entry ->
+            (entry.getKey().getEndTimestamp() == blockedTimestamp ? "\n* " : "\n  ")
+                + entry.getValue())
+        .collect(Collectors.joining());
+  }
+}
