@@ -45,6 +45,14 @@ final class DataPlaneFixture {
   final List<FakeSwitch> switches = new ArrayList<>();
   final List<Consumer<FakeController>> log = new ArrayList<>();
   final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
+
+  /** The controller that asks for a notice of each later revision of an existing record, or 0. */
+  int noticeOriginId;
+
+  final List<Notice> notices = new ArrayList<>();
+
+  record Notice(int receiverId, int slot, long revision) {}
+
   final List<AppendedBlock> appendedBlocks = new ArrayList<>();
   BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
@@ -328,6 +336,7 @@ final class DataPlaneFixture {
       long revision,
       long retiredRevision,
       List<PathVersion> paths) {
+    boolean permitsNotice = noticeOriginId != 0 && revision != retiredRevision;
     return new ReservationRecord(
         record.id(),
         record.slot(),
@@ -339,7 +348,10 @@ final class DataPlaneFixture {
         revision,
         retiredRevision,
         log.size() + 1,
-        List.copyOf(paths));
+        List.copyOf(paths),
+        permitsNotice ? revision : 0,
+        permitsNotice ? noticeOriginId : 0,
+        /* supersededRevision= */ 0);
   }
 
   private PathVersion createPath(long bandwidthMbps, int[] route) {

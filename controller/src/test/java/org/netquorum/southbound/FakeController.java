@@ -99,7 +99,8 @@ final class FakeController
             this,
             this,
             fixture::retire,
-            (_, _) -> {},
+            (slot, revision) ->
+                fixture.notices.add(new DataPlaneFixture.Notice(id, slot, revision)),
             connectionListener,
             this,
             this::findPublishedConditions,

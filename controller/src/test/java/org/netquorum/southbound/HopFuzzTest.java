@@ -35,6 +35,8 @@ class HopFuzzTest {
       HopBatch batch =
           HopBatch.newBuilder()
               .addConfirmations(id)
+              .addNoticeSlots(id.getSlot())
+              .addNoticeRevisions(path.revision())
               .addEarlyConfirmations(
                   EarlyConfirmation.newBuilder()
                       .setPathRevision(path.revision())
