@@ -8,7 +8,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.LogAdministration.LogStatus;
+import org.netquorum.consensus.LogAdministration.QuorumSetting;
 import org.netquorum.consensus.wire.AdminReply;
 import org.netquorum.consensus.wire.AdminRequest;
 import org.netquorum.consensus.wire.MembershipRecord;
@@ -23,9 +24,8 @@ import org.netquorum.model.StateClass;
 import org.netquorum.quorum.QuorumRules;
 
 /** Forwards administration requests to the leader and tracks their outcome. */
-final class Administration implements LogAdministration {
+final class Administration {
   private static final long TIMEOUT_NANOS = 5000 * Timing.MILLISECOND;
-  private static final int MAX_PENDING_CALLS = 256;
   private static final int MAX_REASON_LENGTH = 1000;
 
   private static final class PendingCall {
@@ -64,8 +64,7 @@ final class Administration implements LogAdministration {
     this.members = members;
   }
 
-  @Override
-  public LogStatus getStatus() {
+  LogStatus getStatus() {
     Role role = roles.getRole();
     LocalLog log = replica.log();
     long commitIndex = replica.frontiers().getCommitIndex();
@@ -84,15 +83,13 @@ final class Administration implements LogAdministration {
         role.getQueuedBytes() + log.getCache().getBytesAfter(commitIndex));
   }
 
-  @Override
-  public List<Integer> getStalledIds() {
+  List<Integer> getStalledIds() {
     return roles.getRole().getStalledIds().stream().boxed().toList();
   }
 
-  @Override
-  public QuorumSetting getQuorum(StateClass stateClass) {
+  QuorumSetting getQuorum(StateClass stateClass) {
     int ordinal = stateClass.ordinal();
-    Configuration configuration = replica.getAppliedConfiguration();
+    Configuration configuration = replica.getDeliveredConfiguration();
     if (!stateClass.isStrong()) {
       QuorumRecord pin =
           configuration.stored().getWeakPinsOrDefault(ordinal, QuorumRecord.getDefaultInstance());
@@ -110,49 +107,42 @@ final class Administration implements LogAdministration {
     return new QuorumSetting(size, !quorum.getPinned(), quorum.getReason(), quorum.getIndex());
   }
 
-  @Override
-  public CompletableFuture<Void> adaptQuorum(
-      StateClass stateClass, QuorumSize size, String reason) {
+  CompletableFuture<Void> adaptQuorum(StateClass stateClass, QuorumSize size, String reason) {
     return submitResize(stateClass, createResize(size), reason);
   }
 
-  @Override
-  public CompletableFuture<Void> pinQuorum(StateClass stateClass, QuorumSize size, String reason) {
+  CompletableFuture<Void> pinQuorum(StateClass stateClass, QuorumSize size, String reason) {
     return submitResize(stateClass, createResize(size).setPin(true), reason);
   }
 
-  @Override
-  public CompletableFuture<Void> unpinQuorum(StateClass stateClass, String reason) {
+  CompletableFuture<Void> unpinQuorum(StateClass stateClass, String reason) {
     return submitResize(stateClass, ResizeRequest.newBuilder().setUnpin(true), reason);
   }
 
-  @Override
-  public CompletableFuture<Void> transferLeadership(int controllerId) {
+  CompletableFuture<Void> transferLeadership(int controllerId) {
     return submit(AdminRequest.newBuilder().setTransferTargetId(controllerId), TIMEOUT_NANOS);
   }
 
-  @Override
-  public CompletableFuture<Void> changeMembers(List<Member> newMembers) {
+  CompletableFuture<Void> changeMembers(List<Member> newMembers, List<Integer> previousIds) {
     return submit(
         AdminRequest.newBuilder()
             .setChangeMembers(
                 MembershipRecord.newBuilder()
                     .addAllMembers(MemberCodec.encodeMembers(newMembers))
-                    .addAllPreviousIds(getMemberIds())),
+                    .addAllPreviousIds(previousIds)),
         MembershipChanger.CATCH_UP_TIMEOUT_NANOS + TIMEOUT_NANOS);
   }
 
-  @Override
-  public CompletableFuture<Void> acceptDisks() {
+  CompletableFuture<Void> acceptDisks() {
     if (roles.getRole().getLeaderId() != 0) {
       return CompletableFuture.failedFuture(
-          new NetquorumException(
+          new AdministrationException(
               Reason.INVALID_ARGUMENT, "the cluster has a leader, so no disk needs accepting"));
     }
     var diagnosis = new ElectionDiagnosis(replica, peers);
     if (diagnosis.areAllLogsBelowFloor()) {
       return CompletableFuture.failedFuture(
-          new NetquorumException(Reason.INVALID_ARGUMENT, diagnosis.describeCause()));
+          new AdministrationException(Reason.INVALID_ARGUMENT, diagnosis.describeCause()));
     }
     replica.confirmation().acceptDisks();
     replica.sendToAll(
@@ -196,7 +186,7 @@ final class Administration implements LogAdministration {
       } else if (replica.getNanos() >= call.deadlineNanos) {
         fail(call, Reason.OUTCOME_UNKNOWN, "the change did not take effect in time");
       } else if (replica.log().getCurrentTerm() > call.term && replica.hasCommittedInTerm()) {
-        if (replica.frontiers().getAppliedIndex() == replica.frontiers().getCommitIndex()) {
+        if (replica.frontiers().getDeliveredIndex() == replica.frontiers().getCommitIndex()) {
           fail(call, Reason.OUTCOME_UNKNOWN, "the leader changed");
         }
       }
@@ -210,7 +200,7 @@ final class Administration implements LogAdministration {
     }
     return call.index == 0
         || (leaderId != 0 && call.request.getTransferTargetId() == leaderId)
-        || (call.index <= replica.frontiers().getAppliedIndex()
+        || (call.index <= replica.frontiers().getDeliveredIndex()
             && replica.log().getTermAt(call.index) == call.term);
   }
 
@@ -229,9 +219,7 @@ final class Administration implements LogAdministration {
   private CompletableFuture<Void> submit(AdminRequest.Builder request, long timeoutNanos) {
     PendingCall call = track(request, timeoutNanos);
     int leaderId = roles.getRole().getLeaderId();
-    if (callsByNonce.size() > MAX_PENDING_CALLS) {
-      fail(call, Reason.OVERLOADED, "more than " + MAX_PENDING_CALLS + " changes are pending");
-    } else if (leaderId == 0) {
+    if (leaderId == 0) {
       fail(call, Reason.NO_QUORUM, "no leader is known");
     } else if (leaderId == replica.getLocalId()) {
       // Separate tasks keep the caller's callbacks out of the leader's state changes.
@@ -265,7 +253,7 @@ final class Administration implements LogAdministration {
 
   private void fail(PendingCall call, Reason reason, String message) {
     callsByNonce.remove(call.request.getNonce());
-    call.future.completeExceptionally(new NetquorumException(reason, message));
+    call.future.completeExceptionally(new AdministrationException(reason, message));
   }
 
   private List<Integer> getMemberIds() {

@@ -31,14 +31,15 @@ final class BlockQueue {
   void beginSession() {
     lastBlockId = channel.beginSession();
     LocalLog log = replica.log();
-    long appliedIndex = replica.frontiers().getAppliedIndex();
-    channel.startProducer(
+    long appliedIndex = replica.frontiers().getDeliveredIndex();
+    var leadership =
         new BlockLog.Leadership(
             log.getCurrentTerm(),
             appliedIndex,
             listTail(appliedIndex),
             log.getLastIndex(),
-            lastBlockId));
+            lastBlockId);
+    replica.state().execute(() -> channel.startProducer(leadership));
   }
 
   /** Discards the waiting blocks and stops the producer. */

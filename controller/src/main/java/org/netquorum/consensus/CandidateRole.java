@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.consensus.wire.VoteReply;
@@ -140,11 +139,6 @@ final class CandidateRole implements Role {
   @Override
   public boolean refusesPreVotes() {
     return !replica.log().isVoteDurable() || replica.getNanos() < leaderExpectedUntilNanos;
-  }
-
-  @Override
-  public ReplicatedLog.Admission propose(Command command) {
-    return ReplicatedLog.Admission.NO_QUORUM;
   }
 
   @Override

@@ -29,7 +29,6 @@ final class FollowerRole implements Role {
   private final Pacer proposalPacer;
   private ByteString confirmedIds = ByteString.EMPTY;
   private ByteString stalledIds = ByteString.EMPTY;
-  private boolean leaderOverloaded;
 
   /** Whether the failure detector reported the leader as alive when the last append arrived. */
   private boolean leaderWasAlive;
@@ -58,9 +57,7 @@ final class FollowerRole implements Role {
     ackTargetId = leaderId;
     acks = new AckTable(replica);
     relay = new RegionRelay(replica, leaderId, () -> verifiedIndex);
-    proposals =
-        new ProposalQueue(
-            replica.options().limits().getQueueBytes(), replica.frontiers().getMachines());
+    proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
     proposalPacer =
         new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendProposals);
   }
@@ -69,7 +66,6 @@ final class FollowerRole implements Role {
   void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     lastContactNanos = replica.getNanos();
     leaderWasAlive = replica.health().isAlive(leaderId);
-    leaderOverloaded = append.getOverloaded();
     confirmedIds = append.getConfirmedIds();
     stalledIds = append.getStalledIds();
     followPlan(append, encoded);
@@ -141,12 +137,9 @@ final class FollowerRole implements Role {
   }
 
   @Override
-  public ReplicatedLog.Admission propose(Command command) {
-    if (!proposals.offer(command, leaderOverloaded)) {
-      return ReplicatedLog.Admission.OVERLOADED;
-    }
+  public void propose(Command command) {
+    proposals.offer(command);
     proposalPacer.requestRun();
-    return ReplicatedLog.Admission.ACCEPTED;
   }
 
   @Override

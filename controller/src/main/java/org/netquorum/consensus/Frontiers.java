@@ -1,85 +1,79 @@
 package org.netquorum.consensus;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
-import org.netquorum.consensus.wire.Command;
-import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.FrontierNotice;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Scheduler;
 
 /**
- * The commit index, the visible index of each class, and the application of committed entries.
+ * The commit index, the visible index of each class, and the delivery of committed entries to the
+ * state thread.
  *
  * <p>The commit index always needs a majority and decides what is applied. A visible index needs
  * the class's write quorum and decides what may be answered.
  */
 final class Frontiers {
-  private static final long APPLY_SLICE_NANOS = 10 * Timing.MILLISECOND;
-  private static final long APPLY_PAUSE_NANOS = 100_000;
-
-  private record Waiter(long index, long sequence, Runnable action) {}
-
-  private final Scheduler scheduler;
+  private final StateChannel state;
   private final LocalLog log;
   private final Confirmation confirmation;
-  private final long cacheBytes;
-  private final Pacer applyPacer;
+  private final ConsensusOptions.Limits limits;
+  private final Pacer deliveryPacer;
   private final long[] knownVisibleIndexes = new long[StrongClasses.COUNT];
-  private final List<PriorityQueue<Waiter>> waiters = new ArrayList<>();
-  private List<StateMachine> machines = List.of();
   private Runnable progressListener = () -> {};
+  private Runnable applyListener = () -> {};
   private long commitIndex;
+  private long deliveredIndex;
+  private long deliveredBytes;
   private long appliedIndex;
-  private long appliedBytes;
-  private long waiterCount;
   private boolean suspended;
 
-  Frontiers(Scheduler scheduler, LocalLog log, Confirmation confirmation, long cacheBytes) {
-    this.scheduler = scheduler;
+  Frontiers(
+      Scheduler scheduler,
+      StateChannel state,
+      LocalLog log,
+      Confirmation confirmation,
+      ConsensusOptions.Limits limits) {
+    this.state = state;
     this.log = log;
     this.confirmation = confirmation;
-    this.cacheBytes = cacheBytes;
-    applyPacer = new Pacer(scheduler, () -> 0, this::applyCommitted);
-    for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
-      waiters.add(
-          new PriorityQueue<>(
-              Comparator.comparingLong(Waiter::index).thenComparingLong(Waiter::sequence)));
-    }
+    this.limits = limits;
+    deliveryPacer = new Pacer(scheduler, () -> 0, this::deliverCommitted);
   }
 
-  void start(List<StateMachine> stateMachines, Runnable listener) {
-    machines = stateMachines;
-    progressListener = listener;
-  }
-
-  List<StateMachine> getMachines() {
-    return machines;
+  /**
+   * {@code onProgress} follows each delivery and each advance of a visible index, and {@code
+   * onApplied} each advance of the applied index.
+   */
+  void setListeners(Runnable onProgress, Runnable onApplied) {
+    progressListener = onProgress;
+    applyListener = onApplied;
   }
 
   long getCommitIndex() {
     return commitIndex;
   }
 
+  /** Returns the last entry that was sent to the state thread; see {@link StateChannel}. */
+  long getDeliveredIndex() {
+    return deliveredIndex;
+  }
+
+  /** Returns the last entry that the state thread is known to need no longer. */
   long getAppliedIndex() {
     return appliedIndex;
   }
 
-  /** Returns the size of the entries applied since boot. */
-  long getAppliedBytes() {
-    return appliedBytes;
+  /** Returns the size of the entries delivered since boot. */
+  long getDeliveredBytes() {
+    return deliveredBytes;
   }
 
   /** Returns whether more committed entries wait to be applied than the cache should hold. */
   boolean isBacklogged() {
-    EntryCache cache = log.getCache();
-    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(commitIndex) > cacheBytes;
+    return getUnappliedBytes(commitIndex) > limits.cacheBytes();
   }
 
   long getVisibleIndex(int stateClass) {
-    return Math.min(knownVisibleIndexes[stateClass], appliedIndex);
+    return Math.min(knownVisibleIndexes[stateClass], deliveredIndex);
   }
 
   /** Returns the visible index without regard to what is applied, or even stored, here. */
@@ -101,66 +95,63 @@ final class Frontiers {
     if (index > commitIndex) {
       commitIndex = index;
       updateConfirmation();
-      applyPacer.requestRun();
+      deliveryPacer.requestRun();
     }
   }
 
   void advanceVisibleIndex(int stateClass, long index) {
     if (index > knownVisibleIndexes[stateClass]) {
       knownVisibleIndexes[stateClass] = index;
-      applyPacer.requestRun();
+      deliveryPacer.requestRun();
     }
   }
 
   void updateConfirmation() {
     LogPosition committed = log.getPosition(Math.min(commitIndex, log.getDurableIndex()));
-    confirmation.confirmThrough(committed, log.getCurrentTerm(), applyPacer::requestRun);
+    confirmation.confirmThrough(committed, log.getCurrentTerm(), deliveryPacer::requestRun);
   }
 
-  void runWhenVisible(int stateClass, long index, Runnable action) {
-    if (index <= getVisibleIndex(stateClass)) {
-      action.run();
-    } else {
-      waiters.get(stateClass).add(new Waiter(index, waiterCount++, action));
-    }
-  }
-
-  /** Stops applying entries, while a snapshot is about to replace the state. */
+  /** Stops delivering entries, while a snapshot is about to replace the state. */
   void suspend() {
     suspended = true;
   }
 
-  /** Resumes applying entries; the state includes at least those through {@code index}. */
+  /** Resumes delivering entries; the state includes at least those through {@code index}. */
   void resumeAfter(long index) {
     suspended = false;
     commitIndex = Math.max(commitIndex, index);
+    deliveredIndex = Math.max(deliveredIndex, index);
     appliedIndex = Math.max(appliedIndex, index);
-    applyPacer.requestRun();
+    deliveryPacer.requestRun();
   }
 
-  private void applyCommitted() {
-    long deadlineNanos = scheduler.getNanos() + APPLY_SLICE_NANOS;
-    while (!suspended && appliedIndex < commitIndex) {
-      LogEntry entry = log.getCache().getEntry(++appliedIndex);
-      appliedBytes += EntryCache.getSizeBytes(entry);
-      EntryPayload payload = WireCodec.parseStoredPayload(entry);
-      if (payload.hasCommand()) {
-        Command command = payload.getCommand();
-        machines.get(command.getStateClass()).apply(appliedIndex, command.getBody());
-      }
-      if (appliedIndex % 16 == 0 && scheduler.getNanos() > deadlineNanos) {
-        // A timer, unlike an immediate task, lets the thread read its sockets first.
-        scheduler.schedule(APPLY_PAUSE_NANOS, applyPacer::requestRun);
-        break;
-      }
+  private void deliverCommitted() {
+    long previousIndex = deliveredIndex;
+    while (!suspended
+        && deliveredIndex < commitIndex
+        && getUnappliedBytes(deliveredIndex) < limits.getWindowBytes()) {
+      LogEntry entry = log.getCache().getEntry(++deliveredIndex);
+      deliveredBytes += EntryCache.getSizeBytes(entry);
+      state.deliverEntry(entry);
     }
-    log.getCache().evict(Math.min(appliedIndex, log.getDurableIndex()), cacheBytes);
-    for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
-      PriorityQueue<Waiter> queue = waiters.get(stateClass);
-      while (!queue.isEmpty() && queue.element().index() <= getVisibleIndex(stateClass)) {
-        queue.remove().action().run();
-      }
+    long index = deliveredIndex;
+    if (index > previousIndex) {
+      state.runWhenProcessed(() -> recordApplied(index));
     }
     progressListener.run();
+  }
+
+  private void recordApplied(long index) {
+    appliedIndex = Math.max(appliedIndex, index);
+    log.getCache().evict(Math.min(appliedIndex, log.getDurableIndex()), limits.cacheBytes());
+    if (deliveredIndex < commitIndex) {
+      deliveryPacer.requestRun();
+    }
+    applyListener.run();
+  }
+
+  private long getUnappliedBytes(long throughIndex) {
+    EntryCache cache = log.getCache();
+    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(throughIndex);
   }
 }

@@ -5,7 +5,7 @@ import org.netquorum.consensus.wire.RuntimeRecord;
 
 /**
  * The two records that a controller keeps outside its data directory, so that they reveal a
- * rollback of it. Log thread only. A failed write stops the process.
+ * rollback of it. Consensus thread only. A failed write stops the process.
  */
 public interface HostRecords {
   /** Returns the record of the last process since this host booted, or the default instance. */
@@ -17,6 +17,6 @@ public interface HostRecords {
   /** Returns the membership record as found at the start, or the default instance. */
   CommittedMembership getMembership();
 
-  /** Replaces the record without blocking, then runs {@code onDurable} on the log thread. */
+  /** Replaces the record without blocking, then runs {@code onDurable} on the consensus thread. */
   void writeMembership(CommittedMembership membership, Runnable onDurable);
 }

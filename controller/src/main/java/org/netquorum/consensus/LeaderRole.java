@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class LeaderRole implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRole.class);
 
-  /** Bounds the replies that wait for a write quorum which is not available. */
-  private static final long MAX_INVISIBLE_ENTRIES = 200_000;
-
   private final Replica replica;
   private final Transitions transitions;
   private final AckTable acks;
@@ -63,9 +60,7 @@ final class LeaderRole implements Role {
             replica, leases, this::holdsNewestConfiguration, this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks);
     stalls = new StallDetector(replica, acks);
-    proposals =
-        new ProposalQueue(
-            replica.options().limits().getQueueBytes(), replica.frontiers().getMachines());
+    proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
     blocks = new BlockQueue(replica);
     batchPacer = new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
@@ -103,9 +98,7 @@ final class LeaderRole implements Role {
   @Override
   public void receive(int senderId, PeerMessage message) {
     if (message.hasProposals()) {
-      // A dropped command is like a lost message; followers learn of the overload in each append.
-      message.getProposals().getCommandsList().forEach(command -> proposals.offer(command, false));
-      batchPacer.requestRun();
+      message.getProposals().getCommandsList().forEach(this::propose);
     } else if (message.hasAcks()) {
       for (Ack ack : message.getAcks().getAcksList()) {
         receiveAck(ack, message.getAcks().getForRelay());
@@ -125,12 +118,9 @@ final class LeaderRole implements Role {
   }
 
   @Override
-  public ReplicatedLog.Admission propose(Command command) {
-    if (!proposals.offer(command, isOverloaded())) {
-      return ReplicatedLog.Admission.OVERLOADED;
-    }
+  public void propose(Command command) {
+    proposals.offer(command);
     batchPacer.requestRun();
-    return ReplicatedLog.Admission.ACCEPTED;
   }
 
   @Override
@@ -155,8 +145,9 @@ final class LeaderRole implements Role {
   @Override
   public void onTick(boolean timeoutsEnabled) {
     stalls.onTick();
-    if (stalls.isBehindQuorum(replica.getLocalId()) && !transfer.isActive()) {
-      transfer.replaceStalledLeader(this::canLead);
+    if ((stalls.isBehindQuorum(replica.getLocalId()) || stalls.isApplyStalled())
+        && !transfer.isActive()) {
+      transfer.replaceStalledLeader(id -> id != replica.getLocalId() && canLead(id));
     }
     leases.onTick();
     long nowNanos = replica.getNanos();
@@ -264,8 +255,7 @@ final class LeaderRole implements Role {
             .setRound(++round)
             .setFrontiers(replica.frontiers().createNotice(replica.log().getLastIndex()))
             .setConfirmedIds(ByteString.copyFrom(getConfirmedIds().toByteArray()))
-            .setStalledIds(ByteString.copyFrom(getStalledIds().toByteArray()))
-            .setOverloaded(isOverloaded());
+            .setStalledIds(ByteString.copyFrom(getStalledIds().toByteArray()));
     leases.addLeases(
         builder, stateClass -> resizer.isLowering(stateClass) || membership.isActive());
     Append header = builder.build();
@@ -289,8 +279,7 @@ final class LeaderRole implements Role {
     }
     boolean predecessorChanged = false;
     for (Command command : proposals.removeBatch(batchBytes)) {
-      long index = replica.log().getLastIndex() + 1 + payloads.size();
-      payloads.add(EntryPayload.newBuilder().setCommand(reviseCommand(index, command)).build());
+      payloads.add(EntryPayload.newBuilder().setCommand(command).build());
       predecessorChanged |= command.getStateClass() == StateClass.RESERVATION.ordinal();
     }
     replica.log().appendAsLeader(payloads);
@@ -301,13 +290,7 @@ final class LeaderRole implements Role {
   }
 
   private void grantCredit() {
-    blocks.grantCredit(transfer.isActive() || isOverloaded() ? 0 : getFreeWindowBytes());
-  }
-
-  private Command reviseCommand(long index, Command command) {
-    StateMachine machine = replica.frontiers().getMachines().get(command.getStateClass());
-    ByteString body = machine.reviseProposal(index, command.getBody());
-    return body.equals(command.getBody()) ? command : command.toBuilder().setBody(body).build();
+    blocks.grantCredit(transfer.isActive() ? 0 : getFreeWindowBytes());
   }
 
   private boolean canAppendProposals() {
@@ -320,13 +303,6 @@ final class LeaderRole implements Role {
     long settledIndex = Math.min(replica.frontiers().getAppliedIndex(), log.getDurableIndex());
     long windowBytes = replica.options().limits().getWindowBytes();
     return Math.max(0, windowBytes - log.getCache().getBytesAfter(settledIndex));
-  }
-
-  private boolean isOverloaded() {
-    Frontiers frontiers = replica.frontiers();
-    long visibleIndex = frontiers.getKnownVisibleIndex(StateClass.RESERVATION.ordinal());
-    return proposals.isOverloaded()
-        || frontiers.getCommitIndex() - visibleIndex > MAX_INVISIBLE_ENTRIES;
   }
 
   private void updateReplicas() {

@@ -7,12 +7,13 @@ import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 
 /**
- * The log as the policy, the status and operators use it. Log thread only.
+ * The log as the policy, the status and operators use it. State thread only.
  *
- * <p>Any controller takes a request and forwards it to the leader. The future completes on the log
- * thread once the change has taken effect, or fails with a {@code NetquorumException}: {@code
- * INVALID_ARGUMENT} for a refused change, {@code NO_QUORUM} without a leader, {@code OVERLOADED}
- * while a conflicting change is in progress, and {@code OUTCOME_UNKNOWN} after a timeout.
+ * <p>Any controller takes a request and forwards it to the leader. The future completes on the
+ * state thread once the change has taken effect, or fails with an {@link AdministrationException}:
+ * {@code INVALID_ARGUMENT} for a refused change, {@code NO_QUORUM} without a leader, {@code
+ * OVERLOADED} while a conflicting change is in progress, and {@code OUTCOME_UNKNOWN} after a
+ * timeout.
  */
 public interface LogAdministration {
   /**

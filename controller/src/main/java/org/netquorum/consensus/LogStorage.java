@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The durable state of one controller: vote, log and newest snapshot.
  *
- * <p>All methods are called on the log thread, and none blocks except {@link #recover}. Callbacks
- * run on the log thread, never inside the call. Mutations ({@link #saveVote}, {@link #append},
- * {@link #truncateFrom}, {@link #resetTo}, {@link #compactThrough}, {@link #markRepaired}) take
- * effect in call order. A crash may lose those that no completed {@link #sync} covers, but must not
- * leave an appended entry without the vote, truncation or reset that was requested before it. A
- * failed write or fsync stops the process, so no callback reports one.
+ * <p>All methods are called on the consensus thread, and none blocks except {@link #recover}.
+ * Callbacks run on the consensus thread, never inside the call. Mutations ({@link #saveVote},
+ * {@link #append}, {@link #truncateFrom}, {@link #resetTo}, {@link #compactThrough}, {@link
+ * #markRepaired}) take effect in call order. A crash may lose those that no completed {@link #sync}
+ * covers, but must not leave an appended entry without the vote, truncation or reset that was
+ * requested before it. A failed write or fsync stops the process, so no callback reports one.
  *
  * <p>A founding member starts with the snapshot of {@link ClusterBootstrap}. A joining controller
  * starts empty.
@@ -93,7 +93,8 @@ public interface LogStorage {
 
   /**
    * Runs {@code parser} over the content of the newest snapshot on the snapshot thread, then runs
-   * the action that it returned on the log thread. An exception from the parser stops the process.
+   * the action that it returned on the consensus thread. An exception from the parser stops the
+   * process.
    */
   void loadSnapshot(SnapshotParser parser);
 

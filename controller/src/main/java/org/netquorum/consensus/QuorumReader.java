@@ -124,7 +124,7 @@ final class QuorumReader {
   }
 
   private long getIntervalNanos(int stateClass) {
-    Configuration configuration = replica.getAppliedConfiguration();
+    Configuration configuration = replica.getDeliveredConfiguration();
     int leased = replica.lease().getWriteQuorum(stateClass, configuration);
     int readQuorum = ReadRound.getReadQuorum(configuration, stateClass, leased);
     return (readQuorum - 1) * INTERVAL_PER_REPLICA_NANOS;
@@ -132,14 +132,14 @@ final class QuorumReader {
 
   private void startRound(int stateClass) {
     List<ReadRound.Read> reads = queuedReads.set(stateClass, new ArrayList<>());
-    Configuration configuration = replica.getAppliedConfiguration();
+    Configuration configuration = replica.getDeliveredConfiguration();
     ReadRound round =
         new ReadRound(
             replica.random().nextLong(),
             stateClass,
             reads,
             configuration,
-            replica.frontiers().getAppliedIndex(),
+            replica.frontiers().getDeliveredIndex(),
             replica.lease().getWriteQuorum(stateClass, configuration));
     roundsByNonce.put(round.request.getNonce(), round);
     PeerHealth health = replica.health();
@@ -181,7 +181,7 @@ final class QuorumReader {
     if (!roundsByNonce.containsKey(nonce)) {
       return;
     }
-    Configuration applied = replica.getAppliedConfiguration();
+    Configuration applied = replica.getDeliveredConfiguration();
     boolean expired = replica.getNanos() + RETRY_NANOS >= round.reads.getFirst().deadlineNanos();
     boolean cutOff =
         round.widened

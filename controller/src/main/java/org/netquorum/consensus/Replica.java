@@ -14,6 +14,7 @@ import org.netquorum.model.Scheduler;
 record Replica(
     ConsensusOptions options,
     Scheduler scheduler,
+    StateChannel state,
     PeerChannel channel,
     PeerHealth health,
     RandomGenerator random,
@@ -29,6 +30,7 @@ record Replica(
   static Replica create(
       ConsensusOptions options,
       Scheduler scheduler,
+      StateChannel state,
       PeerChannel channel,
       PeerHealth health,
       LogStorage storage,
@@ -44,6 +46,7 @@ record Replica(
     return new Replica(
         options,
         scheduler,
+        state,
         channel,
         health,
         random,
@@ -53,7 +56,7 @@ record Replica(
         incarnations,
         new MembershipFloor(records),
         confirmation,
-        new Frontiers(scheduler, log, confirmation, options.limits().cacheBytes()),
+        new Frontiers(scheduler, state, log, confirmation, options.limits()),
         new ReadLease(options.localId(), incarnation, scheduler),
         new BlockChannel(scheduler));
   }
@@ -71,8 +74,8 @@ record Replica(
     return Timing.getBatchIntervalNanos(configurations.getNewest().getMemberCount());
   }
 
-  Configuration getAppliedConfiguration() {
-    return configurations.getAt(frontiers.getAppliedIndex());
+  Configuration getDeliveredConfiguration() {
+    return configurations.getAt(frontiers.getDeliveredIndex());
   }
 
   /** Returns whether an entry of the current term is committed. */
@@ -81,13 +84,13 @@ record Replica(
   }
 
   /**
-   * Returns whether this boot is confirmed and has applied everything committed before it began.
+   * Returns whether this boot is confirmed and has delivered everything committed before it began.
    */
   boolean hasCaughtUp() {
     long entryIndex = confirmation.getEntryIndex();
     return confirmation.isConfirmed()
         && entryIndex > 0
-        && frontiers.getAppliedIndex() >= entryIndex;
+        && frontiers.getDeliveredIndex() >= entryIndex;
   }
 
   /** Returns whether the local log has the newest membership that is known to be committed. */

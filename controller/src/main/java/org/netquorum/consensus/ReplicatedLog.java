@@ -6,7 +6,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 
 /**
- * The log as the state classes use it. Log thread only; callbacks never run inside {@link
+ * The log as the state classes use it. State thread only; callbacks never run inside {@link
  * #propose}.
  */
 public interface ReplicatedLog {
@@ -72,7 +72,8 @@ public interface ReplicatedLog {
   /**
    * Calls {@code callback} once the local state includes every change of {@code key} that was
    * visible anywhere before this call. The caller then reads the state, and holds its reply until
-   * the index that it read is visible.
+   * the index that it read is visible. Callable from any thread; the callback runs on the state
+   * thread.
    */
   void read(StateClass stateClass, long key, ReadCallback callback);
 
@@ -89,7 +90,7 @@ public interface ReplicatedLog {
     void onComplete(boolean confirmed);
   }
 
-  /** Called on the log thread. */
+  /** Called on the state thread. */
   interface Listener {
     /** A leader of a new term is known; commands sent to an earlier leader may be lost. */
     default void onLeaderChanged() {}

@@ -23,7 +23,8 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   /** Returns whether a pre-vote must be refused because a leader works or is being elected. */
   boolean refusesPreVotes();
 
-  ReplicatedLog.Admission propose(Command command);
+  /** Queues {@code command} for the log, or drops it if the queue is full or no leader is known. */
+  default void propose(Command command) {}
 
   long getQueuedBytes();
 
@@ -43,7 +44,7 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   /** More of the log, or the vote, has become durable. */
   void onDurable();
 
-  /** Entries were applied, or a visible index advanced. */
+  /** Entries were delivered or applied, or a visible index advanced. */
   default void onProgress() {}
 
   /** Ends the role; none of its timers or callbacks may act afterwards. */

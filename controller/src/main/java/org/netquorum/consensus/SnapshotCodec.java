@@ -19,7 +19,7 @@ final class SnapshotCodec {
   private static final int FORMAT_VERSION = 1;
   private static final int BLOCK_BYTES = 8192;
 
-  /** A parsed snapshot; {@code restorers} replace the state of each class on the log thread. */
+  /** A parsed snapshot; {@code restorers} replace the state of each class on the state thread. */
   record Content(SnapshotHeader header, List<Runnable> restorers) {}
 
   private SnapshotCodec() {}

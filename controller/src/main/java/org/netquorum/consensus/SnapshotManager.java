@@ -17,7 +17,7 @@ final class SnapshotManager {
   private final Replica replica;
   private final LogStorage storage;
   private @Nullable SnapshotInfo newest;
-  private long appliedBytesAtSnapshot;
+  private long deliveredBytesAtSnapshot;
   private boolean busy;
 
   SnapshotManager(Replica replica, LogStorage storage) {
@@ -79,7 +79,7 @@ final class SnapshotManager {
             newest == null ? 0 : 2 * newest.sizeBytes());
     int step = replica.getLocalId() * 7 % STAGGER_STEPS;
     intervalBytes += intervalBytes * step / (2 * STAGGER_STEPS);
-    if (replica.frontiers().getAppliedBytes() - appliedBytesAtSnapshot >= intervalBytes) {
+    if (replica.frontiers().getDeliveredBytes() - deliveredBytesAtSnapshot >= intervalBytes) {
       takeSnapshot();
     }
   }
@@ -138,16 +138,19 @@ final class SnapshotManager {
     }
     busy = true;
     Frontiers frontiers = replica.frontiers();
-    appliedBytesAtSnapshot = frontiers.getAppliedBytes();
-    long index = frontiers.getAppliedIndex();
+    deliveredBytesAtSnapshot = frontiers.getDeliveredBytes();
+    long index = frontiers.getDeliveredIndex();
     SnapshotHeader header =
         SnapshotHeader.newBuilder()
-            .setConfiguration(replica.getAppliedConfiguration().stored())
+            .setConfiguration(replica.getDeliveredConfiguration().stored())
             .addAllTermStarts(replica.log().getTerms().listStartsThrough(index))
             .addAllIncarnations(replica.incarnations().listNewestThrough(index))
             .build();
-    List<StateMachine.Snapshot> states =
-        frontiers.getMachines().stream().map(StateMachine::captureSnapshot).toList();
+    replica.state().captureSnapshots(states -> writeSnapshot(index, header, states));
+  }
+
+  private void writeSnapshot(
+      long index, SnapshotHeader header, List<StateMachine.Snapshot> states) {
     storage.writeSnapshot(
         index,
         replica.log().getTermAt(index),
@@ -167,7 +170,7 @@ final class SnapshotManager {
       BiConsumer<SnapshotInfo, List<LogPosition>> logUpdate,
       Runnable onLoaded) {
     busy = true;
-    List<StateMachine> machines = replica.frontiers().getMachines();
+    List<StateMachine> machines = replica.state().getMachines();
     storage.loadSnapshot(input -> {
       SnapshotCodec.Content content = SnapshotCodec.read(input, machines);
       return () -> {
@@ -176,10 +179,11 @@ final class SnapshotManager {
         replica.configurations().restore(snapshot.index(), header.getConfiguration());
         replica.incarnations().restore(snapshot.index(), header.getIncarnationsList());
         replica.frontiers().resumeAfter(snapshot.index());
-        content.restorers().forEach(Runnable::run);
-        appliedBytesAtSnapshot = replica.frontiers().getAppliedBytes();
+        replica.state().deliverSnapshot(snapshot, content.restorers());
+        deliveredBytesAtSnapshot = replica.frontiers().getDeliveredBytes();
         newest = snapshot;
-        busy = false;
+        // At most one parsed snapshot waits for the state thread.
+        replica.state().runWhenProcessed(() -> busy = false);
         onLoaded.run();
       };
     });

@@ -39,6 +39,9 @@ final class StallDetector {
   private final LagTracker commitLag = new LagTracker(Timing.STALL_TIMEOUT_NANOS);
   private final LagTracker appendLag = new LagTracker(Timing.SHARED_STALL_TIMEOUT_NANOS);
 
+  private long appliedIndex;
+  private long applyWaitTicks;
+
   StallDetector(Replica replica, AckTable acks) {
     this.replica = replica;
     this.acks = acks;
@@ -47,6 +50,16 @@ final class StallDetector {
   void onTick() {
     commitLag.onTick(replica.frontiers().getCommitIndex());
     appendLag.onTick(replica.log().getLastIndex());
+    Frontiers frontiers = replica.frontiers();
+    boolean waiting =
+        appliedIndex == frontiers.getAppliedIndex() && appliedIndex < frontiers.getDeliveredIndex();
+    applyWaitTicks = waiting ? applyWaitTicks + 1 : 0;
+    appliedIndex = frontiers.getAppliedIndex();
+  }
+
+  /** Returns whether the leader's own state thread hangs, which its heartbeats do not reveal. */
+  boolean isApplyStalled() {
+    return applyWaitTicks * Timing.TICK_NANOS >= Timing.STALL_TIMEOUT_NANOS;
   }
 
   /** Returns whether the voter is stalled while a quorum of the others commits without it. */

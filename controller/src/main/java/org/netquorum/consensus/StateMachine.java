@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
-/** The deterministic state of one class. Called on the log thread, unless stated. */
+/** The deterministic state of one class. Called on the state thread, unless stated. */
 public interface StateMachine {
   /** Applies a committed command, which may be a duplicate. An exception stops the process. */
   void apply(long index, ByteString command);
@@ -30,7 +30,7 @@ public interface StateMachine {
   Snapshot captureSnapshot();
 
   /**
-   * Parses a snapshot on any thread, and returns the action that replaces the state on the log
+   * Parses a snapshot on any thread, and returns the action that replaces the state on the state
    * thread. {@code input} ends where the snapshot of this class ends.
    */
   Runnable readSnapshot(InputStream input) throws IOException;

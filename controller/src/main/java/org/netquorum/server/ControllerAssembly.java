@@ -89,14 +89,16 @@ public final class ControllerAssembly {
     backgroundPool = environment.getPool(WorkerPool.BACKGROUND);
     network = environment.getPeerTransport();
     PeerHealth health = network.getHealth();
+    Scheduler consensusThread = environment.getScheduler(ControllerThread.CONSENSUS);
     log =
         new ConsensusModule(
             environment.getConsensusOptions(),
+            consensusThread,
             stateThread,
-            network.openChannel(stateThread, CONSENSUS_TOPIC),
+            network.openChannel(consensusThread, CONSENSUS_TOPIC),
             health,
-            environment.openLogStorage(stateThread),
-            environment.openHostRecords(stateThread),
+            environment.openLogStorage(consensusThread),
+            environment.openHostRecords(consensusThread),
             environment.createRandom());
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);

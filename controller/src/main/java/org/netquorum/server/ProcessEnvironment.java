@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -55,8 +56,11 @@ final class ProcessEnvironment implements ControllerEnvironment {
         new PeerNetwork(
             config.clusterId(),
             config.id(),
-            getScheduler(ControllerThread.STATE),
             getScheduler(ControllerThread.SWITCH),
+            List.of(
+                getScheduler(ControllerThread.CONSENSUS),
+                getScheduler(ControllerThread.STATE),
+                getScheduler(ControllerThread.ADMISSION)),
             credentials == null ? null : TlsContexts.createPeerServer(credentials),
             credentials == null ? null : TlsContexts.createPeerClient(credentials),
             interceptor);

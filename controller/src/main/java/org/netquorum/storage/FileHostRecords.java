@@ -39,7 +39,7 @@ public final class FileHostRecords implements HostRecords {
   private final RuntimeRecordFile runtimeFile;
   private final Path membershipFile;
   private final String clusterId;
-  private final Executor logThread;
+  private final Executor consensusThread;
   private final RuntimeRecord runtimeRecord;
   private final CommittedMembership membership;
   private final IoThread writerThread;
@@ -50,7 +50,10 @@ public final class FileHostRecords implements HostRecords {
    * @throws IOException if the membership record is malformed or cannot be replaced
    */
   public FileHostRecords(
-      RuntimeRecordFile runtimeFile, Path membershipFile, String clusterId, Executor logThread)
+      RuntimeRecordFile runtimeFile,
+      Path membershipFile,
+      String clusterId,
+      Executor consensusThread)
       throws IOException {
     if (!OutputFiles.canReplace(membershipFile)) {
       throw new IOException(
@@ -61,14 +64,14 @@ public final class FileHostRecords implements HostRecords {
     this.runtimeFile = runtimeFile;
     this.membershipFile = membershipFile;
     this.clusterId = clusterId;
-    this.logThread = logThread;
+    this.consensusThread = consensusThread;
     runtimeRecord = runtimeFile.readRecord();
     membership = readMembership(membershipFile, clusterId);
     writerThread =
         new IoThread(
             "membership",
             failure ->
-                logThread.execute(() -> {
+                consensusThread.execute(() -> {
                   throw new IllegalStateException(
                       "cannot write the membership record " + failure.getMessage(), failure);
                 }));
@@ -106,7 +109,7 @@ public final class FileHostRecords implements HostRecords {
               position.getTermId(),
               MemberCodec.decodeMembers(newMembership.getMembersList())),
           membershipFile);
-      logThread.execute(onDurable);
+      consensusThread.execute(onDurable);
     });
   }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The log's storage in a data directory. The disk thread writes the log, with one fsync for all
  * queued {@link #sync} calls; the snapshot thread handles snapshots and spare segments. A failure
- * on either is thrown on the log thread, which halts the process.
+ * on either is thrown on the consensus thread, which halts the process.
  */
 public final class FileLogStorage implements LogStorage, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileLogStorage.class);
@@ -42,7 +42,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   private final DataDirectory directory;
   private final String clusterId;
   private final int controllerId;
-  private final Executor logThread;
+  private final Executor consensusThread;
   private final IoThread diskThread;
   private final IoThread snapshotThread;
   private final SegmentPool pool;
@@ -58,15 +58,15 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       DataDirectory directory,
       String clusterId,
       int controllerId,
-      Executor logThread,
+      Executor consensusThread,
       int segmentBytes) {
     this.directory = directory;
     this.clusterId = clusterId;
     this.controllerId = controllerId;
-    this.logThread = logThread;
+    this.consensusThread = consensusThread;
     Consumer<Throwable> failureHandler =
         failure ->
-            logThread.execute(() -> {
+            consensusThread.execute(() -> {
               throw createFailure(directory, failure);
             });
     diskThread = new IoThread("disk", failureHandler);
@@ -81,18 +81,22 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
    * @throws IOException if it is locked, has a newer format, or belongs to another controller
    */
   public static FileLogStorage open(
-      Path dataDirectory, String clusterId, int controllerId, Executor logThread)
+      Path dataDirectory, String clusterId, int controllerId, Executor consensusThread)
       throws IOException {
     return open(
         dataDirectory,
         clusterId,
         controllerId,
-        logThread,
+        consensusThread,
         SEGMENT_BYTES + controllerId * SEGMENT_STAGGER_BYTES);
   }
 
   static FileLogStorage open(
-      Path dataDirectory, String clusterId, int controllerId, Executor logThread, int segmentBytes)
+      Path dataDirectory,
+      String clusterId,
+      int controllerId,
+      Executor consensusThread,
+      int segmentBytes)
       throws IOException {
     if (!Files.isDirectory(dataDirectory)) {
       Files.createDirectories(dataDirectory);
@@ -107,7 +111,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       directory.close();
       throw e;
     }
-    return new FileLogStorage(directory, clusterId, controllerId, logThread, segmentBytes);
+    return new FileLogStorage(directory, clusterId, controllerId, consensusThread, segmentBytes);
   }
 
   public static boolean containsLog(Path dataDirectory) {
@@ -213,7 +217,8 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   @Override
   public void loadSnapshot(SnapshotParser parser) {
     snapshotThread.submit(() ->
-        logThread.execute(snapshotFiles.parse(Objects.requireNonNull(newestSnapshot), parser)));
+        consensusThread.execute(
+            snapshotFiles.parse(Objects.requireNonNull(newestSnapshot), parser)));
   }
 
   @Override
@@ -234,7 +239,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   public void writeReceivedChunk(long offset, ByteString chunk, Runnable onWritten) {
     snapshotThread.submit(() -> {
       snapshotFiles.writeReceivedChunk(offset, chunk);
-      logThread.execute(onWritten);
+      consensusThread.execute(onWritten);
     });
   }
 
@@ -323,7 +328,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       getWriter().sync();
       List<Runnable> callbacks = List.copyOf(syncCallbacks);
       syncCallbacks.clear();
-      logThread.execute(() -> callbacks.forEach(Runnable::run));
+      consensusThread.execute(() -> callbacks.forEach(Runnable::run));
     }
   }
 
@@ -337,12 +342,12 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
         snapshotThread.submit(
             () -> Files.delete(directory.getSnapshotFile(replaced.getFileNumber())));
       }
-      logThread.execute(onDurable);
+      consensusThread.execute(onDurable);
     });
   }
 
   private <T> void complete(Consumer<T> callback, T result) {
-    logThread.execute(() -> callback.accept(result));
+    consensusThread.execute(() -> callback.accept(result));
   }
 
   private LogWriter getWriter() {

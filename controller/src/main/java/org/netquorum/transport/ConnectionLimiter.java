@@ -31,7 +31,7 @@ public final class ConnectionLimiter {
       AttributeKey.valueOf(ConnectionLimiter.class, "connection");
 
   /** For log segments, snapshots, event loops and the connections that this controller dials. */
-  private static final int RESERVED_DESCRIPTOR_COUNT = 192;
+  private static final int RESERVED_DESCRIPTOR_COUNT = 320;
 
   private static final int MAX_API_CONNECTIONS = 16_384;
   private static final int HEAP_BYTES_PER_API_CONNECTION = 128 << 10;

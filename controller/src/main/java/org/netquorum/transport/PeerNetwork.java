@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,12 +21,14 @@ import org.netquorum.runtime.PeerTransport;
 import org.netquorum.transport.wire.Hello;
 
 /**
- * The connections between controllers: one listening port, and per peer one connection for the log
- * thread and one for the switch thread. Each message is read and handled on its own thread.
+ * The connections between controllers: one listening port, and per peer one connection for each
+ * thread. Each message is read and handled on its own thread, so a backlog of one thread delays no
+ * other.
  */
 public final class PeerNetwork implements PeerTransport, AutoCloseable {
-  static final byte LOG_SELECTOR = (byte) 0xe1;
-  static final byte SWITCH_SELECTOR = (byte) 0xe2;
+  /** Selects the switch thread; the following values select the other threads, in order. */
+  static final byte FIRST_SELECTOR = (byte) 0xe1;
+
   private static final int MAX_TOPIC = 127;
 
   private record TopicChannel(PeerEndpoint endpoint, int topic) implements PeerChannel {
@@ -50,20 +53,21 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
   }
 
   private final PeerSettings settings;
-  private final List<PeerEndpoint> endpoints;
+  private final List<PeerEndpoint> endpoints = new ArrayList<>();
   private final EventLoopScheduler switchScheduler;
   private final FailureDetector failureDetector;
   private final Set<TopicChannel> openChannels = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Channel listener;
 
   /**
-   * The two contexts enable mutual TLS; {@code serverContext} must require a client certificate.
+   * All controllers must list their {@code otherSchedulers} in the same order. The two contexts
+   * enable mutual TLS; {@code serverContext} must require a client certificate.
    */
   public PeerNetwork(
       String clusterId,
       int localId,
-      EventLoopScheduler logScheduler,
       EventLoopScheduler switchScheduler,
+      List<EventLoopScheduler> otherSchedulers,
       @Nullable SslContext serverContext,
       @Nullable SslContext clientContext,
       ConnectionInterceptor interceptor) {
@@ -74,12 +78,16 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
             serverContext,
             clientContext,
             interceptor,
-            new PeerProcesses(logScheduler::getNanos, peerId -> getHealth().isAlive(peerId)),
-            new HandshakeProblems(logScheduler::getNanos));
-    var logEndpoint = new PeerEndpoint(settings, logScheduler, LOG_SELECTOR);
-    var switchEndpoint = new PeerEndpoint(settings, switchScheduler, SWITCH_SELECTOR);
+            new PeerProcesses(switchScheduler::getNanos, peerId -> getHealth().isAlive(peerId)),
+            new HandshakeProblems(switchScheduler::getNanos));
+
     this.switchScheduler = switchScheduler;
-    endpoints = List.of(logEndpoint, switchEndpoint);
+    var switchEndpoint = new PeerEndpoint(settings, switchScheduler, FIRST_SELECTOR);
+    endpoints.add(switchEndpoint);
+    for (EventLoopScheduler scheduler : otherSchedulers) {
+      endpoints.add(
+          new PeerEndpoint(settings, scheduler, (byte) (FIRST_SELECTOR + endpoints.size())));
+    }
     failureDetector =
         new FailureDetector(
             localId,
@@ -87,7 +95,9 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
             new TopicChannel(switchEndpoint, PeerConnection.CONTROL_TOPIC),
             peerId -> {
               switchEndpoint.disconnect(peerId);
-              logScheduler.execute(() -> logEndpoint.disconnect(peerId));
+              for (PeerEndpoint endpoint : endpoints.subList(1, endpoints.size())) {
+                endpoint.getScheduler().execute(() -> endpoint.disconnect(peerId));
+              }
             });
     switchEndpoint.setObserver(failureDetector);
   }

@@ -48,8 +48,8 @@ class PeerHandshakeTest {
   private static Socket connectTo(TestNode node) throws IOException {
     var socket = new Socket(node.member.host(), node.member.peerPort());
     socket.setSoTimeout(60_000);
-    socket.getOutputStream().write(PeerNetwork.LOG_SELECTOR);
-    assertEquals(PeerNetwork.LOG_SELECTOR, (byte) socket.getInputStream().read());
+    socket.getOutputStream().write((byte) (PeerNetwork.FIRST_SELECTOR + 1));
+    assertEquals((byte) (PeerNetwork.FIRST_SELECTOR + 1), (byte) socket.getInputStream().read());
     return socket;
   }
 

@@ -56,8 +56,8 @@ final class TestNode implements AutoCloseable {
         new PeerNetwork(
             clusterId,
             id,
-            logScheduler,
             switchScheduler,
+            List.of(logScheduler),
             serverContext,
             clientContext,
             this::interceptConnection);

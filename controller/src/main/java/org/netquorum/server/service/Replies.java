@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.AdministrationException;
 
 /** Connects a gRPC call to the work that a state thread does for it. */
 final class Replies {
@@ -38,6 +39,9 @@ final class Replies {
   /** Sends the failure of a future. */
   static void sendError(StreamObserver<?> observer, Throwable failure) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    if (cause instanceof AdministrationException refusal) {
+      cause = new NetquorumException(refusal.getReason(), String.valueOf(refusal.getMessage()));
+    }
     observer.onError(cause instanceof NetquorumException error ? error.toStatusException() : cause);
   }
 

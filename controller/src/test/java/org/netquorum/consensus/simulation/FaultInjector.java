@@ -24,6 +24,7 @@ final class FaultInjector {
     CLONE_HOST,
     ACCEPT_DISKS,
     PAUSE,
+    STALL_THREAD,
     ROLL_BACK_DISK,
     ROLL_BACK_MEMBERSHIP,
     SLOW_DISK,
@@ -84,6 +85,14 @@ final class FaultInjector {
       case PAUSE -> {
         target.pause();
         scheduleRecovery(target::start);
+      }
+      case STALL_THREAD -> {
+        for (SimulatedThread thread :
+            List.of(target.getThread(), target.getStateThread(), target.getAdmissionThread())) {
+          if (random.nextBoolean()) {
+            thread.stallFor(drawFaultDurationNanos());
+          }
+        }
       }
       case ROLL_BACK_DISK -> rollBackDisk(target);
       case ROLL_BACK_MEMBERSHIP -> rollBackMembership();
@@ -234,10 +243,12 @@ final class FaultInjector {
   }
 
   private void scheduleRecovery(Runnable recovery) {
-    long maxDelayMillis = random.nextBoolean() ? 200 : 2500;
-    cluster
-        .getEvents()
-        .schedule(random.nextLong(maxDelayMillis * EventQueue.MILLISECOND), recovery);
+    cluster.getEvents().schedule(drawFaultDurationNanos(), recovery);
+  }
+
+  private long drawFaultDurationNanos() {
+    long maxMillis = random.nextBoolean() ? 200 : 2500;
+    return random.nextLong(maxMillis * EventQueue.MILLISECOND);
   }
 
   private SimulatedController drawTarget() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.ConsensusInspector;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
@@ -56,7 +57,7 @@ class MembershipScenarioTest {
   void joiningControllerWithTheNewestLogEndsAnElection() {
     ConsensusModule firstLeader = (ConsensusModule) scenario.getController(1).getLog();
     scenario.network.setDropFilter((senderId, receiverId, message) ->
-        firstLeader.getVoterIds().contains(4)
+        ConsensusInspector.getVoterIds(firstLeader).contains(4)
             && (senderId == 1
                 || receiverId == 1
                 || (receiverId != 4 && Scenario.carriesEntries(message))));

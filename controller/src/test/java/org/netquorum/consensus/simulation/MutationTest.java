@@ -36,6 +36,24 @@ class MutationTest {
           vote for an older log ~ RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness|NoFalseAlarms
+          omit the tail from the start of a producer ~ BlockQueue \
+          ~ listTail(appliedIndex), ~ List.of(), \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ created for another state
+          append a block after another predecessor ~ BlockQueue \
+          ~ block.predecessorId() == lastBlockId ~ true \
+          ~ BlockScenarioTest.blockWithAnotherPredecessorIsRejectedAndRestartsTheProducer ~ created for another state
+          start a producer after its leadership ~ BlockChannel \
+          ~ if (session > endedSession) ~ if (true) \
+          ~ ThreadStallScenarioTest.producerIsNotStartedIfTheLeadershipEndsBeforeTheStateIsCopied ~ the producer was started
+          complete a read on the consensus thread ~ ConsensusModule \
+          ~ stateMailbox.execute( ~ consensusMailbox.execute( \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
+          capture a snapshot on the consensus thread ~ StateChannel \
+          ~ execute(() -> { var snapshots ~ consensusThread.execute(() -> { var snapshots \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ Register
+          store entries without regard to the apply lag ~ FollowerRole \
+          ~ replica.frontiers().isBacklogged() ~ false \
+          ~ ThreadStallScenarioTest.followerStopsStoringEntriesAtTheApplyLagBoundAndThenCatchesUp ~ unbounded
           keep a lease for ever ~ ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
@@ -56,7 +74,7 @@ class MutationTest {
           ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters
           count an unconfirmed vote ~ CandidateRole \
           ~ Confirmation.getParticipation(status) ~ Participation.CONFIRMED \
-          ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>
+          ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>|NoFalseAlarms
           answer reads while unconfirmed ~ QuorumReader \
           ~ if (!replica.confirmation().isConfirmed()) ~ if (false) \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ LinearizableRegisters
@@ -114,10 +132,10 @@ class MutationTest {
           vote below the floor ~ Replica \
           ~ floor.isReachedBy(lastEntry) ~ true \
           ~ EarlierMembershipScenarioTest.candidateThatMissedTheChangeGetsNoVote ~ SingleLeader|a leader was elected
-          follow a leader below the floor ~ ConsensusModule \
+          follow a leader below the floor ~ ConsensusCore \
           ~ roles.advanceTerm(replica.floor().getPosition().getTerm()); ~ ; \
           ~ EarlierMembershipScenarioTest.pausedLeaderThatMissedTheChangeCommitsNothing ~ CommittedLogAgreement|RegisterMachine|LinearizableRegisters
-          ignore an announced membership ~ ConsensusModule \
+          ignore an announced membership ~ ConsensusCore \
           ~ replica.floor().raiseTo(message.getAnnouncement().getMembership()); ~ ; \
           ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ a leader was elected
           elect before peers can announce ~ Replica \
@@ -132,7 +150,7 @@ class MutationTest {
           count a replaced process ~ AckTable \
           ~ !replica.incarnations().isReplaced(controllerId, status) ~ true \
           ~ DuplicateProcessScenarioTest.relayedAckOfAReplacedProcessIsNotCounted ~ but was: <true>
-          keep the record of a replaced process ~ ConsensusModule \
+          keep the record of a replaced process ~ ConsensusCore \
           ~ replica.confirmation().revoke(); ~ ; \
           ~ DuplicateProcessScenarioTest.runtimeRecordOfAReplacedHostDoesNotCount ~ the record was used again
           read from a replaced process ~ ReadRound \
@@ -153,8 +171,8 @@ class MutationTest {
           order a replaced boot after its replacement ~ Confirmation \
           ~ replaced ? entryPosition : commitPosition ~ commitPosition \
           ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
-          stop a replaced boot only after its next message ~ ConsensusModule \
-          ~ stopIfReplacedBy(replica.incarnations().getReplacement(getLocalId())); if ~ if \
+          stop a replaced boot only after its next message ~ ConsensusCore \
+          ~ stopIfReplacedBy(replica.incarnations().getReplacement(replica.getLocalId())); if (!restored ~ if (!restored \
           ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
           give every term the same id ~ LeaderRole \
           ~ setTermId(replica.random().nextLong()) ~ setTermId(0 * replica.random().nextLong()) \

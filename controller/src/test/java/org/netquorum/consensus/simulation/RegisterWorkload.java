@@ -54,10 +54,17 @@ public final class RegisterWorkload implements Workload {
     long key = random.nextInt(RegisterMachine.KEY_COUNT + 1);
     int kind = random.nextInt(3);
     if (kind == 1 && controller.getBlockLog().isWritable()) {
-      appendBlock(controller, key);
+      controller
+          .getAdmissionThread()
+          .runTask(() -> {
+            if (getProducer(controller).isStarted()) {
+              appendBlock(controller, key);
+            }
+          });
     } else if (kind == 0) {
-      write(controller, stateClass, key);
+      controller.getStateThread().runTask(() -> write(controller, stateClass, key));
     } else {
+      // A read may begin on any thread, so also while the state thread is stalled.
       read(controller, stateClass, key);
     }
   }

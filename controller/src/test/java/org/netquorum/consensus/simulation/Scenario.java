@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.AdministrationException;
+import org.netquorum.consensus.ConsensusInspector;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.EventQueue;
@@ -60,7 +61,7 @@ final class Scenario {
   }
 
   LogAdministration.LogStatus getStatus(int id) {
-    return getAdministration(id).getStatus();
+    return ConsensusInspector.getStatus(getController(id).getLog());
   }
 
   long getMillis() {
@@ -83,7 +84,7 @@ final class Scenario {
   /** Waits for {@code future} to fail with {@code reason}, and returns the message. */
   String awaitFailure(CompletableFuture<?> future, Reason reason) {
     cluster.getEvents().runUntil(4 * TIMEOUT_MILLIS, future::isDone);
-    NetquorumException failure = (NetquorumException) future.exceptionNow();
+    AdministrationException failure = (AdministrationException) future.exceptionNow();
     assertEquals(reason, failure.getReason());
     return failure.getMessage();
   }

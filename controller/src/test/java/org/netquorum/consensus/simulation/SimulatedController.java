@@ -32,6 +32,9 @@ public final class SimulatedController {
   private final List<Backup> backups = new ArrayList<>();
   private final SimulatedHostRecords records = new SimulatedHostRecords(this::createStorageHost);
   private SimulatedThread thread;
+  private SimulatedThread stateThread;
+  private SimulatedThread admissionThread;
+  private double preemptionProbability;
   private SimulatedStorage storage;
   private ConsensusModule log;
   private BlockLog blockLog;
@@ -70,8 +73,23 @@ public final class SimulatedController {
     return log.getAdministration();
   }
 
+  /** Returns the consensus thread. */
   public SimulatedThread getThread() {
     return thread;
+  }
+
+  public SimulatedThread getStateThread() {
+    return stateThread;
+  }
+
+  public SimulatedThread getAdmissionThread() {
+    return admissionThread;
+  }
+
+  /** Applies to this boot and all later ones. */
+  void setPreemptionProbability(double probability) {
+    preemptionProbability = probability;
+    thread.setPreemptionProbability(probability);
   }
 
   public boolean isRunning() {
@@ -90,20 +108,27 @@ public final class SimulatedController {
       return;
     }
     started = true;
+    receiver = (_, _) -> {};
     exitReason = "";
     cleanRestart = !rolledBack && records.getRuntimeRecord().getStatus().getConfirmed();
     thread = new SimulatedThread(cluster.getEvents(), cluster.getRandom(), this::handleExit);
+
     storage = new SimulatedStorage(createStorageHost(), disk, cluster.getCopies());
+    thread.setPreemptionProbability(preemptionProbability);
+
+    stateThread = thread.createSibling();
+    admissionThread = thread.createSibling();
     log =
         new ConsensusModule(
             cluster.createOptions(id),
             thread,
+            stateThread,
             new Channel(),
             cluster.getNetwork().createHealth(this),
             storage,
             records,
             new SplittableRandom(cluster.getRandom().nextLong()));
-    blockLog = log.openBlockLog(thread);
+    blockLog = log.openBlockLog(admissionThread);
     log.addListener(
         new ReplicatedLog.Listener() {
           @Override

@@ -1,34 +1,66 @@
 package org.netquorum.consensus.simulation;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.ControllerStoppedException;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Scheduler;
 
-/** The log thread of one boot, with a clock that drifts and steps. It can be paused and killed. */
+/**
+ * One thread of a boot. It can stall by itself; the clock, which drifts and steps, a pause and a
+ * kill affect all threads of its process.
+ */
 public final class SimulatedThread implements Scheduler {
   private static final double MAX_DRIFT = 0.04;
 
-  private final EventQueue events;
-  private final double clockRate;
-  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
-  private final Consumer<String> exitHandler;
-  private long clockOffsetNanos;
-  private boolean paused;
-  private boolean killed;
+  private static final long MAX_PREEMPTION_NANOS = 2 * EventQueue.MILLISECOND;
 
+  /** The state that the threads of one process share. */
+  private static final class ProcessState {
+    final List<SimulatedThread> threads = new ArrayList<>();
+    double clockRate;
+    long clockOffsetNanos;
+    double preemptionProbability;
+    boolean paused;
+    boolean killed;
+  }
+
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final Consumer<String> exitHandler;
+  private final ProcessState process;
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private int stallCount;
+
+  /** Creates the first thread of a process. */
   SimulatedThread(EventQueue events, RandomGenerator random, Consumer<String> exitHandler) {
-    this.exitHandler = exitHandler;
+    this(events, random, exitHandler, new ProcessState());
+    process.clockRate = random.nextDouble(1 - MAX_DRIFT, 1 + MAX_DRIFT);
+    process.clockOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
+  }
+
+  private SimulatedThread(
+      EventQueue events,
+      RandomGenerator random,
+      Consumer<String> exitHandler,
+      ProcessState process) {
     this.events = events;
-    clockRate = random.nextDouble(1 - MAX_DRIFT, 1 + MAX_DRIFT);
-    clockOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
+    this.random = random;
+    this.exitHandler = exitHandler;
+    this.process = process;
+    process.threads.add(this);
+  }
+
+  SimulatedThread createSibling() {
+    return new SimulatedThread(events, random, exitHandler, process);
   }
 
   @Override
   public long getNanos() {
-    return clockOffsetNanos + (long) (events.getNanos() * clockRate);
+    return process.clockOffsetNanos + (long) (events.getNanos() * process.clockRate);
   }
 
   @Override
@@ -38,45 +70,73 @@ public final class SimulatedThread implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    events.schedule((long) Math.ceil(delayNanos / clockRate), () -> runTask(task));
+    events.schedule((long) Math.ceil(delayNanos / process.clockRate), () -> runTask(task));
   }
 
-  /** Runs {@code task} now, or after the pause. */
+  /** Runs {@code task} now, or after the pause or stall. */
   void runTask(Runnable task) {
-    if (paused) {
+    if (isSuspended()) {
       deferredTasks.add(task);
-    } else if (!killed) {
+    } else if (!process.killed) {
       try {
         task.run();
       } catch (ControllerStoppedException exception) {
         exitHandler.accept(exception.getMessage());
       }
+      if (process.preemptionProbability > 0
+          && random.nextDouble() < process.preemptionProbability) {
+        stallFor(random.nextLong(MAX_PREEMPTION_NANOS));
+      }
     }
+  }
+
+  /** Sets the probability that a thread of the process stalls briefly after a task. */
+  void setPreemptionProbability(double probability) {
+    process.preemptionProbability = probability;
+  }
+
+  /** Suspends only this thread. */
+  void stallFor(long durationNanos) {
+    stallCount++;
+    events.schedule(
+        durationNanos,
+        () -> {
+          stallCount--;
+          runDeferredTasks();
+        });
   }
 
   /** A backward step of the wall clock never reaches a scheduler, so steps are forward. */
   void stepClock(long nanos) {
-    clockOffsetNanos += nanos;
+    process.clockOffsetNanos += nanos;
   }
 
   boolean isRunning() {
-    return !paused && !killed;
+    return !process.paused && !process.killed;
   }
 
   void pause() {
-    paused = !killed;
+    process.paused = !process.killed;
   }
 
   void resume() {
-    paused = false;
-    while (!paused && !deferredTasks.isEmpty()) {
-      runTask(deferredTasks.remove());
-    }
+    process.paused = false;
+    process.threads.forEach(SimulatedThread::runDeferredTasks);
   }
 
   void kill() {
-    killed = true;
-    paused = false;
-    deferredTasks.clear();
+    process.killed = true;
+    process.paused = false;
+    process.threads.forEach(thread -> thread.deferredTasks.clear());
+  }
+
+  private boolean isSuspended() {
+    return process.paused || stallCount > 0;
+  }
+
+  private void runDeferredTasks() {
+    while (!isSuspended() && !deferredTasks.isEmpty()) {
+      runTask(deferredTasks.remove());
+    }
   }
 }

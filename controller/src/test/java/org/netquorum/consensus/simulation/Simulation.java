@@ -69,6 +69,10 @@ public final class Simulation {
 
   private long runPhases(List<FaultInjector.Fault> allowedFaults) {
     FaultInjector faults = new FaultInjector(cluster, allowedFaults);
+    double preemptionProbability = random.nextDouble(0.2) / cluster.getControllers().size();
+    cluster
+        .getControllers()
+        .forEach(controller -> controller.setPreemptionProbability(preemptionProbability));
     cluster.getEvents().runFor(random.nextInt(1500, 3500));
     repeatDuringFaults(random.nextInt(100, 1200), faults::injectFault);
     repeatDuringFaults(random.nextInt(30, 1000), faults::resizeQuorum);

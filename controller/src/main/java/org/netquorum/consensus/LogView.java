@@ -1,0 +1,23 @@
+package org.netquorum.consensus;
+
+import java.util.List;
+import org.netquorum.consensus.LogAdministration.LogStatus;
+import org.netquorum.consensus.LogAdministration.QuorumSetting;
+import org.netquorum.model.Member;
+
+/**
+ * What the state thread knows of the consensus thread. It arrives after the entries that it refers
+ * to.
+ *
+ * @param visibleIndexes per strong class
+ * @param quorums per class
+ */
+record LogView(
+    int leaderId,
+    boolean ready,
+    List<Long> visibleIndexes,
+    List<Member> members,
+    List<Integer> voterIds,
+    List<Integer> stalledIds,
+    List<QuorumSetting> quorums,
+    LogStatus status) {}

@@ -1,0 +1,64 @@
+package org.netquorum.consensus;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The consensus thread's only access to the state thread.
+ *
+ * <p>Everything travels through one queue. Whatever is sent after an entry therefore runs after
+ * that entry is applied, and the consensus thread need not wait for the state thread to complete a
+ * read, to take a snapshot or to start a producer at the delivered index.
+ */
+final class StateChannel implements Executor {
+  private final Executor consensusThread;
+  private final Executor stateThread;
+  private final LogApplier applier;
+
+  /** Both executors must run their tasks in order. */
+  StateChannel(Executor consensusThread, Executor stateThread, LogApplier applier) {
+    this.consensusThread = consensusThread;
+    this.stateThread = stateThread;
+    this.applier = applier;
+  }
+
+  /** Only {@link StateMachine#readSnapshot} may be called outside the state thread. */
+  List<StateMachine> getMachines() {
+    return applier.getMachines();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    stateThread.execute(task);
+  }
+
+  void deliverEntry(LogEntry entry) {
+    execute(() -> applier.applyEntry(entry));
+  }
+
+  void deliverSnapshot(SnapshotInfo snapshot, List<Runnable> restorers) {
+    execute(() -> applier.restoreSnapshot(snapshot, restorers));
+  }
+
+  void deliverView(LogView view) {
+    execute(() -> applier.updateView(view));
+  }
+
+  void notifyListeners(Consumer<ReplicatedLog.Listener> event) {
+    execute(() -> applier.notifyListeners(event));
+  }
+
+  /** Passes the state at the delivered index to {@code callback}, on the consensus thread. */
+  void captureSnapshots(Consumer<List<StateMachine.Snapshot>> callback) {
+    execute(() -> {
+      var snapshots = getMachines().stream().map(StateMachine::captureSnapshot).toList();
+      consensusThread.execute(() -> callback.accept(snapshots));
+    });
+  }
+
+  /** Runs {@code callback} on the consensus thread once all that was sent so far is processed. */
+  void runWhenProcessed(Runnable callback) {
+    execute(() -> consensusThread.execute(callback));
+  }
+}

@@ -1,0 +1,16 @@
+package org.netquorum.consensus;
+
+import java.util.List;
+
+/** Reads the consensus thread's current state, which the state thread receives only later. */
+public final class ConsensusInspector {
+  private ConsensusInspector() {}
+
+  public static LogAdministration.LogStatus getStatus(ConsensusModule log) {
+    return log.getCore().getAdministration().getStatus();
+  }
+
+  public static List<Integer> getVoterIds(ConsensusModule log) {
+    return log.getCore().createView().voterIds();
+  }
+}

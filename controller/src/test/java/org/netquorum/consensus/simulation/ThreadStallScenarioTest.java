@@ -1,0 +1,87 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.model.EventQueue;
+
+/** One thread of a controller stalls while its other threads run. */
+class ThreadStallScenarioTest {
+  private final Scenario scenario = new Scenario(3);
+
+  @Test
+  void leaderWithABusyStateThreadCommitsAndKeepsItsTerm() {
+    long term = scenario.getStatus(2).term();
+    stallStateThread(1, 900);
+    assertTrue(scenario.measureWriteGapMillis(2) <= 20);
+    scenario.runFor(2000);
+    assertEquals(term, scenario.getStatus(2).term());
+  }
+
+  @Test
+  void leaderWithAHungStateThreadTransfersItsLeadership() {
+    stallStateThread(1, 60_000);
+    scenario.write(2);
+    scenario.write(scenario.awaitLeader(List.of(2, 3)));
+  }
+
+  @Test
+  void followerWithAHungStateThreadStillCountsTowardTheWriteQuorum() {
+    scenario.resize(3, 1);
+    stallStateThread(3, 60_000);
+    assertEquals(scenario.write(1), scenario.read(2));
+  }
+
+  @Test
+  void leasedReadWaitsUntilTheStateThreadHasAppliedTheWrite() {
+    scenario.resize(3, 1);
+    stallStateThread(3, 300);
+    long index = scenario.write(1);
+    CompletableFuture<Long> read = scenario.startRead(3);
+    scenario.runFor(100);
+    assertFalse(read.isDone(), "the read was answered");
+    assertEquals(index, scenario.await(read));
+  }
+
+  @Test
+  void followerStopsStoringEntriesAtTheApplyLagBoundAndThenCatchesUp() {
+    long startIndex = scenario.write(1);
+    long[] storedIndex = {0};
+    scenario.network.setDropFilter((senderId, _, message) -> {
+      for (Ack ack : message.getAcks().getAcksList()) {
+        storedIndex[0] = senderId == 3 ? ack.getVerifiedIndex() : storedIndex[0];
+      }
+      return false;
+    });
+    stallStateThread(3, 3000);
+    scenario.runTraffic(1, 2, 2500);
+    assertTrue(scenario.write(1) > startIndex + 400);
+    // An entry counts as more than 80 bytes.
+    assertTrue(
+        storedIndex[0] - startIndex < 2 * ClusterSettings.SMALL_LIMITS.cacheBytes() / 80,
+        "the apply lag is unbounded");
+    scenario.runFor(500);
+    scenario.assertRecovers();
+  }
+
+  @Test
+  void producerIsNotStartedIfTheLeadershipEndsBeforeTheStateIsCopied() {
+    RegisterProducer producer = scenario.workload.getProducer(scenario.getController(2));
+    long startCount = producer.getStartCount();
+    stallStateThread(2, 900);
+    scenario.await(scenario.getAdministration(1).transferLeadership(2));
+    scenario.runFor(200);
+    scenario.await(scenario.getAdministration(1).transferLeadership(1));
+    scenario.runFor(1000);
+    assertEquals(startCount, producer.getStartCount(), "the producer was started");
+  }
+
+  private void stallStateThread(int id, long durationMillis) {
+    scenario.getController(id).getStateThread().stallFor(durationMillis * EventQueue.MILLISECOND);
+  }
+}
