@@ -52,7 +52,7 @@ public final class ControllerAssembly {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerAssembly.class);
 
   // The topics of the peer channels are part of the wire format.
-  private static final int CONSENSUS_TOPIC = 1;
+  public static final int CONSENSUS_TOPIC = 1;
 
   private static final int OWNERSHIP_TOPIC = 3;
   private static final int HOP_TOPIC = 4;

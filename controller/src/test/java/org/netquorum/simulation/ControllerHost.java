@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
@@ -38,7 +39,6 @@ import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.WorkerPool;
 import org.netquorum.server.ControllerAssembly;
 import org.netquorum.server.ControllerEnvironment;
-import org.netquorum.southbound.Southbound;
 import org.netquorum.token.TokenStore;
 
 /** The host of one controller, with its disk, across the boots of its process. */
@@ -54,6 +54,7 @@ public final class ControllerHost {
   private final List<DiskState> backups = new ArrayList<>();
   private DiskState disk = new DiskState();
   private long diskDelayNanos = DISK_DELAY_NANOS;
+  private Function<Scheduler, TokenStore> tokenStoreFactory = _ -> null;
   private Boot boot;
 
   ControllerHost(SimulatedDeployment deployment, int id) {
@@ -79,6 +80,16 @@ public final class ControllerHost {
     return boot.poolThreads.get(pool);
   }
 
+  /** Returns the parts of the last boot, for a scenario that the public API cannot express. */
+  public ControllerAssembly getAssembly() {
+    return boot.assembly;
+  }
+
+  /** Makes the following boots require tokens, which they keep in the store of {@code factory}. */
+  public void setTokenStoreFactory(Function<Scheduler, TokenStore> factory) {
+    tokenStoreFactory = factory;
+  }
+
   public boolean isLeader() {
     return boot.process.isAlive() && boot.assembly.getLog().getLeaderId() == id;
   }
@@ -93,10 +104,6 @@ public final class ControllerHost {
 
   SimulatedPeerTransport getTransport() {
     return boot.transport;
-  }
-
-  Southbound getSouthbound() {
-    return boot.assembly.getSouthbound();
   }
 
   ServerMethodDefinition<?, ?> findMethod(String fullMethodName) {
@@ -285,7 +292,7 @@ public final class ControllerHost {
 
     @Override
     public TokenStore openTokenStore(Scheduler owner) {
-      return null;
+      return tokenStoreFactory.apply(owner);
     }
 
     @Override

@@ -208,8 +208,8 @@ final class FaultInjector {
     int topicMask = random.nextBoolean() ? 0 : random.nextInt(1 << 16);
     SimulatedDeployment.MessageFilter filter =
         topicMask == 0
-            ? (_, _, _) -> random.nextDouble() < probability
-            : (_, receiverId, topic) ->
+            ? (_, _, _, _) -> random.nextDouble() < probability
+            : (_, receiverId, topic, _) ->
                 receiverId == host.getId()
                     && (topicMask >> topic & 1) != 0
                     && random.nextDouble() > probability;

@@ -33,7 +33,7 @@ public final class SimulatedDeployment {
 
   /** Selects messages between controllers. */
   public interface MessageFilter {
-    boolean matches(int senderId, int receiverId, int topic);
+    boolean matches(int senderId, int receiverId, int topic, byte[] message);
   }
 
   private final DeploymentSettings settings;
@@ -206,6 +206,6 @@ public final class SimulatedDeployment {
     trafficHash =
         31 * (31 * trafficHash + getNanos() + 256L * senderId + receiverId)
             + Arrays.hashCode(message);
-    return dropFilter == null || !dropFilter.matches(senderId, receiverId, topic);
+    return dropFilter == null || !dropFilter.matches(senderId, receiverId, topic, message);
   }
 }

@@ -217,7 +217,7 @@ public final class SimulatedSwitch {
                     processMessages();
                   });
       toController = deployment.getNetwork().openStream(address, controllerId, controllerThread);
-      Southbound southbound = host.getSouthbound();
+      Southbound southbound = host.getAssembly().getSouthbound();
       toController.execute(() -> handler = southbound.accept(this));
     }
 

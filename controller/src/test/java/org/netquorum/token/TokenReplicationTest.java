@@ -2,49 +2,110 @@ package org.netquorum.token;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.token.SimulatedTokenCluster.IDS;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.CreateTokenRequest;
+import org.netquorum.api.CreateTokenResponse;
+import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.api.RevokeTokenRequest;
+import org.netquorum.api.RevokeTokenResponse;
+import org.netquorum.api.TokenServiceGrpc;
+import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.model.StateClass;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
-import org.netquorum.token.SimulatedTokenCluster.Node;
+import org.netquorum.server.ControllerAssembly;
+import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.ControllerHost;
+import org.netquorum.simulation.DeploymentSettings;
+import org.netquorum.simulation.SimulatedDeployment;
 import org.netquorum.token.wire.TokenRecord;
 
-/** Each token's secret is its name. */
+/** The tokens of three whole controllers, in simulated time. */
 class TokenReplicationTest {
-  private final SimulatedTokenCluster cluster = new SimulatedTokenCluster();
+  private static final List<Integer> IDS = List.of(1, 2, 3);
+
+  private final SimulatedDeployment deployment =
+      new SimulatedDeployment(
+          DeploymentSettings.create(3, Topology.getDefaultInstance()).withRegions(3, 15),
+          new SplittableRandom(1));
+  private final List<TokenDisk> disks = IDS.stream().map(_ -> new TokenDisk()).toList();
+
+  /** The secrets of created tokens. That of an imported token is its name. */
+  private final Map<String, String> secretsByName = new HashMap<>();
+
+  /** Is checked after each event. */
+  private Runnable invariant = () -> {};
+
+  /** After a first run without tokens, any two of the restarted processes can elect a leader. */
+  @BeforeEach
+  void initializeCluster() {
+    awaitReadiness();
+    for (int id : IDS) {
+      deployment.getHost(id).killProcess();
+      deployment.getHost(id).setTokenStoreFactory(getDisk(id)::openStore);
+    }
+  }
 
   @Test
   void changeIsEnforcedAndConfirmedEverywhereWithinASecond() {
     startCluster();
     var creation = createToken(1, "new");
-    cluster.advanceMillis(1_000);
-    assertEquals(List.of(), creation.resultNow());
+    advanceMillis(1_000);
+    assertEquals("[]", getOutcome(creation));
     assertResults("new", "operator");
-    var revocation = getNode(2).manager.revokeToken("new");
-    cluster.advanceMillis(1_000);
-    assertEquals(List.of(), revocation.resultNow());
+    var revocation = revokeToken(2, "new");
+    advanceMillis(1_000);
+    assertEquals("[]", getOutcome(revocation));
     assertResults("new", "UNAUTHENTICATED");
   }
 
   @Test
   void duplicatedImportAndCreationDoNotUndoRevocations() {
-    startCluster();
+    IDS.forEach(id -> getDisk(id).table = createFile("a", "b"));
+    restartControllers(1, 2, 3);
+    ReplicatedLog log = deployment.getHost(1).getAssembly().getLog();
+    List<ByteString> commands = new ArrayList<>();
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onAppended(long index, long term, StateClass stateClass, ByteString command) {
+            if (stateClass == StateClass.OWNERSHIP) {
+              commands.add(command);
+            }
+          }
+        });
+    awaitReadiness();
     assertEquals("[]", awaitOutcome(createToken(1, "new")));
-    var earlierEntries = List.copyOf(cluster.entries);
-    assertEquals("[]", awaitOutcome(getNode(1).manager.revokeToken("new")));
-    assertEquals("[]", awaitOutcome(getNode(1).manager.revokeToken("b")));
-    cluster.entries.addAll(earlierEntries);
-    cluster.advanceMillis(1_000);
+    List<ByteString> earlierCommands = List.copyOf(commands);
+    assertTrue(earlierCommands.size() >= 2);
+    assertEquals("[]", awaitOutcome(revokeToken(1, "new")));
+    assertEquals("[]", awaitOutcome(revokeToken(1, "b")));
+    commands.clear();
+    earlierCommands.forEach(
+        command -> log.propose(StateClass.OWNERSHIP, new long[] {ReplicatedLog.ALL_KEYS}, command));
+    advanceMillis(1_000);
+    assertEquals(earlierCommands, commands);
     assertResults("new", "UNAUTHENTICATED");
     assertResults("b", "UNAUTHENTICATED");
   }
@@ -52,8 +113,8 @@ class TokenReplicationTest {
   @Test
   void concurrentRevocationsLeaveOneOperatorToken() {
     startCluster();
-    var first = getNode(1).manager.revokeToken("a");
-    var second = getNode(2).manager.revokeToken("b");
+    var first = revokeToken(1, "a");
+    var second = revokeToken(2, "b");
     assertEquals(
         Set.of("[]", "INVALID_ARGUMENT"), Set.of(awaitOutcome(first), awaitOutcome(second)));
   }
@@ -73,30 +134,42 @@ class TokenReplicationTest {
   @Test
   void changeWithoutALeaderEndsWithATrueReason() {
     startCluster();
-    var proposed = createToken(1, "proposed");
-    cluster.advanceMillis(60);
-    cluster.hasLeader = false;
+    ControllerHost leader = deployment.findLeader().orElseThrow();
+    var proposed = createToken(leader.getId(), "proposed");
+    // The cluster loses its leader once the command is on its way to a follower.
+    deployment.setDropFilter((_, _, topic, message) -> {
+      if (carriesEntries(topic, message)) {
+        preventElections();
+      }
+      return false;
+    });
+    advanceMillis(200);
     assertEquals("NO_QUORUM", awaitOutcome(createToken(1, "refused")));
     assertEquals("OUTCOME_UNKNOWN", awaitOutcome(proposed));
-    cluster.hasLeader = true;
-    cluster.advanceMillis(1_000);
-    assertResults("proposed", "operator");
-    assertResults("refused", "UNAUTHENTICATED");
+    deployment.setDropFilter(null);
+    awaitReadiness();
+    for (ControllerHost host : deployment.getHosts()) {
+      assertEquals(
+          Set.of("a", "b", "proposed"),
+          host.getAssembly().getTokenSource().getTable(true).getState().getTokensList().stream()
+              .map(TokenRecord::getName)
+              .collect(Collectors.toSet()));
+    }
   }
 
   @Test
   void isolatedControllerIsNamedAndAdmitsNoQuorumRequestUntilItHasTheRevocation() {
     startCluster();
-    getNode(3).isolated = true;
-    assertEquals("[3]", awaitOutcome(getNode(1).manager.revokeToken("b")));
-    assertEquals("operator", getNode(3).authenticateSecret("a", false));
+    setThirdIsolated(true);
+    assertEquals("[c3]", awaitOutcome(revokeToken(1, "b")));
+    assertEquals("operator", authenticateSecret(3, "a", false));
     forbidSecret("b", true, 3);
     // The log is now ready, but receives no entry yet.
-    getNode(3).isolated = false;
-    getNode(3).lagging = true;
-    cluster.advanceMillis(1_000);
-    getNode(3).lagging = false;
-    cluster.advanceMillis(1_000);
+    setThirdIsolated(false);
+    withholdEntriesFromThird();
+    advanceMillis(1_000);
+    deployment.setDropFilter(null);
+    advanceMillis(1_000);
     assertResults("a", "operator");
   }
 
@@ -104,48 +177,53 @@ class TokenReplicationTest {
   @ValueSource(booleans = {false, true})
   void noQuorumRequestIsAdmittedAfterTheReplyToARevocation(boolean removed) {
     startCluster();
-    getNode(3).isolated = true;
+    setThirdIsolated(true);
     if (removed) {
-      cluster.voterIds = List.of(1, 2);
+      deployment
+          .startCall(
+              1,
+              ClusterServiceGrpc.getRemoveControllerMethod(),
+              RemoveControllerRequest.newBuilder().setId("c3").build())
+          .awaitResponse();
     }
-    var revocation = getNode(1).manager.revokeToken("b");
-    revocation.thenRun(() -> forbidSecret("b", true, 3));
-    assertEquals(removed ? "[]" : "[3]", awaitOutcome(revocation));
-    cluster.advanceMillis(1_000);
+    var revocation = revokeToken(1, "b");
+    revocation.addCallback(() -> forbidSecret("b", true, 3));
+    assertEquals(removed ? "[]" : "[c3]", awaitOutcome(revocation));
+    advanceMillis(1_000);
   }
 
   @Test
   void briefContactsWithTheLeaderDoNotKeepARevokedTokenValid() {
     startCluster();
-    getNode(3).lagging = true;
-    var revocation = getNode(1).manager.revokeToken("b");
-    revocation.thenRun(() -> forbidSecret("b", true, 3));
+    withholdEntriesFromThird();
+    var revocation = revokeToken(1, "b");
+    revocation.addCallback(() -> forbidSecret("b", true, 3));
     for (int step = 0; step < 20; step++) {
-      getNode(3).isolated = step % 2 == 0;
-      cluster.advanceMillis(300);
+      setThirdIsolated(step % 2 == 0);
+      advanceMillis(300);
     }
-    assertEquals(List.of(3), revocation.resultNow());
+    assertEquals("[c3]", getOutcome(revocation));
   }
 
   @Test
   void oldDiskAcceptsNothingAloneAndLearnsChangesFromAMajorityWithoutALeader() {
     startCluster();
-    TokenTable importedDisk = cluster.disks.get(3);
-    awaitOutcome(getNode(1).manager.revokeToken("b"));
+    TokenTable importedDisk = getDisk(3).table;
+    awaitOutcome(revokeToken(1, "b"));
     awaitOutcome(createToken(1, "new"));
-    cluster.hasLeader = false;
+    preventElections();
     for (TokenTable oldDisk : List.of(importedDisk, createFile("b"))) {
-      cluster.nodes.clear();
-      cluster.disks.put(3, oldDisk);
-      cluster.startNodes(3);
+      stopAllControllers();
+      getDisk(3).table = oldDisk;
+      restartControllers(3);
       forbidSecret("b", false, 3);
-      cluster.advanceMillis(2_000);
-      cluster.startNodes(1);
-      cluster.advanceMillis(1_000);
-      for (Node node : cluster.nodes.values()) {
-        assertEquals("operator", node.authenticateSecret("a", false));
-        assertEquals("operator", node.authenticateSecret("new", false));
-        assertEquals("NO_QUORUM", node.authenticateSecret("new", true));
+      advanceMillis(2_000);
+      restartControllers(1);
+      advanceMillis(1_000);
+      for (int id : List.of(1, 3)) {
+        assertEquals("operator", authenticateSecret(id, "a", false));
+        assertEquals("operator", authenticateSecret(id, "new", false));
+        assertEquals("NO_QUORUM", authenticateSecret(id, "new", true));
       }
     }
   }
@@ -153,29 +231,29 @@ class TokenReplicationTest {
   @Test
   void emptyDiskDoesNotCompleteAMajorityThatMissedARevocation() {
     startCluster();
-    cluster.nodes.remove(3);
-    awaitOutcome(getNode(1).manager.revokeToken("b"));
-    cluster.hasLeader = false;
-    cluster.nodes.clear();
-    cluster.disks.remove(2);
+    deployment.getHost(3).killProcess();
+    awaitOutcome(revokeToken(1, "b"));
+    preventElections();
+    stopAllControllers();
+    getDisk(2).table = null;
+    deployment.getHost(2).wipeDisk();
     forbidSecret("b", false, 2, 3);
     for (int startCount = 0; startCount < 2; startCount++) {
-      cluster.startNodes(2, 3);
-      cluster.advanceMillis(2_000);
+      restartControllers(2, 3);
+      advanceMillis(2_000);
     }
-    assertEquals("NO_QUORUM", getNode(3).authenticateSecret("b", false));
+    assertEquals("NO_QUORUM", authenticateSecret(3, "b", false));
   }
 
   @Test
   void importKeepsTheTokensThatAllFilesHave() {
-    cluster.disks.put(1, createFile("a", "b", "c"));
-    cluster.disks.put(2, createFile("a", "b", "c"));
-    cluster.disks.put(
-        3,
-        convertEntries(createEntry("a", "a", Role.OPERATOR), createEntry("c", "c", Role.READER)));
-    cluster.startNodes(1, 2, 3);
+    getDisk(1).table = createFile("a", "b", "c");
+    getDisk(2).table = createFile("a", "b", "c");
+    getDisk(3).table =
+        convertEntries(createEntry("a", "a", Role.OPERATOR), createEntry("c", "c", Role.READER));
+    restartControllers(1, 2, 3);
     forbidSecret("b", true, 1, 2, 3);
-    cluster.advanceMillis(200);
+    deployment.runUntil(10_000, "a leader is elected", () -> deployment.findLeader().isPresent());
     // This change must wait for the import.
     assertEquals("[]", awaitOutcome(createToken(1, "new")));
     assertResults("a", "operator");
@@ -184,16 +262,16 @@ class TokenReplicationTest {
 
   @Test
   void controllerThatMissedTheImportAddsItsRevocationsAndNoToken() {
-    cluster.disks.put(1, createFile("a", "b"));
-    cluster.disks.put(2, createFile("a", "b"));
-    cluster.disks.put(3, createFile("a", "c"));
-    cluster.startNodes(1, 2);
-    cluster.advanceMillis(2_000);
+    getDisk(1).table = createFile("a", "b");
+    getDisk(2).table = createFile("a", "b");
+    getDisk(3).table = createFile("a", "c");
+    restartControllers(1, 2);
+    advanceMillis(2_000);
     awaitOutcome(createToken(1, "new"));
     assertResults("b", "operator");
-    cluster.startNodes(3);
+    restartControllers(3);
     forbidSecret("b", false, 3);
-    cluster.advanceMillis(2_000);
+    advanceMillis(2_000);
     assertResults("a", "operator");
     assertResults("new", "operator");
     assertResults("b", "UNAUTHENTICATED");
@@ -202,14 +280,14 @@ class TokenReplicationTest {
 
   @Test
   void emptyDiskOfAControllerThatMissedTheImportRevokesNothing() {
-    cluster.disks.put(1, createFile("a"));
-    cluster.disks.put(2, createFile("a"));
-    cluster.startNodes(1, 2);
-    cluster.advanceMillis(2_000);
-    cluster.startNodes(3);
-    cluster.advanceMillis(2_000);
+    getDisk(1).table = createFile("a");
+    getDisk(2).table = createFile("a");
+    restartControllers(1, 2);
+    advanceMillis(2_000);
+    restartControllers(3);
+    advanceMillis(2_000);
     assertResults("a", "operator");
-    assertEquals(List.of(), cluster.disks.get(1).getState().getPendingImportIdsList());
+    assertEquals(List.of(), getDisk(1).table.getState().getPendingImportIdsList());
   }
 
   @Test
@@ -225,42 +303,148 @@ class TokenReplicationTest {
         table.getState().getTokensList().stream().map(TokenRecord::getName).toList());
   }
 
+  /** Controller 3 is a follower, so that a test can cut it off without an election. */
   private void startCluster() {
-    IDS.forEach(id -> cluster.disks.put(id, createFile("a", "b")));
-    cluster.startNodes(1, 2, 3);
-    cluster.advanceMillis(2_000);
+    IDS.forEach(id -> getDisk(id).table = createFile("a", "b"));
+    restartControllers(1, 2);
+    awaitReadiness();
+    restartControllers(3);
+    awaitReadiness();
     assertResults("b", "operator");
   }
 
-  private Node getNode(int id) {
-    return cluster.nodes.get(id);
+  private TokenDisk getDisk(int id) {
+    return disks.get(id - 1);
   }
 
-  private CompletableFuture<List<Integer>> createToken(int id, String name) {
-    return getNode(id)
-        .manager
-        .createToken(TokenTable.createRecord(name, Role.OPERATOR, TokenFile.computeHash(name)));
+  private void restartControllers(int... ids) {
+    for (int id : ids) {
+      deployment.getHost(id).killProcess();
+      deployment.getHost(id).startProcess();
+    }
+  }
+
+  private void stopAllControllers() {
+    deployment.getHosts().forEach(ControllerHost::killProcess);
+  }
+
+  private List<ControllerHost> listRunningHosts() {
+    return deployment.getHosts().stream().filter(host -> host.getProcess().isAlive()).toList();
+  }
+
+  private void awaitReadiness() {
+    deployment.runUntil(
+        10_000,
+        "the controllers are ready",
+        () -> listRunningHosts().stream().allMatch(ControllerHost::isReady));
+    advanceMillis(1_000);
+  }
+
+  private void advanceMillis(int millis) {
+    deployment
+        .getEvents()
+        .runUntil(
+            millis,
+            () -> {
+              invariant.run();
+              return false;
+            });
+  }
+
+  private void setThirdIsolated(boolean isIsolated) {
+    deployment.getNetwork().healPartitions();
+    if (isIsolated) {
+      deployment.getNetwork().isolateControllers(List.of(3));
+    }
+  }
+
+  /** Only the messages of the log are lost. */
+  private void preventElections() {
+    deployment.setDropFilter((_, _, topic, _) -> topic == ControllerAssembly.CONSENSUS_TOPIC);
+  }
+
+  /** Heartbeats still arrive. */
+  private void withholdEntriesFromThird() {
+    deployment.setDropFilter(
+        (_, receiverId, topic, message) -> receiverId == 3 && carriesEntries(topic, message));
+  }
+
+  private static boolean carriesEntries(int topic, byte[] message) {
+    try {
+      return topic == ControllerAssembly.CONSENSUS_TOPIC
+          && PeerMessage.parseFrom(message).getAppend().getPayloadsCount() > 0;
+    } catch (InvalidProtocolBufferException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private ClientCall<?, ?> createToken(int id, String name) {
+    var call =
+        deployment.startCall(
+            id,
+            TokenServiceGrpc.getCreateTokenMethod(),
+            CreateTokenRequest.newBuilder().setName(name).setRole("operator").build());
+    call.addCallback(() -> {
+      if (call.isSuccessful()) {
+        secretsByName.put(name, call.getResponse().getSecret());
+      }
+    });
+    return call;
+  }
+
+  private ClientCall<?, ?> revokeToken(int id, String name) {
+    return deployment.startCall(
+        id,
+        TokenServiceGrpc.getRevokeTokenMethod(),
+        RevokeTokenRequest.newBuilder().setName(name).build());
+  }
+
+  private String awaitOutcome(ClientCall<?, ?> change) {
+    advanceMillis(6_000);
+    return getOutcome(change);
   }
 
   /** Returns the unconfirmed controllers, or the reason of the error. */
-  private String awaitOutcome(CompletableFuture<List<Integer>> change) {
-    cluster.advanceMillis(6_000);
-    return change.isCompletedExceptionally()
-        ? NetquorumException.fromThrowable(change.exceptionNow()).getReason().name()
-        : change.resultNow().toString();
+  private static String getOutcome(ClientCall<?, ?> change) {
+    assertTrue(change.isAnswered(), change::toString);
+    return switch (change.getResponse()) {
+      case CreateTokenResponse created ->
+          List.copyOf(created.getUnconfirmedControllersList()).toString();
+      case RevokeTokenResponse revoked ->
+          List.copyOf(revoked.getUnconfirmedControllersList()).toString();
+      case null, default -> change.getReason().name();
+    };
   }
 
-  private void assertResults(String secret, String expected) {
-    cluster.nodes.forEach(
-        (id, node) -> assertEquals(expected, node.authenticateSecret(secret, true), "c" + id));
+  /** Returns the role of the token {@code name}, or the reason for which its secret is refused. */
+  private String authenticateSecret(int id, String name, boolean needsQuorum) {
+    try {
+      TokenRecord token =
+          deployment
+              .getHost(id)
+              .getAssembly()
+              .getTokenSource()
+              .getTable(needsQuorum)
+              .findToken(TokenFile.computeHash(secretsByName.getOrDefault(name, name)));
+      return token == null ? "UNAUTHENTICATED" : TokenTable.getRole(token).getName();
+    } catch (NetquorumException refusal) {
+      return refusal.getReason().name();
+    }
   }
 
-  /** Fails the test as soon as one of the controllers accepts {@code secret}. */
-  private void forbidSecret(String secret, boolean needsQuorum, int... ids) {
-    cluster.invariant =
+  private void assertResults(String name, String expected) {
+    listRunningHosts()
+        .forEach(host ->
+            assertEquals(
+                expected, authenticateSecret(host.getId(), name, true), "c" + host.getId()));
+  }
+
+  /** Fails the test as soon as one of the controllers accepts the token {@code name}. */
+  private void forbidSecret(String name, boolean needsQuorum, int... ids) {
+    invariant =
         () -> {
           for (int id : ids) {
-            String result = getNode(id).authenticateSecret(secret, needsQuorum);
+            String result = authenticateSecret(id, name, needsQuorum);
             assertTrue(result.matches("UNAUTHENTICATED|NO_QUORUM"), "c" + id + ": " + result);
           }
         };
