@@ -113,14 +113,17 @@ final class PathPlanner {
 
   /** Returns whether a fresh view might show a path for a {@code record} whose search failed. */
   boolean mayHavePath(LinkBookings bookings, ReservationRecord record, RestorationSearch failure) {
-    IntFunction<LinkState> optimisticStates =
-        link -> {
-          LinkState state = linkStates.getState(link);
-          return state.isUncertain() ? LinkState.UP : state;
-        };
+
     return !linkStates.isCurrent()
         || (failure.excludedUncertain()
-            && !findCandidates(bookings, record, _ -> 0, optimisticStates).candidates().isEmpty());
+            && !findCandidates(bookings, record, _ -> 0, this::getOptimisticState)
+                .candidates()
+                .isEmpty());
+  }
+
+  private LinkState getOptimisticState(int link) {
+    LinkState state = linkStates.getState(link);
+    return state.isUncertain() ? LinkState.UP : state;
   }
 
   private RestorationSearch findCandidates(
@@ -171,7 +174,8 @@ final class PathPlanner {
     PathQuery query =
         createQuery(
             demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths), _ -> false);
-    int[] links = pathFinders.apply(inventory).findLinks(query, linkStates::getState).links();
+    // A switch that leaves barriers unanswered often has stale links too.
+    int[] links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
     return links == null
         ? null
         : Arrays.stream(links)
