@@ -25,11 +25,15 @@ public final class CountingLog implements ReplicatedLog {
     return demand;
   }
 
+  /** Counts writes that go to the leader's admission instead of through {@link #propose}. */
+  public void countReservationWrites(int writeCount) {
+    writeCounts[StateClass.RESERVATION.ordinal()] += writeCount;
+  }
+
   @Override
   public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
-    // A reservation command holds one operation per key; one without keys is housekeeping that
-    // nobody awaits. An ownership command is one operation, however many switches it moves.
-    writeCounts[stateClass.ordinal()] += stateClass == StateClass.OWNERSHIP ? 1 : keys.length;
+    // An ownership command is one operation, however many switches it moves.
+    writeCounts[stateClass.ordinal()]++;
     return log.propose(stateClass, keys, command);
   }
 

@@ -26,9 +26,6 @@ final class AttemptPlanner {
   private static final long STALE_VIEW_RETRY_NANOS = 100_000_000L;
   private static final long PATH_LIMIT_RETRY_NANOS = 100_000_000L;
 
-  /** The {@code version} of the requests that this controller proposes. */
-  private static final int REQUEST_VERSION = 1;
-
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
   private static final int CONTENDED_CAPACITY_DIVISOR = 50;
 
@@ -85,14 +82,13 @@ final class AttemptPlanner {
             log.getAppliedIndex(),
             () -> write.reply.completeExceptionally(write.createReleasedError()));
       } else {
-        log.runWhenVisible(state.getInventory().getRevision(), () -> write.fail(invalidEndpoints));
+        log.runWhenVisible(state.getInventory().getLogIndex(), () -> write.fail(invalidEndpoints));
       }
       return;
     }
     Demand demand = write.demand;
     Request.Builder attempt =
         Request.newBuilder()
-            .setVersion(REQUEST_VERSION)
             .setKind(request.kind())
             .setId(request.id())
             .setRequestId(write.historyKey)
@@ -105,6 +101,9 @@ final class AttemptPlanner {
             .setBandwidthMbps(request.bandwidthMbps());
     if (request.retryAgeMillis() > 0) {
       attempt.setIndexBeforeRequest(write.indexBeforeRequest);
+    }
+    if (request.kind() == Request.Kind.RESIZE) {
+      attempt.setInventoryRevision(state.getInventory().getRevision());
     }
     boolean needsSearch = needsSearch(request, record);
     if (demand != null && (needsSearch || request.kind() == Request.Kind.RESERVE)) {

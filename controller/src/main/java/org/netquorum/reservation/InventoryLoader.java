@@ -16,20 +16,21 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.installation.NoticeBarrier;
-import org.netquorum.reservation.state.CommandListener;
+import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.WorkClass;
 
 /**
  * Applies one topology or removal at a time to the inventory. The change is computed off the log
  * thread and proposed in chunks, so that a large topology delays neither heartbeats nor other
  * writes.
  */
-public final class InventoryLoader implements CommandListener {
+public final class InventoryLoader implements DecisionListener {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int MAX_ATTEMPTS = 4;
@@ -171,7 +172,7 @@ public final class InventoryLoader implements CommandListener {
                 Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
                 // A refusal reveals the inventory that it was computed on.
                 log.runWhenVisible(
-                    base.isCompletedExceptionally() ? 0 : base.resultNow().getRevision(),
+                    base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
                     () -> load.fail(cause));
                 return;
               }
@@ -212,10 +213,9 @@ public final class InventoryLoader implements CommandListener {
             .setData(load.data.substring(sequence * CHUNK_BYTES, end))
             .build();
     load.awaitedChunk = chunk;
-    // A change of delay alters the replies for all reservations on the link.
-    long[] keys = chunk.getLast() ? new long[] {ReplicatedLog.ALL_KEYS} : new long[0];
-    Command.Builder command = Command.newBuilder().setInventoryChunk(chunk);
-    if (log.propose(keys, command) == ReplicatedLog.Admission.ACCEPTED && chunk.getLast()) {
+    Proposal.Builder proposal = Proposal.newBuilder().setInventoryChunk(chunk);
+    if (log.propose(WorkClass.REQUEST, proposal) == ReplicatedLog.Admission.ACCEPTED
+        && chunk.getLast()) {
       load.unresolvedCount++;
     }
     scheduler.schedule(
@@ -228,7 +228,7 @@ public final class InventoryLoader implements CommandListener {
   }
 
   @Override
-  public void onChunkApplied(long index, InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
+  public void onChunkDecided(InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
     Load load = current;
     if (load == null || !chunk.equals(load.awaitedChunk)) {
       return;
@@ -236,7 +236,7 @@ public final class InventoryLoader implements CommandListener {
     load.awaitedChunk = null;
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
     if (refusal != null) {
-      handleRefusal(load, refusal, index);
+      handleRefusal(load, refusal, state.getLastIndex());
     } else if (chunk.getLast()) {
       complete(load, state.getInventory());
     } else {
@@ -256,9 +256,9 @@ public final class InventoryLoader implements CommandListener {
   private void complete(Load load, Inventory inventory) {
     Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
     if (load.isRemoval) {
-      log.runWhenVisibleInBothClasses(inventory.getRevision(), reply);
+      log.runWhenVisibleInBothClasses(inventory.getLogIndex(), reply);
     } else {
-      log.runWhenVisible(inventory.getRevision(), reply);
+      log.runWhenVisible(inventory.getLogIndex(), reply);
     }
   }
 }

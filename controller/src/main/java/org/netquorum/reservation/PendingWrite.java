@@ -84,13 +84,10 @@ final class PendingWrite {
     return permit;
   }
 
-  /**
-   * Returns whether {@code applied} is the awaited proposal, which the leader may have repaired.
-   */
-  boolean isAwaited(Request applied) {
+  boolean isAwaited(int decidedAttempt, long checkedSequence) {
     return proposal != null
-        && applied.getAttempt() == proposal.getAttempt()
-        && applied.getCheckedIndex() == proposal.getCheckedIndex();
+        && decidedAttempt == proposal.getAttempt()
+        && checkedSequence == proposal.getCheckedIndex();
   }
 
   /**

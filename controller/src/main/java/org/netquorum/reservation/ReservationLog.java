@@ -9,7 +9,9 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
-import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.WorkClass;
 
 /**
  * The replicated log as the reservation class uses it, with bounds on the replies that wait for it.
@@ -26,12 +28,14 @@ final class ReservationLog {
   private record PendingRead(CompletableFuture<?> reply, long deadlineNanos) {}
 
   private final ReplicatedLog log;
+  private final ProposalChannel proposals;
   private final Scheduler scheduler;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private long lastReadyNanos;
   private int heldReplyCount;
 
-  ReservationLog(ReplicatedLog log, Scheduler scheduler) {
+  ReservationLog(ReplicatedLog log, ProposalChannel proposals, Scheduler scheduler) {
+    this.proposals = proposals;
     this.log = log;
     this.scheduler = scheduler;
     lastReadyNanos = scheduler.getNanos() - LEADER_TIMEOUT_NANOS;
@@ -78,9 +82,12 @@ final class ReservationLog {
     return log.getAppliedIndex();
   }
 
-  ReplicatedLog.Admission propose(long[] keys, Command.Builder command) {
-    return log.propose(
-        StateClass.RESERVATION, keys, command.setOriginId(log.getLocalId()).build().toByteString());
+  ReplicatedLog.Admission propose(WorkClass workClass, Proposal.Builder proposal) {
+    if (log.getLeaderId() == 0) {
+      return ReplicatedLog.Admission.NO_QUORUM;
+    }
+    proposals.send(log.getLeaderId(), proposal.setWorkClass(workClass.ordinal()).build());
+    return ReplicatedLog.Admission.ACCEPTED;
   }
 
   /**

@@ -16,12 +16,17 @@ import org.netquorum.model.NoticeListener;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.admission.PathSearch;
+import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.routing.PathFinder;
+import org.netquorum.runtime.WorkClass;
 
 /**
  * Assembles the reservation logic of one controller. Construct and call it on the log thread,
@@ -55,9 +60,11 @@ public final class ReservationManager {
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
+  private final PathSearch leaderPathSearch;
 
   public ReservationManager(
       ReplicatedLog replicatedLog,
+      ProposalChannel proposals,
       ReservationStateMachine state,
       Scheduler scheduler,
       PeerHealth health,
@@ -65,7 +72,7 @@ public final class ReservationManager {
       Supplier<Heap> smallestHeap,
       Executor backgroundPool,
       RandomGenerator random) {
-    ReservationLog log = new ReservationLog(replicatedLog, scheduler);
+    ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler);
     this.scheduler = scheduler;
     IntSupplier memberCount = () -> replicatedLog.getMembers().size();
     writeLimiter =
@@ -89,10 +96,14 @@ public final class ReservationManager {
         new NoticeBarrier(
             state,
             scheduler,
-            (firstSlot, _) -> {
-              throw new IllegalStateException(
-                  "no command opens a notice, but slot " + firstSlot + " has one");
-            });
+            (firstSlot, endSlot) ->
+                log.propose(
+                    WorkClass.CONFIRMATION,
+                    Proposal.newBuilder()
+                        .setSupersession(
+                            Supersession.newBuilder()
+                                .setFirstSlot(firstSlot)
+                                .setEndSlot(endSlot))));
     installs = new InstallTracker(state, scheduler, routing.switchStates(), barrier);
     writes =
         new WriteCoordinator(
@@ -101,13 +112,11 @@ public final class ReservationManager {
     inventoryLoader =
         new InventoryLoader(log, state, barrier, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
-    ConflictRepairer repairer = new ConflictRepairer(state, scheduler, planner, counters);
-    state.setProposalReviser(repairer::reviseProposal);
-    state.addListener(repairer);
     state.addListener(barrier);
+    leaderPathSearch = new LeaderPathSearch(planner, counters);
     state.addListener(installs);
-    state.addCommandListener(writes);
-    state.addCommandListener(inventoryLoader);
+    state.addDecisionListener(writes);
+    state.addDecisionListener(inventoryLoader);
     PathHealth pathHealth = new PathHealth(state, routing.linkStates(), routing.switchStates());
     Restorer restorer =
         new Restorer(
@@ -129,7 +138,7 @@ public final class ReservationManager {
                     random,
                     sink));
     state.addListener(restorer);
-    state.addCommandListener(restorer);
+    state.addDecisionListener(restorer);
   }
 
   /**
@@ -157,6 +166,10 @@ public final class ReservationManager {
   /** Returns the current limit of writes in progress. Callable from any thread. */
   public int getWriteLimit() {
     return writeLimiter.getLimit();
+  }
+
+  public PathSearch getLeaderPathSearch() {
+    return leaderPathSearch;
   }
 
   public StateLimit getStateLimit() {

@@ -1,7 +1,6 @@
 package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -12,18 +11,19 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.RestorationPlanner.Plan;
-import org.netquorum.reservation.state.CommandListener;
+import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.LinkBookings;
-import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
+import org.netquorum.runtime.WorkClass;
 
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
  * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
  */
-final class Restorer implements CommandListener, ReservationTable.Listener, FailureScanner.Sink {
+final class Restorer implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
   /** Searches for records that had no path before get a fifth of the time when they fail again. */
@@ -189,7 +189,6 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
 
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
-    LongArrayList keys = new LongArrayList();
     for (Plan plan : plans) {
       ReservationRecord record = plan.record();
       if (waitsForFlappingLink(plan)) {
@@ -206,24 +205,21 @@ final class Restorer implements CommandListener, ReservationTable.Listener, Fail
               .setSlot(record.slot())
               .setExpectedRevision(record.revision())
               .addAllCandidates(plan.candidates()));
-      keys.add(ReservationKeys.hashId(record.id()));
       window.recordProposal(record.slot());
     }
-    if (!keys.isEmpty()) {
-      log.propose(keys.toLongArray(), Command.newBuilder().setRestore(restore));
+    if (restore.getChangesCount() > 0) {
+      log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore));
     }
   }
 
   @Override
-  public void onRestoreApplied(Restore restore) {
-    for (Restore.Change change : restore.getChangesList()) {
-      ReservationRecord record = state.getRecord(change.getSlot());
-      if (record == null || change.getCandidatesCount() == 0) {
-        window.recordApplied(change.getSlot(), /* awaitsInstall= */ false);
-        continue;
-      }
-      boolean isMoved = record.revision() == state.getLastIndex();
-      boolean isConflict = record.revision() == change.getExpectedRevision();
+  public void onRestorationDecided(int slot, long expectedRevision, Outcome outcome) {
+    ReservationRecord record = state.getRecord(slot);
+    if (record == null || (outcome == Outcome.APPLIED && record.getCurrentPath() == null)) {
+      window.recordApplied(slot, /* awaitsInstall= */ false);
+    } else {
+      boolean isMoved = outcome == Outcome.APPLIED;
+      boolean isConflict = outcome != Outcome.SUPERSEDED;
       counters.increment(
           isMoved
               ? Counter.RESTORE_MOVED

@@ -2,16 +2,15 @@ package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
-import org.netquorum.reservation.state.ReservationKeys;
-import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.runtime.WorkClass;
 
 /** Proposes the retirement of each confirmed revision, in batches, until it is applied. */
 final class RetirementProposer implements InstallListener {
@@ -60,21 +59,14 @@ final class RetirementProposer implements InstallListener {
 
   private void flushRetirements() {
     Revisions.Builder batch = Revisions.newBuilder();
-    LongArrayList keys = new LongArrayList();
     for (Iterator<Int2LongMap.Entry> entries = queued.int2LongEntrySet().fastIterator();
         entries.hasNext(); ) {
       Int2LongMap.Entry entry = entries.next();
       batch.addSlots(entry.getIntKey()).addRevisions(entry.getLongValue());
       recentlyProposed.mergeLong(entry.getIntKey(), entry.getLongValue(), Math::max);
-      ReservationRecord record = findUnretired(entry.getIntKey(), entry.getLongValue());
-      if (record != null && record.phase() == ReservationRecord.Phase.ACTIVE) {
-        // A read of this id changes from COMMITTED to INSTALLED.
-        keys.add(ReservationKeys.hashId(record.id()));
-      }
       if (batch.getSlotsCount() == MAX_BATCH_SIZE || !entries.hasNext()) {
-        log.propose(keys.toLongArray(), Command.newBuilder().setRetire(batch));
+        log.propose(WorkClass.CONFIRMATION, Proposal.newBuilder().setConfirmations(batch));
         batch.clear();
-        keys.clear();
       }
     }
     queued.clear();

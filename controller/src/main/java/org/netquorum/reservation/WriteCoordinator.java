@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.Reason;
@@ -10,12 +11,12 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.installation.InstallTracker;
-import org.netquorum.reservation.state.CommandListener;
+import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.Outcome;
-import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.WorkClass;
 
 /**
  * Takes an admitted write to its outcome: proposes each attempt, resends a lost one, and starts
@@ -24,7 +25,7 @@ import org.netquorum.reservation.wire.Request;
  * <p>Refusals go through the log too. That makes them as new as the request, and raises the fence
  * that stops a delayed attempt of the same call.
  */
-final class WriteCoordinator implements CommandListener {
+final class WriteCoordinator implements DecisionListener {
   private static final long TIMEOUT_NANOS = 4_800_000_000L;
   private static final long RETRY_NANOS = 20_000_000L;
 
@@ -48,7 +49,6 @@ final class WriteCoordinator implements CommandListener {
   private final Long2ObjectLinkedOpenHashMap<PendingWrite> writes =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ProposalProgress progress;
-  private final ContendedIds contendedIds;
 
   WriteCoordinator(
       ReservationLog log,
@@ -75,10 +75,9 @@ final class WriteCoordinator implements CommandListener {
             this::propose,
             this::startAttempt);
     replier = new WriteReplier(log, state, stateLimit, installs, this::removeWrite);
-    pauses = new PauseDetector(scheduler, log::getAppliedIndex);
-    appliedIndexes = new AppliedIndexHistory(scheduler, log::getAppliedIndex);
+    pauses = new PauseDetector(scheduler, state::getLastSequence);
+    appliedIndexes = new AppliedIndexHistory(scheduler, state::getLastSequence);
     progress = new ProposalProgress(scheduler.getNanos());
-    contendedIds = new ContendedIds(scheduler);
     scheduler.repeat(100_000_000L, () -> checkTimeouts(false));
     log.addLeaderListener(() -> checkTimeouts(true));
   }
@@ -88,7 +87,7 @@ final class WriteCoordinator implements CommandListener {
       CompletableFuture<Optional<ReservationView>> reply,
       AdmissionLimiter.Permit permit) {
     PendingWrite write =
-        new PendingWrite(request, reply, permit, scheduler.getNanos(), log.getAppliedIndex());
+        new PendingWrite(request, reply, permit, scheduler.getNanos(), state.getLastSequence());
     PendingWrite earlier = writes.get(write.historyKey);
     if (earlier != null && !earlier.reply.isDone()) {
       reply.completeExceptionally(
@@ -144,17 +143,13 @@ final class WriteCoordinator implements CommandListener {
     if (!isActive(write) || !requireLeader(write, () -> startAttempt(write))) {
       return;
     }
-    if (write.firstAttemptIndex == 0
-        && contendedIds.deferIfContended(write.request.id(), () -> startAttempt(write))) {
-      return;
-    }
     if (!write.awaitedCancellation && mayHaveUnreadCancellation(write)) {
       write.awaitedCancellation = true;
       scheduler.schedule(CANCELLATION_NANOS, () -> startAttempt(write));
       return;
     }
     if (write.attempt > 0 && !mayBeAbandoned(write)) {
-      write.checkedIndex = log.getAppliedIndex();
+      write.checkedIndex = state.getLastSequence();
     }
     attempts.planAttempt(write);
   }
@@ -176,8 +171,8 @@ final class WriteCoordinator implements CommandListener {
       return;
     }
     switch (log.propose(
-        new long[] {ReservationKeys.hashId(attempt.getId())},
-        Command.newBuilder().setRequest(attempt))) {
+        attempt.getKind() == Request.Kind.RELEASE ? WorkClass.RELEASE : WorkClass.REQUEST,
+        Proposal.newBuilder().setRequest(attempt))) {
       case ACCEPTED -> {
         write.proposal = attempt;
         write.proposalNanos = scheduler.getNanos();
@@ -192,13 +187,9 @@ final class WriteCoordinator implements CommandListener {
   }
 
   @Override
-  public void onAnyRequestApplied(Request attempt, Outcome outcome) {
-    contendedIds.recordAttempt(attempt, outcome);
-  }
-
-  @Override
-  public void onRequestApplied(long index, Request attempt, Outcome outcome) {
-    PendingWrite write = writes.get(attempt.getRequestId());
+  public void onRequestDecided(
+      long requestId, int attemptNumber, long checkedSequence, Outcome outcome) {
+    PendingWrite write = writes.get(requestId);
     if (write == null || write.decided || write.reply.isDone()) {
       return;
     }
@@ -209,12 +200,13 @@ final class WriteCoordinator implements CommandListener {
       write.decided = true;
       write.proposal = null;
       counters.recordDecidedWrite(write.attempt);
-      replier.sendReply(write, index, outcome);
+      replier.sendReply(write, state.getLastIndex(), outcome);
       return;
     }
-    if (!write.isAwaited(attempt)) {
+    if (!write.isAwaited(attemptNumber, checkedSequence)) {
       return;
     }
+    Request attempt = Objects.requireNonNull(write.proposal);
     write.unresolvedCount = 0;
     write.proposal = null;
     if (outcome == Outcome.EXPIRED) {
@@ -223,7 +215,7 @@ final class WriteCoordinator implements CommandListener {
     }
     counters.increment(getRetryCause(attempt, outcome));
     if (write.firstAttemptIndex == 0) {
-      write.firstAttemptIndex = index;
+      write.firstAttemptIndex = state.getLastSequence();
     }
     if (outcome == Outcome.SUPERSEDED && mayBeAbandoned(write)) {
       write.fail(
@@ -282,7 +274,6 @@ final class WriteCoordinator implements CommandListener {
   }
 
   private void checkTimeouts(boolean leaderChanged) {
-    contendedIds.removeExpired();
     for (PendingWrite write : List.copyOf(writes.values())) {
       if (getAgeNanos(write) > TIMEOUT_NANOS) {
         write.fail(

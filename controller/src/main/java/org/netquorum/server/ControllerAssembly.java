@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
@@ -18,6 +19,8 @@ import org.netquorum.policy.CountingLog;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.MemberHeaps;
 import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.admission.Admission;
+import org.netquorum.reservation.admission.ProposalExchange;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.PeerTransport;
@@ -54,6 +57,7 @@ public final class ControllerAssembly {
   // The topics of the peer channels are part of the wire format.
   public static final int CONSENSUS_TOPIC = 1;
 
+  private static final int PROPOSAL_TOPIC = 2;
   private static final int OWNERSHIP_TOPIC = 3;
   private static final int HOP_TOPIC = 4;
   private static final int VIEW_TOPIC = 5;
@@ -129,9 +133,19 @@ public final class ControllerAssembly {
             log::getMembers,
             network.openChannel(stateThread, HEAP_TOPIC),
             stateThread);
+    Scheduler admissionThread = environment.getScheduler(ControllerThread.ADMISSION);
+    ProposalExchange proposals =
+        new ProposalExchange(
+            config.id(),
+            log::getIncarnation,
+            stateThread,
+            admissionThread,
+            network.openChannel(admissionThread, PROPOSAL_TOPIC));
+    proposals.setWriteCounter(countingLog::countReservationWrites);
     reservations =
         new ReservationManager(
             countingLog,
+            proposals,
             reservationState,
             stateThread,
             health,
@@ -144,6 +158,18 @@ public final class ControllerAssembly {
             heaps::getSmallestHeap,
             backgroundPool,
             environment.createRandom());
+    MigratingStateMachine migratingState = new MigratingStateMachine(reservationState);
+    new Admission(
+            admissionThread,
+            environment.getWallClock(),
+            log.openBlockLog(admissionThread),
+            proposals,
+            migratingState,
+            new Admission.Routing(
+                reservations.getLeaderPathSearch(),
+                environment.getPool(WorkerPool.SEARCH),
+                view.getSwitchStates()))
+        .start();
     ownership =
         new OwnershipManager(
             stateThread,
@@ -215,7 +241,7 @@ public final class ControllerAssembly {
             network.setMembers(members);
           }
         });
-    log.start(reservationState, ownershipState);
+    log.start(migratingState, ownershipState);
     view.setProbeExtensionMillis(Integer.getInteger("netquorum.probeExtensionMillis", 0));
     view.start();
     ownership.start();

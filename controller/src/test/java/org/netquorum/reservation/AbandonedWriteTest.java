@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,22 +134,7 @@ class AbandonedWriteTest {
   }
 
   private void commitWithheldProposal() {
-    long index = cluster.getState().getLastIndex() + 1;
-    cluster.commit(
-        cluster.getState().reviseProposal(index, cluster.withheldProposals.removeFirst()));
-  }
-
-  @Test
-  void logEntryOfTheFirstReleaseStillOverwritesAConcurrentResize() {
-    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
-    Request.Builder resize =
-        Request.newBuilder()
-            .setKind(Request.Kind.RESIZE)
-            .setId("r")
-            .setCheckedIndex(cluster.getState().getLastIndex());
-    cluster.commit(resize.setBandwidthMbps(900));
-    cluster.commit(resize.setBandwidthMbps(10));
-    assertEquals(10, cluster.getState().findRecord("r").bandwidthMbps());
+    cluster.commit(cluster.withheldProposals.removeFirst());
   }
 
   @ParameterizedTest
@@ -207,7 +191,7 @@ class AbandonedWriteTest {
     cluster.replicas.getFirst().withholdsProposals = true;
     var reply = cluster.reserve(1, "r", "a", "b", 800);
     cluster.await(cluster.reserve(2, "other", "a", "b", 800));
-    ByteString proposal = cluster.withheldProposals.getFirst();
+    var proposal = cluster.withheldProposals.getFirst();
     cluster.replicas.getFirst().ready = false;
     cluster.commit(proposal);
     cluster.assertRefused(Reason.NO_QUORUM, reply);

@@ -2,13 +2,8 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
 import org.netquorum.reservation.ReservationCounters.Counter;
-import org.netquorum.reservation.wire.Command;
 
 /** The leader repairs proposals that would lose a race, so that each write needs one commit. */
 class ConflictRepairTest {
@@ -47,24 +41,6 @@ class ConflictRepairTest {
         new int[] {2}, cluster.await(second).orElseThrow().record().getCurrentPath().links());
     assertEquals(leaderRepairs ? 0 : 2, countRetriedWrites(cluster));
     assertEquals(leaderRepairs ? 0 : 3, cluster.sumCounter(Counter.PATH_CONFLICT));
-  }
-
-  @Test
-  void firstCandidateOfEachAppendedRequestIsTheOneThatIsBooked()
-      throws InvalidProtocolBufferException {
-    ScriptedCluster cluster = createCluster("a b 100 1", "a b 10000 2");
-    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
-    cluster.reserve(1, "first", "a", "b", 99);
-    cluster.reserve(2, "second", "a", "b", 99);
-    cluster.advanceMillis(1);
-    long index = cluster.getState().getLastIndex();
-    List<List<Integer>> firstCandidates = new ArrayList<>();
-    for (ByteString proposal : cluster.withheldProposals) {
-      assertEquals(2, Command.parseFrom(proposal).getRequest().getCandidatesCount());
-      ByteString appended = cluster.getState().reviseProposal(++index, proposal);
-      firstCandidates.add(Command.parseFrom(appended).getRequest().getCandidates(0).getLinksList());
-    }
-    assertEquals(List.of(List.of(0), List.of(2)), firstCandidates);
   }
 
   @Test
@@ -121,30 +97,6 @@ class ConflictRepairTest {
     assertTrue(cluster.sumCounter(Counter.REPAIR_PATH) > 0);
   }
 
-  @Test
-  void predictionOfATruncatedEntryIsDiscarded() {
-    ScriptedCluster cluster = createCluster("a b 100 1");
-    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
-    cluster.reserve(1, "truncated", "a", "b", 100);
-    cluster.reserve(2, "kept", "a", "b", 100);
-    cluster.advanceMillis(1);
-    long index = cluster.getState().getLastIndex() + 1;
-    for (ByteString proposal : cluster.withheldProposals) {
-      assertSame(proposal, cluster.getState().reviseProposal(index, proposal));
-    }
-    assertEquals(2, cluster.withheldProposals.size());
-  }
-
-  @Test
-  void leaderThatHasNotAppliedTheInventoryDoesNotSearch() {
-    ScriptedCluster cluster = createCluster("a b 100 1");
-    cluster.await(cluster.reserve(1, "repeated", "a", "b", 10));
-    cluster.replicas.getFirst().withholdsProposals = true;
-    cluster.reserve(1, "repeated", "a", "b", 10);
-    ByteString proposal = cluster.withheldProposals.getFirst();
-    assertSame(proposal, cluster.new Replica(4).state.reviseProposal(100, proposal));
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void noWriteConflictsOnAFullNetwork(long seed) {
@@ -164,7 +116,6 @@ class ConflictRepairTest {
           "s" + source,
           "s" + (source + 1 + random.nextInt(7)) % 8,
           1 + random.nextInt(300));
-      // Writes of one id do not overlap: the projection ignores the fence index of an id.
       cluster.resize("r" + (step - 30), 1 + random.nextInt(400));
       cluster.resize("r" + (step - 55), 1 + random.nextInt(400));
       cluster.release("r" + (step - 80));

@@ -31,7 +31,6 @@ class RandomWorkloadTest {
                     + (1 + random.nextInt(20)))
             .toArray(String[]::new);
     ScriptedCluster cluster = new ScriptedCluster(links);
-    // The delayed duplicates bypass the leader, so its predictions are often wrong.
     cluster.leaderRepairs = seed % 2 == 0;
     int maxCount = 0;
     for (int step = 0; step < 3000; step++) {

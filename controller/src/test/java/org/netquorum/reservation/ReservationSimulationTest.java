@@ -51,20 +51,22 @@ class ReservationSimulationTest {
       delimiter = '~',
       textBlock =
           """
-          book a path without checking it ~ state/RecordTransitions \
-          ~ store.getBookings().hasCapacity(links, bandwidthMbps, heldPaths) ~ true ~ P2 is violated
+          book a path without checking it ~ admission/PathRules \
+          ~ bookings.canAddPath(candidate.getLinks(hopCount), bandwidthMbps, heldPaths) \
+          ~ true ~ P2 is violated
           book half of the bandwidth ~ state/LinkBookings \
           ~ bookedMbps = record.getBookedMbps(path); ~ bookedMbps = record.getBookedMbps(path) / 2; \
           ~ ExactBookings
           omit label cursors from snapshots ~ state/LabelAllocator \
-          ~ cursors = stored; ~ return; ~ EqualReplicas|ExactBookings
-          apply a command only at its origin ~ state/ReservationStateMachine \
-          ~ restore.getInventoryRevision() == ~ originId == localId && restore.getInventoryRevision() == \
-          ~ EqualReplicas
+          ~ cursors = stored; ~ cursors = new int[stored.length]; ~ is not free|ExactBookings
+          decide without the tail of the log ~ admission/Admission \
+          ~ entry.stateClass() == StateClass.RESERVATION ~ false ~ sequence number is|applying decision
+          apply a decision differently on one replica ~ state/ReservationStateMachine \
+          ~ applyBlock(index, bytes) ~ applyBlock(localId == 1 ? index - 1 : index, bytes) ~ EqualReplicas
           refuse a write that may still apply ~ PendingWrite \
           ~ unresolvedCount == 0 && !decided ~ true ~ its refusal
-          apply every attempt of a request ~ state/RequestRules \
-          ~ earlier != null ~ false ~ TruthfulReplies
+          apply every attempt of a request ~ admission/RequestRules \
+          ~ outcome != null ~ false ~ TruthfulReplies
           read without a quorum ~ ReservationLog \
           ~ if (confirmed) ~ if (true) ~ missed the write
           """)

@@ -3,6 +3,8 @@ package org.netquorum.reservation;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -26,11 +28,15 @@ import org.netquorum.consensus.simulation.RegisterWorkload;
 import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
 import org.netquorum.fairness.ClientId;
+import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.TruthfulReplies.Write;
+import org.netquorum.reservation.admission.Admission;
+import org.netquorum.reservation.admission.ProposalExchange;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Request;
@@ -51,6 +57,7 @@ final class ReservationWorkload implements Workload {
   private final TruthfulReplies replies = new TruthfulReplies();
   private final ScriptedLinks links = new ScriptedLinks();
   private final Map<SimulatedController, ReservationManager> managers = new HashMap<>();
+  private final Map<SimulatedController, PeerChannel.Receiver> proposalReceivers = new HashMap<>();
   private final Set<Write> startedWrites = new HashSet<>();
   private final List<String> unreleasedIds = new ArrayList<>();
   private final List<WriteRequest> unknownRequests = new ArrayList<>();
@@ -68,14 +75,25 @@ final class ReservationWorkload implements Workload {
 
   @Override
   public List<StateMachine> createStateMachines(SimulatedController controller) {
+    // This sets a block producer, which admission then replaces.
+    StateMachine ownershipState = ownershipWorkload.createStateMachines(controller).getLast();
     ReservationStateMachine state = new ReservationStateMachine(controller.getId());
     state.addListener(replies);
-    Scheduler thread = controller.getThread();
+    Scheduler thread = controller.getStateThread();
     Executor pool = task -> thread.schedule(500_000, task);
     ReplicatedLog log = controller.getLog();
+    Scheduler admissionThread = controller.getAdmissionThread();
+    ProposalExchange proposals =
+        new ProposalExchange(
+            controller.getId(),
+            log::getIncarnation,
+            thread,
+            admissionThread,
+            createProposalChannel(controller));
     ReservationManager manager =
         new ReservationManager(
             log,
+            proposals,
             state,
             thread,
             links,
@@ -84,8 +102,43 @@ final class ReservationWorkload implements Workload {
             pool,
             new SplittableRandom(log.getIncarnation()));
     managers.put(controller, manager);
+    new Admission(
+            admissionThread,
+            () -> Instant.EPOCH,
+            controller.getBlockLog(),
+            proposals,
+            new MigratingStateMachine(state),
+            new Admission.Routing(manager.getLeaderPathSearch(), pool, links))
+        .start();
     thread.repeat(150_000_000, () -> confirmIngresses(log, state, manager));
-    return List.of(addChecks(state), ownershipWorkload.createStateMachines(controller).getLast());
+    return List.of(addChecks(state), ownershipState);
+  }
+
+  private PeerChannel createProposalChannel(SimulatedController controller) {
+    return new PeerChannel() {
+      @Override
+      public void send(int receiverId, byte[] message) {
+        controller.sendOtherMessage(
+            receiverId, target -> deliverProposals(controller.getId(), target, message));
+      }
+
+      @Override
+      public void setReceiver(Receiver receiver) {
+        proposalReceivers.put(controller, receiver);
+      }
+    };
+  }
+
+  private void deliverProposals(int senderId, SimulatedController target, byte[] message) {
+    target
+        .getAdmissionThread()
+        .execute(() -> {
+          try {
+            proposalReceivers.get(target).receive(senderId, message);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Override
@@ -98,7 +151,8 @@ final class ReservationWorkload implements Workload {
   private static void confirmIngresses(
       ReplicatedLog log, ReservationStateMachine state, ReservationManager manager) {
     for (ReservationRecord record : state.copyRecords().toList()) {
-      if (!record.isSettled() && record.revision() <= log.getVisibleIndex(StateClass.RESERVATION)) {
+      if (!record.isSettled()
+          && record.modifiedIndex() <= log.getVisibleIndex(StateClass.RESERVATION)) {
         manager.getInstallListener().onIngressConfirmed(record.slot(), record.revision());
       }
     }
@@ -111,11 +165,6 @@ final class ReservationWorkload implements Workload {
         state.apply(index, command);
         equalReplicas.check(index, state);
         new ExactBookings().check(state);
-      }
-
-      @Override
-      public ByteString reviseProposal(long index, ByteString proposal) {
-        return state.reviseProposal(index, proposal);
       }
 
       @Override

@@ -12,7 +12,7 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
-import org.netquorum.reservation.wire.Command;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 
 /** Writes whose attempts are delayed, repeated, or cannot succeed for a long time. */
@@ -107,8 +107,7 @@ class RetryScenariosTest {
   private void evictRequestHistory() {
     Request.Builder release = Request.newBuilder().setKind(Request.Kind.RELEASE).setId("absent");
     for (int requestId = 1; requestId <= 1 << 19; requestId++) {
-      cluster.commit(
-          Command.newBuilder().setRequest(release.setRequestId(requestId)).build().toByteString());
+      cluster.commit(Proposal.newBuilder().setRequest(release.setRequestId(requestId)));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
@@ -21,17 +22,26 @@ import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.fairness.ClientId;
+import org.netquorum.migration.MigratingStateMachine;
+import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.reservation.admission.Admission;
+import org.netquorum.reservation.admission.PathSearch;
+import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.Heap;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinders;
+import org.netquorum.routing.PathResult;
 
 /**
  * Reservation managers in simulated time, over an ideal log. A test decides when proposals arrive,
@@ -39,19 +49,29 @@ import org.netquorum.routing.PathFinders;
  */
 final class ScriptedCluster {
 
+  record SentProposal(int originId, Proposal proposal) {}
+
   final List<Replica> replicas = new ArrayList<>();
-  final List<ByteString> withheldProposals = new ArrayList<>();
+  final List<SentProposal> withheldProposals = new ArrayList<>();
   boolean confirmsIngress = true;
 
-  /** Whether the first replica revises proposals, as the leader does within its time budget. */
+  /** Whether the leader finds paths for the losers of races. Otherwise its view is stale. */
   boolean leaderRepairs;
 
   long visibleLimit = Long.MAX_VALUE;
   final ManualScheduler scheduler = new ManualScheduler();
   final ScriptedLinks linkStates = new ScriptedLinks();
+  final ScriptedLeader leader =
+      new ScriptedLeader(
+          scheduler,
+          this::applyEntry,
+          (originId, proposalId) -> replicas.get(originId - 1).shedListener.accept(proposalId));
+
+  /** The time from the start of a search on the leader until it reads the bookings and ends. */
+  long leaderSearchNanos;
+
   private long sequence;
   private long lastIndex;
-  private int uncommittedCount;
   private boolean runsNextTaskInline;
 
   /** Starts a write within {@code submit}, so that a test controls which events follow it. */
@@ -83,18 +103,20 @@ final class ScriptedCluster {
         }
       };
 
-  final class Replica implements ReplicatedLog {
+  final class Replica implements ReplicatedLog, ProposalChannel {
     final int id;
     final ReservationStateMachine state;
     final ReservationManager manager;
     boolean ready = true;
     boolean withholdsProposals;
+    private LongConsumer shedListener = _ -> {};
 
     Replica(int id) {
       this.id = id;
       state = new ReservationStateMachine(id);
       manager =
           new ReservationManager(
+              this,
               this,
               state,
               logThread,
@@ -150,19 +172,21 @@ final class ScriptedCluster {
 
     @Override
     public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void send(int targetId, Proposal proposal) {
       if (withholdsProposals) {
-        withheldProposals.add(command);
+        withheldProposals.add(new SentProposal(id, proposal));
       } else {
-        long index = lastIndex + ++uncommittedCount;
-        ByteString ordered = leaderRepairs ? getState().reviseProposal(index, command) : command;
-        scheduler.schedule(
-            5_000_000,
-            () -> {
-              uncommittedCount--;
-              commit(ordered);
-            });
+        leader.receiveProposals(id, List.of(proposal));
       }
-      return Admission.ACCEPTED;
+    }
+
+    @Override
+    public void setShedListener(LongConsumer listener) {
+      shedListener = listener;
     }
 
     @Override
@@ -183,6 +207,28 @@ final class ScriptedCluster {
     public void addListener(Listener listener) {}
   }
 
+  private final class ScriptedPathSearch implements PathSearch {
+    private final PathSearch search = replicas.getFirst().manager.getLeaderPathSearch();
+
+    @Override
+    public PathResult findPath(
+        LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+      return leaderRepairs
+          ? search.findPath(bookings, demand, bandwidthMbps, heldPaths)
+          : new PathResult.StaleView();
+    }
+
+    @Override
+    public List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record) {
+      return leaderRepairs ? search.findRestorationRoutes(bookings, record) : List.of();
+    }
+
+    @Override
+    public void recordSkippedSearch() {
+      search.recordSkippedSearch();
+    }
+  }
+
   /**
    * Each link is "source target capacity_mbps delay_us"; ports equal the link's position plus 1.
    */
@@ -190,6 +236,12 @@ final class ScriptedCluster {
     for (int id = 1; id <= 3; id++) {
       replicas.add(new Replica(id));
     }
+    leader.startAdmission(
+        getState(),
+        new Admission.Routing(
+            new ScriptedPathSearch(),
+            task -> scheduler.schedule(leaderSearchNanos, task),
+            linkStates));
     scheduler.repeat(10_000_000, this::confirmIngresses);
     await(loadTopology(createTopology(links)));
   }
@@ -230,17 +282,28 @@ final class ScriptedCluster {
     return reply;
   }
 
-  void commit(ByteString command) {
-    lastIndex++;
-    replicas.forEach(replica -> replica.state.apply(lastIndex, command));
+  private void applyEntry(long index, ByteString body) {
+    lastIndex = index;
+    replicas.forEach(replica -> new MigratingStateMachine(replica.state).apply(index, body));
   }
 
-  /** Commits {@code request} without an origin; by default it has the version of release 0.1.0. */
+  /** Has the leader decide {@code sent}, and commits all entries at once. */
+  void commit(SentProposal sent) {
+    leader.receiveProposals(sent.originId(), List.of(sent.proposal()));
+    leader.commitAllEntries();
+  }
+
+  /** Commits {@code proposal} of a controller that is not one of the replicas. */
+  void commit(Proposal.Builder proposal) {
+    commit(new SentProposal(replicas.size() + 1, proposal.build()));
+  }
+
+  /** Commits {@code request} with a new request id and the current inventory revision. */
   void commit(Request.Builder request) {
     request
         .setRequestId(- ++sequence)
         .setInventoryRevision(getState().getInventory().getRevision());
-    commit(Command.newBuilder().setRequest(request).build().toByteString());
+    commit(Proposal.newBuilder().setRequest(request));
   }
 
   private void confirmIngresses() {

@@ -14,9 +14,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationCounters.Counter;
-import org.netquorum.reservation.state.WireValues;
-import org.netquorum.reservation.wire.Command;
-import org.netquorum.reservation.wire.Refusal;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;
 
@@ -117,20 +115,6 @@ class WriteReplyTest {
     assertEquals(300, cluster.getBookedMbps(1));
   }
 
-  @Test
-  void logEntryOfTheFirstReleaseStillRefusesAShrinkWithoutAPath() {
-    createDownReservation();
-    cluster.commit(
-        Request.newBuilder()
-            .setKind(Request.Kind.RESIZE)
-            .setId("r")
-            .setBandwidthMbps(400)
-            .setCheckedIndex(cluster.getState().getLastIndex())
-            .setDemand(WireValues.encodeDemand(cluster.getState().findRecord("r").demand()))
-            .setRefusal(Refusal.getDefaultInstance()));
-    assertEquals(500, cluster.getState().findRecord("r").bandwidthMbps());
-  }
-
   private void createDownReservation() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 500));
     cluster.setLinkState(0, LinkState.DOWN);
@@ -159,8 +143,8 @@ class WriteReplyTest {
             .addRevisions(cluster.getState().getRecord(slot).revision());
     cluster.linkStates.lookupListener =
         () ->
-            cluster.scheduler.execute(() ->
-                cluster.commit(Command.newBuilder().setRetire(retirement).build().toByteString()));
+            cluster.scheduler.execute(
+                () -> cluster.commit(Proposal.newBuilder().setConfirmations(retirement)));
     cluster.replicas.getFirst().withholdsProposals = false;
     cluster.replicas.getFirst().ready = true;
     assertEquals(800, cluster.await(reply).orElseThrow().record().bandwidthMbps());

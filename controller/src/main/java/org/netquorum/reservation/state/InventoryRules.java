@@ -1,7 +1,6 @@
 package org.netquorum.reservation.state;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
@@ -9,10 +8,8 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChange;
-import org.netquorum.reservation.wire.Request;
-import org.netquorum.reservation.wire.Revisions;
 
-/** Decides an inventory change at its position in the log (journal/inventory-removal.md). */
+/** Checks an inventory change against the reservations (journal/inventory-removal.md). */
 final class InventoryRules {
   private final ReplicaState state;
   private final Inventory base;
@@ -27,43 +24,15 @@ final class InventoryRules {
     inventory = InventoryChanges.applyChange(base, change, index);
   }
 
-  /** Returns why {@link #applyChange} would have no effect, or null. */
+  /** Returns why the change must be refused, or null. */
   @Nullable InventoryRefusal findRefusal() {
-    return findRefusal(
-        new LinkBookings(inventory, state.store.getBookings()), findTerminatedRecords());
-  }
-
-  private @Nullable InventoryRefusal findRefusal(
-      LinkBookings bookings, List<ReservationRecord> terminated) {
     List<ReservationRecord> unreleased =
-        terminated.stream().filter(record -> record.phase() != Phase.RELEASED).toList();
+        findTerminatedRecords().stream()
+            .filter(record -> record.phase() != Phase.RELEASED)
+            .toList();
     return !unreleased.isEmpty() && !change.getReleasesReservations()
         ? new InventoryRefusal.SwitchInUse(unreleased)
-        : checkLinks(bookings);
-  }
-
-  /** Returns null after the change, or why it has no effect. */
-  @Nullable InventoryRefusal applyChange(Consumer<Inventory> listener) {
-    LinkBookings bookings = new LinkBookings(inventory, state.store.getBookings());
-    List<ReservationRecord> terminated = findTerminatedRecords();
-    InventoryRefusal refusal = findRefusal(bookings, terminated);
-    if (refusal != null) {
-      return refusal;
-    }
-    state.store.setBookings(bookings);
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      if (isAdded(link)) {
-        // A switch that was removed may still send the labels of the previous link. It may return
-        // under another index, so the port that receives them counts too.
-        for (int previous : findPredecessors(link)) {
-          state.store.linkLabels.continueAfter(link, previous);
-          state.store.linkLabels.continueAfter(link ^ 1, previous ^ 1);
-        }
-      }
-    }
-    listener.accept(inventory);
-    terminated.forEach(this::terminateRecord);
-    return null;
+        : checkLinks(new LinkBookings(inventory, state.getBookings()));
   }
 
   /** Returns the records that start or end at a switch that the change removes. */
@@ -76,31 +45,6 @@ final class InventoryRules {
   private boolean isTerminated(Demand demand) {
     return inventory.isSwitchRemoved(demand.source())
         || inventory.isSwitchRemoved(demand.destination());
-  }
-
-  private void terminateRecord(ReservationRecord record) {
-    long index = inventory.getRevision();
-    if (record.phase() != Phase.RELEASED) {
-      // An ordinary release, for the history entry that reads and delayed attempts depend on.
-      state.rules.applyRequest(
-          index,
-          Request.newBuilder()
-              .setKind(Request.Kind.RELEASE)
-              .setId(record.id())
-              .setRequestId(ReservationKeys.hashValues(index, record.slot()))
-              .setCheckedIndex(index)
-              .build());
-    }
-    ReservationRecord released = state.store.getRecord(record.slot());
-    if (released != null && inventory.isSwitchRemoved(record.demand().source())) {
-      // The next hop deletes its rule, and so drops whatever the removed ingress still sends.
-      state.recordRules.applyRetirements(
-          index,
-          Revisions.newBuilder()
-              .addSlots(released.slot())
-              .addRevisions(released.revision())
-              .build());
-    }
   }
 
   private @Nullable InventoryRefusal checkLinks(LinkBookings bookings) {

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
  * in use. Only a scope whose cursor has wrapped can meet a label in use, so only such a scope keeps
  * a set.
  */
-final class LabelAllocator implements LabelPool {
+final class LabelAllocator {
   static final int NO_LABEL = -1;
 
   private final int firstLabel;
@@ -44,16 +44,8 @@ final class LabelAllocator implements LabelPool {
     cursors[scope] = Math.max(cursors[scope], cursors[previousScope]);
   }
 
-  @Override
-  public boolean isExhausted(int scope) {
+  boolean isExhausted(int scope) {
     return cursors[scope] >= labelCount && getLabelsInUse(scope).size() == labelCount;
-  }
-
-  @Override
-  public int allocateLabel(int scope) {
-    int label = findFreeLabel(scope);
-    takeLabel(scope, label);
-    return label;
   }
 
   /** Returns the next free label of the cycle, or {@link #NO_LABEL} if the scope is exhausted. */
@@ -92,8 +84,7 @@ final class LabelAllocator implements LabelPool {
     }
   }
 
-  @Override
-  public void releaseLabel(int scope, int label) {
+  void releaseLabel(int scope, int label) {
     IntSet labelsInUse = labelsOfWrappedScopes.get(scope);
     if (labelsInUse != null) {
       labelsInUse.remove(label);

@@ -19,7 +19,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 
 /** The reservation records, with the indexes, bookings and labels that are derived from them. */
-final class RecordStore implements RecordTable {
+final class RecordStore {
   static final int NO_SLOT = -1;
 
   private static final int FIRST_LINK_LABEL = 16;
@@ -76,8 +76,7 @@ final class RecordStore implements RecordTable {
     unsettledCount = original.unsettledCount;
   }
 
-  @Override
-  public LinkBookings getBookings() {
+  LinkBookings getBookings() {
     return bookings;
   }
 
@@ -92,8 +91,7 @@ final class RecordStore implements RecordTable {
     return records.viewRecord(slot, view);
   }
 
-  @Override
-  public @Nullable ReservationRecord getRecord(int slot) {
+  @Nullable ReservationRecord getRecord(int slot) {
     EncodedRecord record = viewRecord(slot, candidate);
     return record == null ? null : record.decode();
   }
@@ -109,13 +107,11 @@ final class RecordStore implements RecordTable {
     return findSlotWithSameId(lookupKey.hashId(), lookupKey);
   }
 
-  @Override
-  public @Nullable ReservationRecord findRecord(String id) {
+  @Nullable ReservationRecord findRecord(String id) {
     return getRecord(findSlot(id));
   }
 
-  @Override
-  public @Nullable String findIdWithSameMatch(Demand demand) {
+  @Nullable String findIdWithSameMatch(Demand demand) {
     if (demand.match() == null) {
       return null;
     }
@@ -138,8 +134,7 @@ final class RecordStore implements RecordTable {
     return records.copyRecords(getSlotLimit());
   }
 
-  @Override
-  public int getRecordCount() {
+  int getRecordCount() {
     return size.getRecordCount();
   }
 
@@ -147,24 +142,13 @@ final class RecordStore implements RecordTable {
     return usedSlots.length();
   }
 
-  @Override
-  public int findFreeSlot() {
+  int findFreeSlot() {
     firstFreeSlotBound = usedSlots.nextClearBit(firstFreeSlotBound);
     return firstFreeSlotBound;
   }
 
   ReservationCounts getCounts() {
     return new ReservationCounts(slotsById.getSize(), size.getDownCount(), unsettledCount);
-  }
-
-  @Override
-  public @Nullable ReservationRecord replaceRecord(int slot, @Nullable ReservationRecord after) {
-    ReservationRecord before = getRecord(slot);
-    replaceRecord(
-        slot,
-        before == null ? null : new RecordBuffer().encode(before),
-        after == null ? null : new RecordBuffer().encode(after));
-    return before;
   }
 
   /**

@@ -16,9 +16,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.RecordBuffer;
-import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.SnapshotHeader;
@@ -35,8 +33,6 @@ public final class ReplicaState {
   final RequestHistory history;
   final CancelledReserves cancelledReserves;
   final InventoryUploads uploads;
-  final RecordRules recordRules;
-  final RequestRules rules;
 
   private final DecisionApplier applier;
   private final BlockReader blockReader = new BlockReader();
@@ -63,18 +59,6 @@ public final class ReplicaState {
     this.cancelledReserves = cancelledReserves;
     this.uploads = uploads;
     applier = new DecisionApplier(this, observer);
-    ReservationTable.Listener listener =
-        new ReservationTable.Listener() {
-          @Override
-          public void onRecordChanged(
-              @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-            observer.onRecordChanged(RecordChange.encode(before, after));
-          }
-        };
-    recordRules =
-        new RecordRules(
-            store, new RecordTransitions(store, store.linkLabels, store.bindingLabels, listener));
-    rules = new RequestRules(history, cancelledReserves, recordRules);
   }
 
   /**
@@ -124,11 +108,6 @@ public final class ReplicaState {
   /** Returns the sequence number of the decision that is being applied or was applied last. */
   public long getLastSequence() {
     return lastSequence;
-  }
-
-  /** Records that the command at {@code logIndex}, which is its sequence number, is applied. */
-  void startCommand(long logIndex) {
-    lastSequence = logIndex;
   }
 
   public Inventory getInventory() {

@@ -1,7 +1,6 @@
 package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -16,25 +15,15 @@ import org.netquorum.model.Inventory;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.reservation.wire.Command;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
-import org.netquorum.reservation.wire.Request;
-import org.netquorum.reservation.wire.Restore;
 
-/** Applies the commands of the reservation class, and offers the resulting state to readers. */
+/** Applies the blocks of the reservation class, and offers the resulting state to readers. */
 public final class ReservationStateMachine implements StateMachine, ReservationTable {
-  /** See {@link StateMachine#reviseProposal}. */
-  public interface ProposalReviser {
-    ByteString reviseProposal(long index, ByteString proposal);
-  }
-
   private final int localId;
   private final List<Listener> listeners = new ArrayList<>();
-  private final List<CommandListener> commandListeners = new ArrayList<>();
   private final List<DecisionListener> decisionListeners = new ArrayList<>();
   private volatile ReplicaState state;
-  private ProposalReviser reviser = (_, proposal) -> proposal;
   private long lastIndex;
 
   public ReservationStateMachine(int localId) {
@@ -44,94 +33,13 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   @Override
   public void apply(long index, ByteString bytes) {
+    startEntry(index).applyBlock(index, bytes);
+  }
+
+  /** Returns the state to which the caller applies the decisions of log entry {@code index}. */
+  public ReplicaState startEntry(long index) {
     lastIndex = index;
-    if (BlockReader.isBlock(bytes)) {
-      state.applyBlock(index, bytes);
-      return;
-    }
-    state.startCommand(index);
-    try {
-      Command command = Command.parseFrom(bytes);
-      int originId = command.getOriginId();
-      switch (command.getKindCase()) {
-        case REQUEST -> applyRequest(index, originId, command.getRequest());
-        case RESTORE -> applyRestore(index, originId, command.getRestore());
-        case RETIRE -> state.recordRules.applyRetirements(index, command.getRetire());
-        case INVENTORY_CHUNK -> applyChunk(index, originId, command.getInventoryChunk());
-        case REMOVAL_CHUNK -> applyChunk(index, originId, command.getRemovalChunk());
-        case KIND_NOT_SET ->
-            throw new InvalidProtocolBufferException("the command kind is unknown");
-      }
-    } catch (InvalidProtocolBufferException e) {
-      // Skipping the entry could make this replica diverge from one that understands it.
-      throw new IllegalStateException(
-          "log entry " + index + " is not a reservation command of this version", e);
-    }
-  }
-
-  private void applyRequest(long index, int originId, Request request) {
-    Outcome outcome = state.rules.applyRequest(index, request);
-    for (CommandListener listener : commandListeners) {
-      listener.onAnyRequestApplied(request, outcome);
-      if (originId == localId) {
-        listener.onRequestApplied(index, request, outcome);
-      }
-    }
-  }
-
-  private void applyRestore(long index, int originId, Restore restore) {
-    if (restore.getInventoryRevision() == getInventory().getRevision()) {
-      restore.getChangesList().forEach(change -> state.recordRules.applyRestoration(index, change));
-    }
-    if (originId == localId) {
-      commandListeners.forEach(listener -> listener.onRestoreApplied(restore));
-    }
-  }
-
-  private void applyChunk(long index, int originId, InventoryChunk chunk)
-      throws InvalidProtocolBufferException {
-    ByteString data = state.uploads.addChunk(chunk);
-    InventoryRefusal refusal =
-        data == null
-            ? new InventoryRefusal.Conflict()
-            : chunk.getLast() ? applyChange(index, InventoryChange.parseFrom(data)) : null;
-    if (originId == localId) {
-      commandListeners.forEach(listener -> listener.onChunkApplied(index, chunk, refusal));
-    }
-  }
-
-  private @Nullable InventoryRefusal applyChange(long index, InventoryChange change) {
-    return change.getBaseRevision() == getInventory().getRevision()
-        ? new InventoryRules(state, change, index)
-            .applyChange(
-                inventory -> listeners.forEach(listener -> listener.onInventoryChanged(inventory)))
-        : new InventoryRefusal.Conflict();
-  }
-
-  @Override
-  public ByteString reviseProposal(long index, ByteString proposal) {
-    return reviser.reviseProposal(index, proposal);
-  }
-
-  @Override
-  public boolean relievesOverload(ByteString proposal) {
-    try {
-      Command command = Command.parseFrom(proposal);
-      return command.hasRetire()
-          || command.hasRestore()
-          || command.getRequest().getKind() == Request.Kind.RELEASE;
-    } catch (InvalidProtocolBufferException _) {
-      return false;
-    }
-  }
-
-  public void setProposalReviser(ProposalReviser reviser) {
-    this.reviser = reviser;
-  }
-
-  /** Returns a projection that is valid until the inventory changes or a snapshot is loaded. */
-  public Projection createProjection() {
-    return new Projection(state.store);
+    return state;
   }
 
   @Override
@@ -319,9 +227,5 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   public void addDecisionListener(DecisionListener listener) {
     decisionListeners.add(listener);
-  }
-
-  public void addCommandListener(CommandListener listener) {
-    commandListeners.add(listener);
   }
 }

@@ -318,6 +318,11 @@ public final class SimulatedController {
     });
   }
 
+  /** Sends a message of another protocol than consensus, under the same network faults. */
+  public void sendOtherMessage(int receiverId, Consumer<SimulatedController> onDelivery) {
+    cluster.getNetwork().sendOtherMessage(this, receiverId, onDelivery);
+  }
+
   private void handleExit(String reason) {
     exitReason = reason;
     killProcess();

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.EventQueue;
@@ -137,9 +138,7 @@ public final class SimulatedNetwork {
       return;
     }
     int senderId = sender.getId();
-    int source = getAddress(sender);
-    SimulatedController receiver = selectHost(source, receiverId);
-    int destination = getAddress(receiver);
+    SimulatedController receiver = selectHost(getAddress(sender), receiverId);
     InvariantViolation.check(senderId != receiverId, this, () -> "message to the sender itself");
     long nowNanos = cluster.getEvents().getNanos();
 
@@ -147,13 +146,26 @@ public final class SimulatedNetwork {
         31 * trafficHash + Objects.hash(nowNanos, senderId, receiverId, Arrays.hashCode(bytes));
     PeerMessage message = parseMessage(bytes);
     cluster.getInvariants().forEach(invariant -> invariant.onSend(sender, message));
+    if (dropFilter == null || !dropFilter.matches(senderId, receiverId, message)) {
+      scheduleDelivery(sender, receiver, () -> receiver.receive(senderId, bytes));
+    }
+  }
+
+  void sendOtherMessage(
+      SimulatedController sender, int receiverId, Consumer<SimulatedController> onDelivery) {
+    SimulatedController receiver = selectHost(getAddress(sender), receiverId);
+    scheduleDelivery(sender, receiver, () -> onDelivery.accept(receiver));
+  }
+
+  private void scheduleDelivery(
+      SimulatedController sender, SimulatedController receiver, Runnable delivery) {
+    int source = getAddress(sender);
+    int destination = getAddress(receiver);
+    long nowNanos = cluster.getEvents().getNanos();
     RandomGenerator random = cluster.getRandom();
-    if ((dropFilter != null && dropFilter.matches(senderId, receiverId, message))
-        || blocked[source][destination]
-        || random.nextDouble() < faultProbability) {
+    if (blocked[source][destination] || random.nextDouble() < faultProbability) {
       return;
     }
-    Runnable delivery = () -> receiver.receive(senderId, bytes);
     if (random.nextDouble() < 2 * faultProbability) {
       long maxDelayMillis = random.nextInt(4) == 0 ? 3000 : 100;
       cluster
@@ -163,7 +175,8 @@ public final class SimulatedNetwork {
         return;
       }
     }
-    long delayNanos = getDelayNanos(senderId, receiverId) + random.nextLong(REGION_DELAY_NANOS / 2);
+    long delayNanos =
+        getDelayNanos(sender.getId(), receiver.getId()) + random.nextLong(REGION_DELAY_NANOS / 2);
     long[] arrivals = lastArrivalNanos[source];
     arrivals[destination] = Math.max(arrivals[destination], nowNanos + delayNanos);
     cluster.getEvents().schedule(arrivals[destination] - nowNanos, delivery);

@@ -10,6 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LabelAllocatorTest {
+  private static int allocateLabel(LabelAllocator allocator) {
+    int label = allocator.findFreeLabel(0);
+    allocator.takeLabel(0, label);
+    return label;
+  }
+
   @Test
   void wrappedScopeSkipsLabelsInUseAndReportsExhaustion() {
     LabelAllocator allocator =
@@ -17,10 +23,10 @@ class LabelAllocatorTest {
     allocator.setScopeCount(1);
     assertArrayEquals(
         new int[] {16, 17, 18, 19, 17, 19},
-        IntStream.range(0, 6).map(_ -> allocator.allocateLabel(0)).toArray());
+        IntStream.range(0, 6).map(_ -> allocateLabel(allocator)).toArray());
     assertTrue(allocator.isExhausted(0));
     allocator.releaseLabel(0, 18);
     assertFalse(allocator.isExhausted(0));
-    assertEquals(18, allocator.allocateLabel(0));
+    assertEquals(18, allocateLabel(allocator));
   }
 }

@@ -1,0 +1,39 @@
+package org.netquorum.reservation;
+
+import java.util.List;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.admission.PathSearch;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.PathResult;
+
+/** Runs the searches of admission with the planner that origins use, and counts their results. */
+record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) implements PathSearch {
+  @Override
+  public PathResult findPath(
+      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+    PathResult result = planner.findBestPath(bookings, demand, bandwidthMbps, heldPaths);
+    counters.increment(
+        switch (result) {
+          case PathResult.Found _ -> Counter.REPAIR_PATH;
+          case PathResult.NoCapacity _ -> Counter.REPAIR_REFUSAL;
+          case PathResult.NoPath _, PathResult.StaleView _ -> Counter.REPAIR_FAILED;
+        });
+    return result;
+  }
+
+  @Override
+  public List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record) {
+    List<Route> routes = planner.planRestoration(bookings, record, _ -> 0).candidates();
+    counters.increment(routes.isEmpty() ? Counter.REPAIR_FAILED : Counter.REPAIR_PATH);
+    return routes;
+  }
+
+  @Override
+  public void recordSkippedSearch() {
+    counters.increment(Counter.REPAIR_SKIPPED);
+  }
+}

@@ -1,0 +1,190 @@
+package org.netquorum.reservation.admission;
+
+import com.google.protobuf.ByteString;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.BlockLog;
+import org.netquorum.fairness.ClientId;
+import org.netquorum.model.Scheduler;
+import org.netquorum.model.StateClass;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.admission.PendingProposal.Origin;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WorkScheduler;
+
+/**
+ * Queues the proposals that this controller receives, and has them decided while it leads and
+ * replication keeps up (journal/admission-thread.md). Proposals are reordered and shed only in that
+ * queue, never after their decision. Runs on the admission thread.
+ */
+public final class Admission implements BlockLog.Producer<ReplicaState> {
+  /** The replica's applied state, from which admission builds its own. */
+  public interface StateSource {
+    /** Returns an independent copy. Called on the state thread. */
+    ReplicaState copyState();
+
+    /** Applies the reservation-class entry at {@code index} to a copy, as the replica will. */
+    void applyEntry(ReplicaState copy, long index, ByteString body);
+  }
+
+  /** The leader's view of the network, and the threads that run {@code pathSearch}. */
+  public record Routing(
+      PathSearch pathSearch, Executor searchPool, SwitchStateTable switchStates) {}
+
+  /**
+   * A controller that does not lead keeps proposals for this long, since origins send them to the
+   * target of a leadership transfer before it has won. It then discards them without a notice.
+   */
+  static final long LEADERSHIP_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS / 2;
+
+  private static final List<WorkClass> WORK_CLASSES = List.of(WorkClass.values());
+
+  /** A batch takes under a millisecond, and a full queue under a second, to decide. */
+  static final WorkScheduler.Limits QUEUE_LIMITS =
+      new WorkScheduler.Limits(/* threadCount= */ 1, /* batchSize= */ 256, /* capacity= */ 1 << 16);
+
+  private final Scheduler scheduler;
+  private final InstantSource clock;
+  private final BlockLog blockLog;
+  private final ProposalExchange exchange;
+  private final StateSource stateSource;
+  private final Routing routing;
+  private final WorkScheduler<PendingProposal> queue;
+
+  /** Null unless this controller leads. */
+  private @Nullable ProposalDecider decider;
+
+  /** The task that takes the next batch from the queue, while it waits for a writable log. */
+  private @Nullable Runnable blockedTask;
+
+  private long blockedSinceNanos;
+
+  /** The queued proposals have reached {@link #LEADERSHIP_TIMEOUT_NANOS}. */
+  private boolean isDiscarding;
+
+  /** Call it before the log starts. */
+  public Admission(
+      Scheduler scheduler,
+      InstantSource clock,
+      BlockLog blockLog,
+      ProposalExchange exchange,
+      StateSource stateSource,
+      Routing routing) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.blockLog = blockLog;
+    this.exchange = exchange;
+    this.stateSource = stateSource;
+    this.routing = routing;
+    queue =
+        new WorkScheduler<>(
+            scheduler,
+            task -> scheduler.execute(() -> runWhenWritable(task)),
+            QUEUE_LIMITS,
+            new WorkScheduler.Handler<>() {
+              @Override
+              public void processBatch(List<PendingProposal> batch) {
+                if (decider != null) {
+                  batch.forEach(decider::decideProposal);
+                }
+              }
+
+              @Override
+              public void onShed(PendingProposal pending) {
+                reportShed(pending);
+              }
+            });
+  }
+
+  /** Registers with the log, which must not have started, and starts to receive proposals. */
+  public void start() {
+    blockLog.setProducer(this);
+    scheduler.execute(() -> {
+      exchange.startReceiving(this::receiveProposal);
+      scheduler.repeat(LEADERSHIP_TIMEOUT_NANOS / 4, this::discardProposalsWithoutLeadership);
+    });
+  }
+
+  @Override
+  public ReplicaState copyState() {
+    return stateSource.copyState();
+  }
+
+  @Override
+  public void onLeadershipStarted(BlockLog.Leadership leadership, ReplicaState state) {
+    for (BlockLog.TailEntry entry : leadership.tail()) {
+      if (entry.stateClass() == StateClass.RESERVATION) {
+        stateSource.applyEntry(state, entry.index(), entry.body());
+      }
+    }
+    decider =
+        new ProposalDecider(
+            new DecisionLog(blockLog, scheduler, clock, leadership, state), scheduler, routing);
+    onWritable();
+  }
+
+  @Override
+  public void onLeadershipEnded() {
+    if (decider != null) {
+      decider.close();
+      decider = null;
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    if (blockLog.isWritable()) {
+      runBlockedTask();
+    }
+  }
+
+  private void receiveProposal(Origin origin, Proposal proposal) {
+    isDiscarding = false;
+    WorkClass workClass = WORK_CLASSES.get(proposal.getWorkClass());
+    ClientId client = new ClientId(origin.id(), /* port= */ 0);
+    int itemCount = proposal.hasRestore() ? proposal.getRestore().getChangesCount() : 1;
+    for (int index = 0; index < itemCount; index++) {
+      PendingProposal pending = new PendingProposal(origin, proposal, index);
+      if (!queue.trySubmit(workClass, client, pending)) {
+        reportShed(pending);
+      }
+    }
+  }
+
+  private void reportShed(PendingProposal pending) {
+    // A notice covers a whole proposal, but the other changes of a restoration may be decided.
+    if (!pending.proposal.hasRestore()) {
+      exchange.reportShed(pending);
+    }
+  }
+
+  private void runWhenWritable(Runnable task) {
+    if (decider == null ? isDiscarding : blockLog.isWritable()) {
+      task.run();
+    } else {
+      blockedTask = task;
+      blockedSinceNanos = scheduler.getNanos();
+    }
+  }
+
+  private void runBlockedTask() {
+    Runnable task = blockedTask;
+    blockedTask = null;
+    if (task != null) {
+      task.run();
+    }
+  }
+
+  private void discardProposalsWithoutLeadership() {
+    if (decider == null
+        && blockedTask != null
+        && scheduler.getNanos() - blockedSinceNanos >= LEADERSHIP_TIMEOUT_NANOS) {
+      isDiscarding = true;
+      runBlockedTask();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.InstantSource;
+import org.netquorum.consensus.BlockLog;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.BlockWriter;
+import org.netquorum.reservation.state.ReplicaState;
+
+/**
+ * The decisions of one leadership. Each is applied to admission's state at once, and the decisions
+ * of one batch of events are appended to the log as one block.
+ */
+final class DecisionLog {
+  /** A block ends with the decision that reaches this size, or this number of keys. */
+  private static final int BLOCK_BYTES = 128 << 10;
+
+  private static final int BLOCK_KEY_COUNT = BLOCK_BYTES / Long.BYTES;
+
+  /** A block gets its index later. No rule reads the log indexes in admission's state. */
+  private static final long UNKNOWN_LOG_INDEX = 0;
+
+  private final BlockLog blockLog;
+  private final Scheduler scheduler;
+  private final InstantSource clock;
+  private final ReplicaState state;
+  private final long term;
+  private final BlockWriter writer = new BlockWriter();
+  private final LongArrayList keys = new LongArrayList();
+  private long predecessorId;
+  private long nextSequence;
+  private boolean hasOpenBlock;
+  private boolean isClosed;
+
+  /** {@code state} must include the whole tail of {@code leadership}. */
+  DecisionLog(
+      BlockLog blockLog,
+      Scheduler scheduler,
+      InstantSource clock,
+      BlockLog.Leadership leadership,
+      ReplicaState state) {
+    this.blockLog = blockLog;
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.state = state;
+    term = leadership.term();
+    predecessorId = leadership.predecessorId();
+    // The revisions of release 0.1.0 are log indexes. A cluster that is restored from a backup
+    // starts at an index above every revision that the original cluster can have issued.
+    nextSequence = Math.max(state.getLastSequence(), leadership.lastIndex()) + 1;
+  }
+
+  /** Returns the state after all decisions so far, committed or not. */
+  ReplicaState getState() {
+    return state;
+  }
+
+  /** Returns the writer of the next decision, which the caller must end. */
+  BlockWriter getWriter() {
+    if (!hasOpenBlock) {
+      hasOpenBlock = true;
+      writer.startBlock(nextSequence, clock.millis());
+      scheduler.execute(this::appendBlock);
+    }
+    return writer;
+  }
+
+  /** Declares that the next decision may change the result of a read of {@code key}. */
+  void addKey(long key) {
+    keys.add(key);
+  }
+
+  void endDecision() {
+    state.applyDecision(writer.endDecision(), UNKNOWN_LOG_INDEX);
+    nextSequence++;
+    if (writer.getByteCount() >= BLOCK_BYTES || keys.size() >= BLOCK_KEY_COUNT) {
+      appendBlock();
+    }
+  }
+
+  /** Discards the open block, and the decisions that searches and timers still make. */
+  void close() {
+    isClosed = true;
+  }
+
+  private void appendBlock() {
+    if (hasOpenBlock && !isClosed) {
+      long[] blockKeys =
+          keys.size() > BlockLog.MAX_KEY_COUNT
+              ? new long[] {ReplicatedLog.ALL_KEYS}
+              : keys.toLongArray();
+      predecessorId = blockLog.append(term, predecessorId, blockKeys, writer.finishBlock());
+    }
+    hasOpenBlock = false;
+    keys.clear();
+  }
+}

@@ -1,0 +1,88 @@
+package org.netquorum.reservation.admission;
+
+import java.util.Objects;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.reservation.wire.Supersession;
+
+/** Turns each kind of proposal into decisions, for the duration of one leadership. */
+final class ProposalDecider {
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final RequestRules requestRules;
+  private final RestorationRules restorationRules;
+
+  ProposalDecider(DecisionLog log, Scheduler scheduler, Admission.Routing routing) {
+    this.log = log;
+    state = log.getState();
+    var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
+    requestRules =
+        new RequestRules(log, searches, new SupersededRetries(scheduler), routing.switchStates());
+    restorationRules = new RestorationRules(log, searches);
+  }
+
+  void decideProposal(PendingProposal pending) {
+    Proposal proposal = pending.proposal;
+    switch (proposal.getKindCase()) {
+      case REQUEST -> requestRules.decideRequest(pending, proposal.getRequest());
+      case RESTORE -> restorationRules.decideRestoration(pending);
+      case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
+      case INVENTORY_CHUNK -> decideChunk(pending.origin.id(), proposal.getInventoryChunk());
+      case SUPERSESSION -> decideSupersession(proposal.getSupersession());
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** No further decision reaches the log. */
+  void close() {
+    log.close();
+  }
+
+  /** An outdated or repeated confirmation gets no decision. */
+  private void decideConfirmations(Revisions confirmations) {
+    for (int index = 0; index < confirmations.getSlotsCount(); index++) {
+      EncodedRecord record = state.viewRecord(confirmations.getSlots(index));
+      long revision = confirmations.getRevisions(index);
+      if (record != null && record.canConfirm(revision)) {
+        addKeyIfActive(record);
+        log.getWriter().addConfirm(record.getSlot(), revision);
+        log.endDecision();
+      }
+    }
+  }
+
+  /** A reader waits for this decision, so it is made even if no record changes. */
+  private void decideSupersession(Supersession range) {
+    for (int slot = state.findNextNoticeSlot(range.getFirstSlot());
+        slot >= 0 && slot < range.getEndSlot();
+        slot = state.findNextNoticeSlot(slot + 1)) {
+      addKeyIfActive(Objects.requireNonNull(state.viewRecord(slot)));
+    }
+    log.getWriter().addSupersede(range.getFirstSlot(), range.getEndSlot());
+    log.endDecision();
+  }
+
+  /** Confirmations and supersessions change a read of an id only while its record is active. */
+  private void addKeyIfActive(EncodedRecord record) {
+    if (record.getPhase() == Phase.ACTIVE) {
+      log.addKey(ReservationKeys.hashId(record.decodeId()));
+    }
+  }
+
+  private void decideChunk(int originId, InventoryChunk chunk) {
+    boolean isAccepted = state.findRefusal(chunk) == null;
+    if (isAccepted && chunk.getLast()) {
+      // A change of delay alters the replies for all reservations on the link.
+      log.addKey(ReplicatedLog.ALL_KEYS);
+    }
+    log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
+    log.endDecision();
+  }
+}

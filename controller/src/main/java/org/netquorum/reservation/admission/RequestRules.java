@@ -1,0 +1,267 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.state.BlockWriter;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.WireValues;
+import org.netquorum.reservation.wire.Refusal;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.PathResult;
+
+/**
+ * Decides the attempts of reserves, resizes and releases. A request takes effect at most once. An
+ * attempt is rejected if its caller may have stopped waiting before another write of the id began
+ * (journal/abandoned-writes.md).
+ */
+final class RequestRules {
+  /** The id key of a history entry that raises no fence. */
+  private static final long NO_ID_KEY = 0;
+
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final PathRules pathRules;
+  private final PathSearchQueue searches;
+  private final SupersededRetries supersededRetries;
+  private final SwitchStateTable switchStates;
+
+  RequestRules(
+      DecisionLog log,
+      PathSearchQueue searches,
+      SupersededRetries supersededRetries,
+      SwitchStateTable switchStates) {
+    this.log = log;
+    this.searches = searches;
+    this.supersededRetries = supersededRetries;
+    this.switchStates = switchStates;
+    state = log.getState();
+    pathRules = new PathRules(log);
+  }
+
+  /**
+   * Makes the one decision of {@code pending}, or arranges that this method is called again.
+   *
+   * @param request that of the proposal, possibly with the result of a later search
+   */
+  void decideRequest(PendingProposal pending, Request request) {
+    long idKey = ReservationKeys.hashId(request.getId());
+    Outcome outcome = findEarlierOutcome(request);
+    if (outcome == null) {
+      if (supersededRetries.mustDefer(request)) {
+        supersededRetries.deferAttempt(request, () -> restartRequest(pending, request));
+        return;
+      }
+      ReservationRecord record = state.findRecord(request.getId());
+      long fenceSequence = state.getFenceSequence(idKey);
+      outcome = writeChange(pending, request, record, request.getCheckedIndex() < fenceSequence);
+      if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
+        return;
+      }
+      writeHistory(request, outcome, idKey, fenceSequence);
+      supersededRetries.recordOutcome(request, outcome);
+    }
+    log.addKey(idKey);
+    log.getWriter()
+        .addRequestResult(
+            pending.origin.id(),
+            request.getRequestId(),
+            request.getAttempt(),
+            request.getCheckedIndex(),
+            outcome);
+    log.endDecision();
+  }
+
+  /** Decides a request that was deferred. Its earlier searches no longer count. */
+  private void restartRequest(PendingProposal pending, Request request) {
+    pending.searchCount = 0;
+    decideRequest(pending, request);
+  }
+
+  /** Returns the outcome that the request history dictates, or null. */
+  private @Nullable Outcome findEarlierOutcome(Request request) {
+    Outcome outcome = state.findOutcome(request.getRequestId());
+    if (outcome != null) {
+      return outcome;
+    }
+    return request.hasIndexBeforeRequest() && state.hasEvictedAfter(request.getIndexBeforeRequest())
+        ? Outcome.EXPIRED
+        : state.findOutcome(computeAttemptKey(request));
+  }
+
+  private static long computeAttemptKey(Request request) {
+    return ReservationKeys.hashValues(
+        request.getRequestId(), request.getAttempt(), request.getCheckedIndex());
+  }
+
+  private void writeHistory(Request request, Outcome outcome, long idKey, long fenceSequence) {
+    BlockWriter writer = log.getWriter();
+    if (!outcome.isFinal()) {
+      // After a rejection the origin may give a definite error, so every copy of that attempt must
+      // be rejected too. Once this entry is evicted, the horizon supersedes the copies.
+      writer.addHistoryEntry(computeAttemptKey(request), NO_ID_KEY, writer.getSequence(), outcome);
+      return;
+    }
+    // A caller that still waited after this write's first attempt is concurrent with it. A fence at
+    // the final attempt would let only one of many concurrent writes pass per commit.
+    long firstSequence =
+        request.getFirstAttemptIndex() == 0 ? writer.getSequence() : request.getFirstAttemptIndex();
+    writer.addHistoryEntry(
+        request.getRequestId(), idKey, Math.max(fenceSequence, firstSequence), outcome);
+    if (request.getCancelRequestId() != 0 && outcome != Outcome.REVISION_MISMATCH) {
+      writer.addCancellation(request.getId(), request.getCancelRequestId());
+    }
+  }
+
+  /**
+   * Returns the outcome of a new attempt, and writes its change of {@code record} only if that is
+   * {@code APPLIED}.
+   *
+   * @param isSuperseded whether the attempt is older than the fence of its id
+   */
+  private Outcome writeChange(
+      PendingProposal pending,
+      Request request,
+      @Nullable ReservationRecord record,
+      boolean isSuperseded) {
+    if (state.isCancelled(request.getId(), request.getCallerRequestId())) {
+      return Outcome.CANCELLED;
+    }
+    if (record == null) {
+      return request.getKind() == Request.Kind.RESERVE
+          ? createRecord(pending, request, isSuperseded)
+          : Outcome.NOT_FOUND;
+    }
+    if (request.getExpectedRevision() != 0
+        && !record.matchesRevision(request.getExpectedRevision())) {
+      return Outcome.REVISION_MISMATCH;
+    }
+    return switch (request.getKind()) {
+      case RESERVE ->
+          hasSameDemand(request, record) && record.bandwidthMbps() == request.getBandwidthMbps()
+              ? Outcome.APPLIED
+              : Outcome.ID_IN_USE;
+      case RESIZE -> isSuperseded ? Outcome.SUPERSEDED : resizeRecord(pending, request, record);
+      case RELEASE -> isSuperseded ? Outcome.SUPERSEDED : releaseRecord(pending, record);
+      case UNRECOGNIZED -> Outcome.CONFLICT;
+    };
+  }
+
+  private Outcome createRecord(PendingProposal pending, Request request, boolean isSuperseded) {
+    Demand demand = WireValues.decodeDemand(request.getDemand());
+    if (state.findIdWithSameMatch(demand) != null) {
+      return Outcome.MATCH_IN_USE;
+    }
+    if (request.hasMaxRecordCount() && state.getRecordCount() >= request.getMaxRecordCount()) {
+      return Outcome.STATE_FULL;
+    }
+    if (!hasCurrentInventory(request)) {
+      return Outcome.CONFLICT;
+    }
+    if (request.hasRefusal()) {
+      return pathRules.checkRefusal(request.getRefusal(), request.getBandwidthMbps(), List.of());
+    }
+    return isSuperseded
+        ? Outcome.SUPERSEDED
+        : pathRules.createRecord(request, demand, getNoticeOriginId(pending, demand));
+  }
+
+  private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord record) {
+    long bandwidthMbps = request.getBandwidthMbps();
+    int noticeOriginId = getNoticeOriginId(pending, record.demand());
+    if (!state.getBookings().fitsCurrentPath(record, bandwidthMbps)) {
+      Outcome outcome = moveRecord(request, record, noticeOriginId);
+      // If the resize needs no path, restoration finds one for the smaller bandwidth later.
+      if (outcome == Outcome.APPLIED || !record.canResizeWithoutPath(bandwidthMbps)) {
+        return outcome;
+      }
+    }
+    // Of two writes with one expected_revision, only the first may succeed.
+    if (bandwidthMbps != record.bandwidthMbps() || request.getExpectedRevision() != 0) {
+      log.getWriter().addResize(record.slot(), bandwidthMbps, noticeOriginId);
+    }
+    return Outcome.APPLIED;
+  }
+
+  private Outcome moveRecord(Request request, ReservationRecord record, int noticeOriginId) {
+    // A search is valid only for the endpoints and delay bound for which it was made.
+    if (!hasCurrentInventory(request) || !hasSameDemand(request, record)) {
+      return Outcome.CONFLICT;
+    }
+    long bandwidthMbps = request.getBandwidthMbps();
+    return request.hasRefusal()
+        ? pathRules.checkRefusal(request.getRefusal(), bandwidthMbps, record.paths())
+        : pathRules.moveRecord(record, bandwidthMbps, request.getCandidatesList(), noticeOriginId);
+  }
+
+  private Outcome releaseRecord(PendingProposal pending, ReservationRecord record) {
+    log.getWriter().addRelease(record.slot(), getNoticeOriginId(pending, record.demand()));
+    return Outcome.APPLIED;
+  }
+
+  /**
+   * Reads wait for a revision that a notice may answer, so it needs an ingress that can confirm.
+   */
+  private int getNoticeOriginId(PendingProposal pending, Demand demand) {
+    return pending.proposal.getRequest().getNotifyOrigin()
+            && switchStates.getSwitchState(demand.source()) != SwitchState.UNREACHABLE
+        ? pending.origin.id()
+        : 0;
+  }
+
+  private boolean trySearch(
+      PendingProposal pending, Request request, @Nullable ReservationRecord record) {
+    // The origin has validated the endpoints only in its own inventory, which is also committed.
+    if (!hasCurrentInventory(request) || (record != null && !record.canAddPath())) {
+      return false;
+    }
+    LinkBookings bookings = state.getBookings();
+    return searches.<Request>trySearch(
+        pending,
+        search -> searchAgain(search, bookings, request, record),
+        searched -> decideRequest(pending, searched),
+        () -> decideRequest(pending, request));
+  }
+
+  /** Search pool: returns {@code request} with a new path or refusal, or null. */
+  private static @Nullable Request searchAgain(
+      PathSearch search,
+      LinkBookings bookings,
+      Request request,
+      @Nullable ReservationRecord record) {
+    Demand demand = record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
+    Request.Builder searched =
+        request.toBuilder()
+            .clearCandidates()
+            .clearRefusal()
+            .setDemand(WireValues.encodeDemand(demand));
+    return switch (search.findPath(
+        bookings,
+        demand,
+        request.getBandwidthMbps(),
+        record == null ? List.of() : record.paths())) {
+      case PathResult.Found(int[] links) ->
+          searched.addCandidates(Route.newBuilder().addAllLinks(IntList.of(links))).build();
+      case PathResult.NoCapacity(int[] fullLinks) ->
+          searched.setRefusal(Refusal.newBuilder().addAllFullLinks(IntList.of(fullLinks))).build();
+      // The leader's view differs from the origin's, so the origin searches again.
+      case PathResult.NoPath _, PathResult.StaleView _ -> null;
+    };
+  }
+
+  private static boolean hasSameDemand(Request request, ReservationRecord record) {
+    return record.demand().equals(WireValues.decodeDemand(request.getDemand()));
+  }
+
+  private boolean hasCurrentInventory(Request request) {
+    return request.getInventoryRevision() == state.getInventory().getRevision();
+  }
+}

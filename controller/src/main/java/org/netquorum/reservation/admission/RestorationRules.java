@@ -1,0 +1,80 @@
+package org.netquorum.reservation.admission;
+
+import java.util.List;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.wire.Restore;
+import org.netquorum.reservation.wire.Route;
+
+/** Decides one change of a restoration: moves its record to a new path, or marks it down. */
+final class RestorationRules {
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final PathRules pathRules;
+  private final PathSearchQueue searches;
+
+  RestorationRules(DecisionLog log, PathSearchQueue searches) {
+    this.log = log;
+    this.searches = searches;
+    state = log.getState();
+    pathRules = new PathRules(log);
+  }
+
+  void decideRestoration(PendingProposal pending) {
+    decideChange(pending, getChange(pending).getCandidatesList());
+  }
+
+  private static Restore.Change getChange(PendingProposal pending) {
+    return pending.proposal.getRestore().getChanges(pending.changeIndex);
+  }
+
+  private void decideChange(PendingProposal pending, List<Route> candidates) {
+    Restore.Change change = getChange(pending);
+    ReservationRecord record = state.getRecord(change.getSlot());
+    Outcome outcome;
+    if (record == null
+        || !record.matchesRevision(change.getExpectedRevision())
+        || record.phase() == Phase.RELEASED) {
+      outcome = Outcome.SUPERSEDED;
+    } else if (pending.proposal.getRestore().getInventoryRevision()
+        != state.getInventory().getRevision()) {
+      outcome = Outcome.CONFLICT;
+    } else if (candidates.isEmpty()) {
+      outcome = Outcome.APPLIED;
+      if (record.phase() == Phase.ACTIVE) {
+        log.getWriter().addMarkDown(record.slot());
+      }
+    } else {
+      outcome =
+          pathRules.moveRecord(record, record.bandwidthMbps(), candidates, /* noticeOriginId= */ 0);
+      if (outcome == Outcome.CONFLICT && trySearch(pending, record, candidates)) {
+        return;
+      }
+    }
+    if (record != null && outcome == Outcome.APPLIED) {
+      log.addKey(ReservationKeys.hashId(record.id()));
+    }
+    log.getWriter()
+        .addRestorationResult(
+            pending.origin.id(), change.getSlot(), change.getExpectedRevision(), outcome);
+    log.endDecision();
+  }
+
+  private boolean trySearch(
+      PendingProposal pending, ReservationRecord record, List<Route> candidates) {
+    LinkBookings bookings = state.getBookings();
+    return record.canAddPath()
+        && searches.<List<Route>>trySearch(
+            pending,
+            search -> {
+              List<Route> routes = search.findRestorationRoutes(bookings, record);
+              return routes.isEmpty() ? null : routes;
+            },
+            routes -> decideChange(pending, routes),
+            () -> decideChange(pending, candidates));
+  }
+}

@@ -1,0 +1,101 @@
+package org.netquorum.migration;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.SnapshotHeader;
+
+/** Replays the random commands that {@code RecordCommands.java} applied with release 0.1.0. */
+class LegacyReplayTest {
+  private static final int NO_COMMAND = -1;
+
+  @Test
+  void replicaAndAdmissionReachEachSnapshotOfTheRelease() throws IOException {
+    replayRecording(NO_COMMAND);
+  }
+
+  @Test
+  void comparisonDetectsAnOmittedCommand() {
+    assertThrows(AssertionError.class, () -> replayRecording(/* omittedCommandIndex= */ 100));
+  }
+
+  @Test
+  void unknownEntryStopsTheReplica() {
+    var machine = new MigratingStateMachine(new ReservationStateMachine(1));
+    var error = assertThrows(IllegalStateException.class, () -> machine.apply(7, ByteString.EMPTY));
+    assertTrue(error.getMessage().contains("log entry 7"), error.getMessage());
+  }
+
+  private void replayRecording(int omittedCommandIndex) throws IOException {
+    InputStream file = getClass().getResourceAsStream("commands-0.1.0.gz");
+    try (var input = new DataInputStream(new BufferedInputStream(new GZIPInputStream(file)))) {
+      int snapshotCount = input.readInt();
+      int commandCount = input.readInt();
+      var fromEmptyState = new ReservationStateMachine(1);
+      var fromSnapshot = new ReservationStateMachine(2);
+      for (int snapshotIndex = 0; snapshotIndex < snapshotCount; snapshotIndex++) {
+        var migrating = new MigratingStateMachine(fromSnapshot);
+        ReplicaState admissionState = migrating.copyState();
+        for (int commandIndex = 0; commandIndex < commandCount; commandIndex++) {
+          long logIndex = input.readLong();
+          ByteString command = readBytes(input);
+          if (commandIndex != omittedCommandIndex) {
+            migrating.applyEntry(admissionState, logIndex, command);
+            migrating.apply(logIndex, command);
+            new MigratingStateMachine(fromEmptyState).apply(logIndex, command);
+          }
+        }
+        var expected = new ReservationStateMachine(2);
+        expected.readSnapshot(readBytes(input).newInput()).run();
+        assertSameState(expected, fromEmptyState);
+        assertSameState(expected, fromSnapshot);
+        for (int slot = 0; slot <= expected.getSlotLimit(); slot++) {
+          assertEquals(
+              describeRecord(expected.getState(), slot), describeRecord(admissionState, slot));
+        }
+        fromSnapshot = expected;
+      }
+    }
+  }
+
+  private static String describeRecord(ReplicaState state, int slot) {
+    var record = state.viewRecord(slot);
+    return record == null ? "empty" : Arrays.toString(record.toArray());
+  }
+
+  /** Compares the records, labels, inventory, uploads and the outcome of each request. */
+  private static void assertSameState(
+      ReservationStateMachine expected, ReservationStateMachine actual) throws IOException {
+    InputStream expectedInput = writeSnapshot(expected);
+    InputStream actualInput = writeSnapshot(actual);
+    // The release's snapshot only implies a lower bound of the last sequence number.
+    assertTrue(actual.getLastSequence() >= expected.getLastSequence());
+    assertEquals(readHeader(expectedInput), readHeader(actualInput));
+    assertEquals(ByteString.readFrom(expectedInput), ByteString.readFrom(actualInput));
+  }
+
+  private static SnapshotHeader readHeader(InputStream input) throws IOException {
+    return SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearLastSequence().build();
+  }
+
+  private static InputStream writeSnapshot(ReservationStateMachine machine) throws IOException {
+    ByteString.Output output = ByteString.newOutput();
+    machine.captureSnapshot().writeTo(output);
+    return output.toByteString().newInput();
+  }
+
+  private static ByteString readBytes(DataInputStream input) throws IOException {
+    return ByteString.copyFrom(input.readNBytes(input.readInt()));
+  }
+}
