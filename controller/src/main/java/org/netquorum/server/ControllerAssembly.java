@@ -11,6 +11,7 @@ import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Member;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PeerHealth;
 import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.OwnershipManager;
@@ -304,6 +305,10 @@ public final class ControllerAssembly {
   /** Returns the part that accepts the connections of switches. */
   public Southbound getSouthbound() {
     return southbound;
+  }
+
+  public OwnerTable getOwners() {
+    return ownershipState;
   }
 
   public ReplicatedLog getLog() {

@@ -1,153 +1,131 @@
 package org.netquorum.ownership;
 
-import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.DrainRequest;
+import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.api.SetQuorumRequest;
+import org.netquorum.api.SwitchOwner;
 import org.netquorum.model.Member;
-import org.netquorum.model.Owner;
-import org.netquorum.ownership.SimulatedCluster.Node;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.server.ControllerAssembly;
+import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.ControllerHost;
+import org.netquorum.simulation.DeploymentSettings;
+import org.netquorum.simulation.PeerMessages;
+import org.netquorum.simulation.SimulatedDeployment;
+import org.netquorum.simulation.SimulatedSwitch;
+import org.netquorum.simulation.Topologies;
 
-/** All durations are simulated time. */
+/**
+ * The assignment of owners by nine whole controllers in three regions, in simulated time. A switch
+ * connects to two controllers of its region and to one of the next.
+ */
 class OwnershipManagerTest {
-  private SimulatedCluster cluster;
+  private static final int REGION_COUNT = 3;
+  private static final int REGION_SIZE = 3;
+  private static final int SMALL_SWITCH_COUNT = 90;
+  private static final int LARGE_SWITCH_COUNT = 900;
 
-  private void startCluster(int controllerCount, int regionCount, int switchCount) {
-    cluster = new SimulatedCluster(controllerCount, regionCount, switchCount);
-    advanceMillis(10_000);
-    cluster.batchSizes.clear();
-  }
+  private final List<List<Integer>> controllerIdsBySwitch = new ArrayList<>();
 
-  private void advanceMillis(long millis) {
-    cluster.scheduler.advanceMillis(millis);
-  }
+  /** The number of switches that each applied command has moved. */
+  private final List<Integer> batchSizes = new ArrayList<>();
 
-  private int countChanges() {
-    return cluster.batchSizes.stream().mapToInt(Integer::intValue).sum();
-  }
-
-  private void assertOwnersAreRunningAndConnected() {
-    for (int index = 0; index < cluster.inventory.getSwitchCount(); index++) {
-      Node owner = cluster.getOwnerNode(index);
-      assertFalse(owner.stopped);
-      assertEquals(owner.incarnation, cluster.state.getOwner(index).incarnation());
-      assertTrue(cluster.getConnectedNodes(index).contains(owner));
-    }
-  }
-
-  private void assertBalancedRegionalAndStable() {
-    assertOwnersAreRunningAndConnected();
-    int switchCount = cluster.inventory.getSwitchCount();
-    for (int index = 0; index < switchCount; index++) {
-      Member owner = cluster.members.get(cluster.getOwnerNode(index).id - 1);
-      assertEquals(cluster.inventory.getSwitch(index).region(), owner.region());
-    }
-    double mean = (double) switchCount / cluster.nodes.size();
-    for (Node node : cluster.nodes.values()) {
-      assertEquals(mean, node.manager.getOwnedSwitchCount(), mean / 8);
-    }
-    cluster.batchSizes.clear();
-    advanceMillis(10_000);
-    assertEquals(0, countChanges());
-  }
-
-  private Reason readFailureReason(String switchId) {
-    Throwable failure = assertThrows(CompletionException.class, () -> readOwner(switchId));
-    return ((NetquorumException) failure.getCause()).getReason();
-  }
-
-  private Owner readOwner(String switchId) {
-    var reply = new CompletableFuture<Owner>();
-    new OwnerReader(cluster.scheduler, cluster.nodes.get(2), cluster.state, cluster)
-        .readOwner(switchId, reply);
-    advanceMillis(5_000);
-    return reply.getNow(null);
-  }
-
-  @BeforeEach
-  void startSmallCluster() {
-    startCluster(9, 3, 900);
-  }
+  private SimulatedDeployment deployment;
+  private OwnerTable newestOwners;
+  private long newestIndex;
 
   @Test
-  void regionOfTheReferenceClusterFailsOverInOneCommandAndRebalancesGradually() {
-    startCluster(48, 8, 30_000);
-    assertBalancedRegionalAndStable();
-    IntStream.rangeClosed(7, 12).forEach(id -> cluster.nodes.get(id).stopped = true);
+  void regionFailsOverInOneCommandAndRebalancesGradually() {
+    startCluster(270);
+    List<ControllerHost> region =
+        deployment.getHosts().stream()
+            .filter(host -> host.getId() % REGION_COUNT == (getLeader().getId() + 1) % REGION_COUNT)
+            .toList();
+    region.forEach(ControllerHost::killProcess);
     advanceMillis(200);
     assertOwnersAreRunningAndConnected();
-    assertEquals(List.of(3_750), cluster.batchSizes);
-    cluster.batchSizes.clear();
-    IntStream.rangeClosed(7, 12).forEach(cluster::startNode);
-    advanceMillis(40_000);
-    assertTrue(Collections.max(cluster.batchSizes) <= 150);
+    assertEquals(List.of(90), batchSizes);
+
+    batchSizes.clear();
+    region.forEach(ControllerHost::startProcess);
+    connectSwitches();
+    advanceMillis(30_000);
+    assertTrue(Collections.max(batchSizes) <= 8);
     assertBalancedRegionalAndStable();
   }
 
   @Test
   void switchesThatConnectOverSecondsGetTheirFinalOwnersAtOnce() {
-    cluster = new SimulatedCluster(9, 3, 900);
-    for (Node node : cluster.nodes.values()) {
-      IntStream.range(0, 900).forEach(node.manager::onSwitchDisconnected);
-    }
+    startControllers(LARGE_SWITCH_COUNT);
     advanceMillis(5_000);
-    cluster.batchSizes.clear();
-    for (Node node : cluster.nodes.values()) {
-      IntStream.range(0, 900)
-          .filter(index -> cluster.getConnectedNodes(index).contains(node))
-          .forEach(node.manager::onSwitchConnected);
+    batchSizes.clear();
+    for (ControllerHost host : deployment.getHosts()) {
+      listSwitches()
+          .forEach(index ->
+              connectSwitch(
+                  index,
+                  controllerIdsBySwitch.get(index).stream()
+                      .filter(id -> id <= host.getId())
+                      .toList()));
       advanceMillis(400);
     }
     advanceMillis(1_500);
-    assertEquals(1, cluster.batchSizes.size());
+    assertEquals(1, batchSizes.size());
     assertBalancedRegionalAndStable();
   }
 
   @Test
   void switchesOfFailedControllersGetOwnersWhileOthersAreStillConnecting() {
-    IntStream.rangeClosed(6, 9).forEach(id -> cluster.nodes.get(id).stopped = true);
+    startCluster(LARGE_SWITCH_COUNT);
+    List<ControllerHost> followers = listFollowers();
+    followers.subList(4, 8).forEach(ControllerHost::killProcess);
     int[] orphaned =
-        IntStream.range(0, 900).filter(index -> cluster.getOwnerNode(index).stopped).toArray();
-    for (Node node : cluster.nodes.values()) {
-      IntStream.of(orphaned).forEach(node.manager::onSwitchDisconnected);
-    }
+        listSwitches().filter(index -> !getOwner(index).getProcess().isAlive()).toArray();
+    IntStream.of(orphaned).forEach(index -> connectSwitch(index, List.of()));
     advanceMillis(4_000);
-    Node fallback = cluster.nodes.get(2);
+
+    ControllerHost fallback = followers.getFirst();
     for (int count = 0; count < 10; count++) {
-      fallback.manager.onSwitchConnected(orphaned[count]);
+      connectSwitch(orphaned[count], List.of(fallback.getId()));
       advanceMillis(600);
-      assertEquals(fallback, cluster.getOwnerNode(orphaned[count]));
+      assertEquals(fallback, getOwner(orphaned[count]));
     }
   }
 
   @Test
   void smallImbalanceIsNotRebalanced() {
-    Node node = cluster.nodes.get(1);
-    int[] moved =
-        IntStream.range(0, 900)
-            .filter(index -> cluster.getOwnerNode(index).equals(node))
-            .limit(10)
-            .toArray();
-    IntStream.of(moved).forEach(node.manager::onSwitchDisconnected);
+    startCluster(LARGE_SWITCH_COUNT);
+    int[] moved = listSwitches().filter(index -> getOwner(index).getId() == 1).limit(10).toArray();
+    IntStream.of(moved).forEach(this::disconnectOwner);
     advanceMillis(1_000);
-    IntStream.of(moved).forEach(node.manager::onSwitchConnected);
+    connectSwitches();
     advanceMillis(10_000);
     assertEquals(moved.length, countChanges());
   }
 
   @Test
   void newLeaderReplacesTheOldLeaderOnly() {
-    int expectedCount = cluster.nodes.get(1).manager.getOwnedSwitchCount();
-    cluster.nodes.get(1).stopped = true;
-    advanceMillis(2_000);
-    cluster.electLeader(5);
+    startCluster(SMALL_SWITCH_COUNT);
+    long expectedCount = countOwnedSwitches(getLeader());
+    getLeader().killProcess();
+    deployment.runUntil(2_000, "a leader is elected", () -> deployment.findLeader().isPresent());
     advanceMillis(200);
     assertOwnersAreRunningAndConnected();
     assertEquals(expectedCount, countChanges());
@@ -155,93 +133,300 @@ class OwnershipManagerTest {
 
   @Test
   void restartThatNoPeerNoticedStillEndsTheOldIncarnation() {
-    cluster.startNode(4).ready = false;
+    startCluster(SMALL_SWITCH_COUNT);
+    ControllerHost follower = listFollowers().getFirst();
+    deployment.setDropFilter((_, receiverId, topic, message) ->
+        receiverId == follower.getId() && PeerMessages.carriesEntries(topic, message));
+    follower.cutPower();
+    follower.startProcess();
+    deployment.runUntil(
+        1_000,
+        "the process knows the leader",
+        () -> follower.getAssembly().getLog().getLeaderId() != 0);
     advanceMillis(300);
     assertOwnersAreRunningAndConnected();
-    assertEquals(0, cluster.nodes.get(4).manager.getOwnedSwitchCount());
+    assertEquals(0, countOwnedSwitches(follower));
   }
 
   @Test
   void oneSidedConnectivityMovesNothing() {
-    cluster.nodes.get(5).unheardIds.addAll(List.of(2, 3, 4, 6, 7, 8, 9));
+    startCluster(SMALL_SWITCH_COUNT);
+    List<Integer> ids = listFollowers().stream().map(ControllerHost::getId).toList();
+    deployment.getNetwork().partition(ids.subList(0, 1), ids.subList(1, 8));
     advanceMillis(10_000);
-    cluster.nodes.get(1).unheardIds.addAll(List.of(2, 3, 4));
+    deployment.getNetwork().partition(List.of(getLeader().getId()), ids.subList(1, 4));
     advanceMillis(4_000);
     assertEquals(0, countChanges());
   }
 
   @Test
   void pauseLongerThanEveryTimeoutMovesNothing() {
-    cluster.scheduler.skipMillis(60_000);
+    startCluster(SMALL_SWITCH_COUNT);
+    deployment.getHosts().forEach(host -> host.getProcess().pause());
+    advanceMillis(60_000);
+    deployment.getHosts().forEach(host -> host.getProcess().resume());
     advanceMillis(10_000);
     assertEquals(0, countChanges());
   }
 
   @Test
   void ownerThatStaysUnreadyIsReplaced() {
-    cluster.nodes.get(4).ready = false;
+    startCluster(SMALL_SWITCH_COUNT);
+    ControllerHost follower = listFollowers().getFirst();
+    deployment.setDropFilter((_, receiverId, topic, _) ->
+        receiverId == follower.getId() && topic == ControllerAssembly.CONSENSUS_TOPIC);
+    deployment.runUntil(2_000, "the follower is not ready", () -> !follower.isReady());
     advanceMillis(4_000);
     assertEquals(0, countChanges());
     advanceMillis(2_000);
-    assertEquals(0, cluster.nodes.get(4).manager.getOwnedSwitchCount());
+    assertEquals(0, countOwnedSwitches(follower));
   }
 
   @Test
   void switchMovesOnlyIfAnotherControllerIsConnected() {
-    Node owner = cluster.getOwnerNode(7);
-    List<Node> connected = cluster.getConnectedNodes(7);
-    owner.manager.onSwitchDisconnected(7);
+    startCluster(SMALL_SWITCH_COUNT);
+    disconnectOwner(7);
     advanceMillis(100);
-    connected.forEach(node -> node.manager.onSwitchDisconnected(7));
+    connectSwitch(7, List.of());
     advanceMillis(10_000);
     assertEquals(0, countChanges());
-    connected.getLast().manager.onSwitchConnected(7);
-    advanceMillis(500);
-    assertEquals(connected.getLast(), cluster.getOwnerNode(7));
+    assertRemoteControllerTakesOver(7);
   }
 
   @Test
   void unconnectedSwitchGetsAnInterimOwnerThatYieldsToAConnectedController() {
-    List<Node> connected = cluster.getConnectedNodes(7);
-    connected.forEach(node -> node.manager.onSwitchDisconnected(7));
-    cluster.getOwnerNode(7).stopped = true;
+    startCluster(SMALL_SWITCH_COUNT);
+    int switchIndex =
+        listSwitches().filter(index -> !getOwner(index).isLeader()).findFirst().orElseThrow();
+    connectSwitch(switchIndex, List.of());
+    advanceMillis(200);
+    getOwner(switchIndex).killProcess();
     advanceMillis(2_000);
-    assertTrue(cluster.getOwnerNode(7).stopped);
+    assertFalse(getOwner(switchIndex).getProcess().isAlive());
     advanceMillis(2_000);
-    assertFalse(cluster.getOwnerNode(7).stopped);
-    connected.getLast().manager.onSwitchConnected(7);
-    advanceMillis(500);
-    assertEquals(connected.getLast(), cluster.getOwnerNode(7));
+    assertTrue(getOwner(switchIndex).getProcess().isAlive());
+    assertRemoteControllerTakesOver(switchIndex);
   }
 
   @Test
   void drainingControllerHandsOverAllSwitchesDespiteLostCommands() {
-    cluster.commandsToLose = 2;
-    cluster.nodes.get(1).manager.setDraining(true);
-    advanceMillis(10_000);
-    assertEquals(0, cluster.nodes.get(1).manager.getOwnedSwitchCount());
+    startCluster(LARGE_SWITCH_COUNT);
+    ControllerHost leader = getLeader();
+    ControllerHost follower = listFollowers().getFirst();
+    deployment.setDropFilter((senderId, _, topic, _) ->
+        senderId == leader.getId() && topic == ControllerAssembly.CONSENSUS_TOPIC);
+    setDraining(follower, true);
+    advanceMillis(2_000);
+    assertNotEquals(leader, getLeader());
+    deployment.setDropFilter(null);
+    advanceMillis(8_000);
+    assertEquals(0, countOwnedSwitches(follower));
     assertOwnersAreRunningAndConnected();
-    cluster.nodes.get(1).manager.setDraining(false);
-    advanceMillis(30_000);
+
+    setDraining(follower, false);
+    advanceMillis(20_000);
     assertBalancedRegionalAndStable();
   }
 
   @Test
+  void commandsThatAreRepeatedDuringASlowCommitMoveEachSwitchOnce() {
+    startCluster(SMALL_SWITCH_COUNT);
+    ControllerHost follower = listFollowers().getFirst();
+    long expectedCount = countOwnedSwitches(follower);
+    deployment.setDropFilter((_, _, topic, message) -> PeerMessages.carriesEntries(topic, message));
+    follower.killProcess();
+    advanceMillis(2_500);
+    assertEquals(0, countChanges());
+    deployment.setDropFilter(null);
+    advanceMillis(3_000);
+    assertOwnersAreRunningAndConnected();
+    assertEquals(expectedCount, countChanges());
+  }
+
+  @Test
   void removedMemberLosesItsSwitches() {
-    cluster.members.removeLast();
+    startCluster(SMALL_SWITCH_COUNT);
+    ControllerHost follower = listFollowers().getLast();
+    deployment
+        .startCall(
+            getLeader().getId(),
+            ClusterServiceGrpc.getRemoveControllerMethod(),
+            RemoveControllerRequest.newBuilder().setId(Member.formatId(follower.getId())).build())
+        .awaitResponse();
     advanceMillis(200);
-    assertEquals(0, cluster.nodes.get(9).manager.getOwnedSwitchCount());
+    assertEquals(0, countOwnedSwitches(follower));
   }
 
   @Test
   void readNeedsBothQuorumsAndAKnownSwitch() {
-    assertEquals(cluster.state.getOwner(7), readOwner("s7"));
-    assertEquals(Reason.NOT_FOUND, readFailureReason("unknown"));
-    cluster.writeQuorumAvailable = false;
-    assertEquals(Reason.NO_QUORUM, readFailureReason("s7"));
-    cluster.writeQuorumAvailable = true;
-    cluster.readQuorumAvailable = false;
-    assertEquals(Reason.NO_QUORUM, readFailureReason("s7"));
-    assertEquals(Reason.NO_QUORUM, readFailureReason("unknown"));
+    startCluster(SMALL_SWITCH_COUNT);
+    ControllerHost leader = getLeader();
+    SwitchOwner owner = readOwner(leader, "s7").getResponse();
+    assertEquals(Member.formatId(getOwner(7).getId()), owner.getController());
+    assertEquals(newestOwners.getOwner(7).epoch(), owner.getEpoch());
+    assertEquals(Reason.NOT_FOUND, readOwner(leader, "unknown").getReason());
+
+    deployment
+        .startCall(
+            leader.getId(),
+            QuorumServiceGrpc.getSetQuorumMethod(),
+            SetQuorumRequest.newBuilder()
+                .setClass_("ownership")
+                .setWriteQuorum(9)
+                .setReadQuorum(5)
+                .build())
+        .awaitResponse();
+    int switchIndex =
+        listSwitches().filter(index -> !getOwner(index).isLeader()).findFirst().orElseThrow();
+    getOwner(switchIndex).killProcess();
+    advanceMillis(1_000);
+    assertOwnersAreRunningAndConnected();
+    assertEquals(
+        Reason.NO_QUORUM, readOwner(leader, Topologies.formatSwitchId(switchIndex)).getReason());
+
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    advanceMillis(3_000);
+    assertTrue(readOwner(leader, "s7").isSuccessful());
+    deployment.getNetwork().isolateControllers(List.of(leader.getId()));
+    assertEquals(Reason.NO_QUORUM, readOwner(leader, "s7").getReason());
+    assertEquals(Reason.NO_QUORUM, readOwner(leader, "unknown").getReason());
+  }
+
+  private void startControllers(int switchCount) {
+    deployment =
+        new SimulatedDeployment(
+            DeploymentSettings.create(
+                    REGION_COUNT * REGION_SIZE, Topologies.createSwitches(switchCount))
+                .withRegions(REGION_COUNT, 15),
+            new SplittableRandom(1));
+    deployment.getHosts().forEach(this::observeOwners);
+    deployment.loadInventory();
+    var random = new Random(1);
+    for (int index = 0; index < switchCount; index++) {
+      int position = random.nextInt(REGION_SIZE);
+      int otherPosition = (position + random.nextInt(1, REGION_SIZE)) % REGION_SIZE;
+      controllerIdsBySwitch.add(
+          List.of(
+              1 + position * REGION_COUNT + index % REGION_COUNT,
+              1 + otherPosition * REGION_COUNT + index % REGION_COUNT,
+              1 + position * REGION_COUNT + (index + 1) % REGION_COUNT));
+    }
+  }
+
+  private void startCluster(int switchCount) {
+    startControllers(switchCount);
+    connectSwitches();
+    advanceMillis(10_000);
+    assertOwnersAreRunningAndConnected();
+    batchSizes.clear();
+  }
+
+  /** Records each command when the first controller applies it. */
+  private void observeOwners(ControllerHost host) {
+    OwnerTable owners = host.getAssembly().getOwners();
+    owners.addListener(changed -> {
+      if (changed.length > 0 && owners.getOwner(changed[0]).index() > newestIndex) {
+        newestIndex = owners.getOwner(changed[0]).index();
+        newestOwners = owners;
+        batchSizes.add(changed.length);
+      }
+    });
+  }
+
+  private void advanceMillis(long millis) {
+    deployment.getEvents().runFor(millis);
+  }
+
+  private ControllerHost getLeader() {
+    return deployment.findLeader().orElseThrow();
+  }
+
+  private List<ControllerHost> listFollowers() {
+    return deployment.getHosts().stream().filter(host -> !host.isLeader()).toList();
+  }
+
+  private IntStream listSwitches() {
+    return IntStream.range(0, controllerIdsBySwitch.size());
+  }
+
+  private ControllerHost getOwner(int switchIndex) {
+    return deployment.getHost(newestOwners.getOwner(switchIndex).controllerId());
+  }
+
+  private long countOwnedSwitches(ControllerHost host) {
+    return listSwitches().filter(index -> getOwner(index).equals(host)).count();
+  }
+
+  private int countChanges() {
+    return batchSizes.stream().mapToInt(Integer::intValue).sum();
+  }
+
+  private void connectSwitches() {
+    listSwitches().forEach(index -> connectSwitch(index, controllerIdsBySwitch.get(index)));
+  }
+
+  private void connectSwitch(int switchIndex, List<Integer> controllerIds) {
+    SimulatedSwitch simulatedSwitch = deployment.getDataPlane().getSwitch(switchIndex);
+    simulatedSwitch.setControllers(controllerIds);
+    simulatedSwitch.dialControllers();
+  }
+
+  private void disconnectOwner(int switchIndex) {
+    connectSwitch(
+        switchIndex,
+        controllerIdsBySwitch.get(switchIndex).stream()
+            .filter(id -> id != getOwner(switchIndex).getId())
+            .toList());
+  }
+
+  private void setDraining(ControllerHost host, boolean isDraining) {
+    deployment
+        .startCall(
+            host.getId(),
+            ClusterServiceGrpc.getDrainMethod(),
+            DrainRequest.newBuilder().setCancel(!isDraining).build())
+        .awaitResponse();
+  }
+
+  private ClientCall<GetOwnerRequest, SwitchOwner> readOwner(ControllerHost host, String switchId) {
+    return deployment
+        .startCall(
+            host.getId(),
+            OwnershipServiceGrpc.getGetOwnerMethod(),
+            GetOwnerRequest.newBuilder().setId(switchId).build())
+        .awaitCompletion();
+  }
+
+  private void assertRemoteControllerTakesOver(int switchIndex) {
+    int remoteId = controllerIdsBySwitch.get(switchIndex).getLast();
+    connectSwitch(switchIndex, List.of(remoteId));
+    advanceMillis(500);
+    assertEquals(remoteId, getOwner(switchIndex).getId());
+  }
+
+  private void assertOwnersAreRunningAndConnected() {
+    listSwitches()
+        .forEach(index -> {
+          ControllerHost owner = getOwner(index);
+          assertTrue(owner.getProcess().isAlive());
+          assertEquals(
+              owner.getAssembly().getLog().getIncarnation(),
+              newestOwners.getOwner(index).incarnation());
+          assertTrue(controllerIdsBySwitch.get(index).contains(owner.getId()));
+        });
+  }
+
+  private void assertBalancedRegionalAndStable() {
+    assertOwnersAreRunningAndConnected();
+    listSwitches()
+        .forEach(index ->
+            assertEquals(index % REGION_COUNT, (getOwner(index).getId() - 1) % REGION_COUNT));
+    double mean = (double) controllerIdsBySwitch.size() / deployment.getHosts().size();
+    deployment
+        .getHosts()
+        .forEach(host -> assertEquals(mean, (double) countOwnedSwitches(host), mean / 8));
+    batchSizes.clear();
+    advanceMillis(10_000);
+    assertEquals(0, countChanges());
   }
 }

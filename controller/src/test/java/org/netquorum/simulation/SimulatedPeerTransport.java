@@ -82,6 +82,9 @@ final class SimulatedPeerTransport implements PeerTransport {
   @Override
   public void setMembers(List<Member> newMembers) {
     members = List.copyOf(newMembers);
+    endpoints.values().stream()
+        .filter(endpoint -> endpoint.dialing)
+        .forEach(endpoint -> endpoint.thread.execute(endpoint::dialMembers));
   }
 
   @Override
@@ -134,9 +137,13 @@ final class SimulatedPeerTransport implements PeerTransport {
       thread.schedule(
           deployment.getRandom().nextLong(MAX_DIAL_PERIOD_NANOS),
           () -> {
-            members.forEach(member -> dialPeer(member.id()));
+            dialMembers();
             scheduleDialing();
           });
+    }
+
+    void dialMembers() {
+      members.forEach(member -> dialPeer(member.id()));
     }
 
     private void dialPeer(int peerId) {

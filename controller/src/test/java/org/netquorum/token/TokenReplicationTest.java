@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -30,7 +28,6 @@ import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.StateClass;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
@@ -38,6 +35,7 @@ import org.netquorum.server.ControllerAssembly;
 import org.netquorum.simulation.ClientCall;
 import org.netquorum.simulation.ControllerHost;
 import org.netquorum.simulation.DeploymentSettings;
+import org.netquorum.simulation.PeerMessages;
 import org.netquorum.simulation.SimulatedDeployment;
 import org.netquorum.token.wire.TokenRecord;
 
@@ -138,7 +136,7 @@ class TokenReplicationTest {
     var proposed = createToken(leader.getId(), "proposed");
     // The cluster loses its leader once the command is on its way to a follower.
     deployment.setDropFilter((_, _, topic, message) -> {
-      if (carriesEntries(topic, message)) {
+      if (PeerMessages.carriesEntries(topic, message)) {
         preventElections();
       }
       return false;
@@ -365,17 +363,8 @@ class TokenReplicationTest {
 
   /** Heartbeats still arrive. */
   private void withholdEntriesFromThird() {
-    deployment.setDropFilter(
-        (_, receiverId, topic, message) -> receiverId == 3 && carriesEntries(topic, message));
-  }
-
-  private static boolean carriesEntries(int topic, byte[] message) {
-    try {
-      return topic == ControllerAssembly.CONSENSUS_TOPIC
-          && PeerMessage.parseFrom(message).getAppend().getPayloadsCount() > 0;
-    } catch (InvalidProtocolBufferException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    deployment.setDropFilter((_, receiverId, topic, message) ->
+        receiverId == 3 && PeerMessages.carriesEntries(topic, message));
   }
 
   private ClientCall<?, ?> createToken(int id, String name) {

@@ -1,0 +1,116 @@
+package org.netquorum.ownership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.Member;
+
+/** The plans for 30,000 switches and 48 controllers in 8 regions, with one round per second. */
+class AssignmentPlannerTest {
+  private static final int REGION_COUNT = 8;
+  private static final int REGION_SIZE = 6;
+  private static final int SWITCH_COUNT = 30_000;
+
+  private final OwnershipStateMachine owners = new OwnershipStateMachine();
+  private final AssignmentPlanner planner = new AssignmentPlanner(owners);
+  private final List<ControllerStatus> statuses = new ArrayList<>();
+  private final Inventory inventory;
+  private long roundCount;
+
+  /** A switch connects to two controllers of its region and to one of the next. */
+  AssignmentPlannerTest() {
+    for (int id = 1; id <= REGION_COUNT * REGION_SIZE; id++) {
+      statuses.add(
+          new ControllerStatus(
+              new Member(id, "r" + (id - 1) / REGION_SIZE, "host", 0, 0, 0),
+              ControllerStatus.State.STABLE,
+              1,
+              new BitSet()));
+    }
+    var random = new Random(1);
+    List<Inventory.Switch> switches = new ArrayList<>();
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      int region = index % REGION_COUNT;
+      int position = random.nextInt(REGION_SIZE);
+      switches.add(new Inventory.Switch("s" + index, index + 1L, "r" + region));
+      connectSwitch(index, region, position);
+      connectSwitch(index, region, position + random.nextInt(1, REGION_SIZE));
+      connectSwitch(index, region + 1, position);
+    }
+    inventory = new Inventory(0, switches, new int[0], new int[0], new long[0], new int[0]);
+  }
+
+  @Test
+  void regionOfTheReferenceClusterFailsOverInOneCommandAndRebalancesGradually() {
+    applyRounds(10);
+    assertBalancedRegionalAndStable();
+
+    setSecondRegion(ControllerStatus.State.FAILED);
+    assertEquals(List.of(3_750), applyRounds(1));
+    assertOwnersAreRunningAndConnected();
+
+    setSecondRegion(ControllerStatus.State.STABLE);
+    assertTrue(Collections.max(applyRounds(35)) <= 150);
+    assertBalancedRegionalAndStable();
+  }
+
+  private void connectSwitch(int switchIndex, int region, int position) {
+    statuses
+        .get(region % REGION_COUNT * REGION_SIZE + position % REGION_SIZE)
+        .connectedSwitches()
+        .set(switchIndex);
+  }
+
+  private void setSecondRegion(ControllerStatus.State state) {
+    statuses
+        .subList(REGION_SIZE, 2 * REGION_SIZE)
+        .replaceAll(status ->
+            new ControllerStatus(
+                status.member(), state, status.incarnation() + 1, status.connectedSwitches()));
+  }
+
+  /** Returns the number of switches that each command has moved. */
+  private List<Integer> applyRounds(int count) {
+    List<Integer> batchSizes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      AssignmentRound round = planner.planRound(inventory, statuses, ++roundCount * 1_000_000_000L);
+      if (round.getChangeCount() > 0) {
+        owners.apply(roundCount, round.encodeCommand(roundCount - 1));
+        batchSizes.add(round.getChangeCount());
+      }
+    }
+    return batchSizes;
+  }
+
+  private ControllerStatus getOwnerStatus(int switchIndex) {
+    return statuses.get(owners.getOwner(switchIndex).controllerId() - 1);
+  }
+
+  private void assertOwnersAreRunningAndConnected() {
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      assertTrue(getOwnerStatus(index).isRunning(owners.getOwner(index)));
+      assertTrue(getOwnerStatus(index).connectedSwitches().get(index));
+    }
+  }
+
+  private void assertBalancedRegionalAndStable() {
+    assertOwnersAreRunningAndConnected();
+    int[] ownedCounts = new int[statuses.size()];
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      Member owner = getOwnerStatus(index).member();
+      assertEquals(inventory.getSwitch(index).region(), owner.region());
+      ownedCounts[owner.id() - 1]++;
+    }
+    double mean = (double) SWITCH_COUNT / statuses.size();
+    Arrays.stream(ownedCounts).forEach(count -> assertEquals(mean, count, mean / 8));
+    assertEquals(List.of(), applyRounds(10));
+  }
+}
