@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
@@ -12,6 +13,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchState;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.StateSize;
@@ -35,6 +37,7 @@ final class AttemptPlanner {
   private final SearchScheduler searches;
   private final StateLimit stateLimit;
   private final PathPlanner planner;
+  private final InstallTracker installs;
   private final ReservationCounters counters;
   private final BiConsumer<PendingWrite, Request> proposer;
   private final Consumer<PendingWrite> retry;
@@ -46,6 +49,7 @@ final class AttemptPlanner {
       SearchScheduler searches,
       StateLimit stateLimit,
       PathPlanner planner,
+      InstallTracker installs,
       ReservationCounters counters,
       BiConsumer<PendingWrite, Request> proposer,
       Consumer<PendingWrite> retry) {
@@ -55,6 +59,7 @@ final class AttemptPlanner {
     this.searches = searches;
     this.stateLimit = stateLimit;
     this.planner = planner;
+    this.installs = installs;
     this.counters = counters;
     this.proposer = proposer;
     this.retry = retry;
@@ -98,6 +103,7 @@ final class AttemptPlanner {
             .setExpectedRevision(request.expectedRevision())
             .setCallerRequestId(request.kind() == Request.Kind.RESERVE ? request.requestId() : 0)
             .setCancelRequestId(request.cancelRequestId())
+            .setNotifyOrigin(request.waitsForInstall())
             .setBandwidthMbps(request.bandwidthMbps());
     if (request.retryAgeMillis() > 0) {
       attempt.setIndexBeforeRequest(write.indexBeforeRequest);
@@ -119,6 +125,8 @@ final class AttemptPlanner {
       return;
     }
     LinkBookings bookings = state.getBookings();
+    // After a conflict the confirmation may be lost, so later attempts use only the log.
+    IntToLongFunction freedMbps = write.firstAttemptIndex == 0 ? installs::getFreedMbps : _ -> 0;
     searches.submitSearch(
         write.permit,
         () ->
@@ -127,6 +135,7 @@ final class AttemptPlanner {
                 demand,
                 request.bandwidthMbps(),
                 record == null ? List.of() : record.paths(),
+                freedMbps,
                 link -> bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR),
         plan -> proposePlan(write, attempt, plan, record),
         write::fail);
@@ -138,7 +147,9 @@ final class AttemptPlanner {
     }
     long bandwidthMbps = request.bandwidthMbps();
     boolean isOutdated =
-        request.expectedRevision() != 0 && request.expectedRevision() < record.revision();
+        request.expectedRevision() != 0
+            && request.expectedRevision() < record.revision()
+            && !record.matchesRevision(request.expectedRevision());
     return !isOutdated
         && !state.getBookings().fitsCurrentPath(record, bandwidthMbps)
         && (record.canAddPath() || !record.canResizeWithoutPath(bandwidthMbps));

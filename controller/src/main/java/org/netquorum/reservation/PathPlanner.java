@@ -68,6 +68,7 @@ final class PathPlanner {
    * Searches for the minimum-delay path. If concurrent proposals may fill one of its links first,
    * it adds the best path without such links, which saves the round trip of a conflict.
    *
+   * @param freedMbps the booked bandwidth of a directed link whose confirmation is on its way
    * @param contendedMbps the bandwidth that concurrent proposals may book on a directed link
    */
   Plan planPath(
@@ -75,8 +76,16 @@ final class PathPlanner {
       Demand demand,
       long bandwidthMbps,
       List<PathVersion> heldPaths,
+      IntToLongFunction freedMbps,
       IntToLongFunction contendedMbps) {
-    PathResult result = findBestPath(bookings, demand, bandwidthMbps, heldPaths);
+    PathResult result =
+        findBestPath(
+            bookings,
+            demand,
+            link ->
+                bookings.canAddPath(link, bandwidthMbps, heldPaths)
+                    || bookings.canAddPath(
+                        link, bandwidthMbps - freedMbps.applyAsLong(link), heldPaths));
     return new Plan(
         bookings.getInventory().getRevision(),
         result,
@@ -156,9 +165,13 @@ final class PathPlanner {
    */
   PathResult findBestPath(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+    return findBestPath(
+        bookings, demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths));
+  }
+
+  private PathResult findBestPath(LinkBookings bookings, Demand demand, IntPredicate hasCapacity) {
     IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
-    PathQuery query =
-        createQuery(demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths), isAvoided);
+    PathQuery query = createQuery(demand, hasCapacity, isAvoided);
     PathResult result = pathFinders.apply(bookings.getInventory()).findPath(query, linkStates);
     return result instanceof PathResult.NoCapacity(int[] fullLinks)
         ? new PathResult.NoCapacity(Arrays.stream(fullLinks).filter(isAvoided.negate()).toArray())

@@ -71,6 +71,7 @@ final class WriteCoordinator implements DecisionListener {
             searches,
             stateLimit,
             planner,
+            installs,
             counters,
             this::propose,
             this::startAttempt);
@@ -211,6 +212,15 @@ final class WriteCoordinator implements DecisionListener {
     write.proposal = null;
     if (outcome == Outcome.EXPIRED) {
       write.reply.completeExceptionally(write.createRefusal(outcome, state));
+      return;
+    }
+    if (outcome == Outcome.RELEASE_UNCONFIRMED) {
+      write.fail(
+          new NetquorumException(
+              Reason.OVERLOADED,
+              "id \""
+                  + attempt.getId()
+                  + "\" may fit once a source switch has confirmed a release; retry later"));
       return;
     }
     counters.increment(getRetryCause(attempt, outcome));

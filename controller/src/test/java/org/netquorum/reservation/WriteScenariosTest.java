@@ -243,11 +243,13 @@ class WriteScenariosTest {
   }
 
   @Test
-  void writeAndReadShowInstalledOnlyOnceTheConfirmationIsLogged() {
+  void withoutANoticeRepliesShowInstalledOnlyOnceTheConfirmationIsLogged() {
     cluster.replicas.getLast().withholdsProposals = true;
     var write = cluster.reserve(1, "r", "a", "b", 100);
     cluster.advanceMillis(3000);
     assertFalse(readReservation("r").installed());
+    // The read has superseded the revision, and the ingress now confirms the new one.
+    cluster.advanceMillis(20);
     assertFalse(write.isDone());
     cluster.withheldProposals.forEach(cluster::commit);
     assertTrue(cluster.await(write).orElseThrow().installed());

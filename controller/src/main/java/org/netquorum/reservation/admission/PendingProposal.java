@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.wire.Proposal;
 
 /** A received proposal that awaits its decision. Each change of a restoration has its own. */
@@ -17,6 +18,9 @@ final class PendingProposal {
   int searchCount;
 
   long searchDeadlineNanos;
+
+  /** Null until a refusal of this request is deferred. */
+  RefusalDeferrals.@Nullable Deferral deferral;
 
   PendingProposal(Origin origin, Proposal proposal, int changeIndex) {
     this.origin = origin;

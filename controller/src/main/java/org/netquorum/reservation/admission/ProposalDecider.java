@@ -24,7 +24,12 @@ final class ProposalDecider {
     state = log.getState();
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
     requestRules =
-        new RequestRules(log, searches, new SupersededRetries(scheduler), routing.switchStates());
+        new RequestRules(
+            log,
+            searches,
+            new SupersededRetries(scheduler),
+            new RefusalDeferrals(state, scheduler),
+            routing.switchStates());
     restorationRules = new RestorationRules(log, searches);
   }
 

@@ -32,16 +32,19 @@ final class RequestRules {
   private final PathRules pathRules;
   private final PathSearchQueue searches;
   private final SupersededRetries supersededRetries;
+  private final RefusalDeferrals refusalDeferrals;
   private final SwitchStateTable switchStates;
 
   RequestRules(
       DecisionLog log,
       PathSearchQueue searches,
       SupersededRetries supersededRetries,
+      RefusalDeferrals refusalDeferrals,
       SwitchStateTable switchStates) {
     this.log = log;
     this.searches = searches;
     this.supersededRetries = supersededRetries;
+    this.refusalDeferrals = refusalDeferrals;
     this.switchStates = switchStates;
     state = log.getState();
     pathRules = new PathRules(log);
@@ -64,6 +67,16 @@ final class RequestRules {
       long fenceSequence = state.getFenceSequence(idKey);
       outcome = writeChange(pending, request, record, request.getCheckedIndex() < fenceSequence);
       if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
+        return;
+      }
+      outcome =
+          refusalDeferrals.checkOutcome(
+              pending,
+              request,
+              record == null ? List.of() : record.paths(),
+              outcome,
+              () -> restartRequest(pending, request));
+      if (outcome == null) {
         return;
       }
       writeHistory(request, outcome, idKey, fenceSequence);

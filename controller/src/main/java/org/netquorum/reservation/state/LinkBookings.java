@@ -86,14 +86,27 @@ public final class LinkBookings {
     return true;
   }
 
-  /** Returns whether no new path of {@code bandwidthMbps} can cross any of {@code links}. */
+  /**
+   * Returns whether no new path of {@code bandwidthMbps} can cross any of {@code links}, even after
+   * their retiring bandwidth is freed.
+   */
   public boolean areAllFull(int[] links, long bandwidthMbps, List<PathVersion> heldPaths) {
     for (int link : links) {
-      if (canAddPath(link, bandwidthMbps, heldPaths)) {
+      if (canAddPath(link, bandwidthMbps, heldPaths)
+          || fitsAfterConfirmations(link, bandwidthMbps, heldPaths)) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether the link has retiring bandwidth, and can carry {@code bandwidthMbps} without
+   * it.
+   */
+  public boolean fitsAfterConfirmations(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
+    long retiringMbps = getBookedMbps(link) - getReservedMbps(link);
+    return retiringMbps > 0 && hasCapacity(link, bandwidthMbps - retiringMbps, heldPaths);
   }
 
   /** Returns whether the link has the capacity and a label for a new path. */

@@ -1,0 +1,188 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.Refusal;
+import org.netquorum.reservation.wire.Request;
+
+/**
+ * Keeps a refusal from contradicting a direct notice. A notice may have told a client that its
+ * release or shrink is complete while the log still books the bandwidth, labels and slot. A request
+ * that may fit without that booking is therefore deferred until the confirmation arrives. If none
+ * arrives in time, the request gets a retryable error instead of the refusal.
+ *
+ * <p>A request waits only for releases that were decided before its first refusal. Later ones are
+ * concurrent with it, and waiting for them too could last for ever.
+ */
+final class RefusalDeferrals {
+  /** All deferred requests share one scan of the unconfirmed records per period. */
+  private static final long RETRY_PERIOD_NANOS = NoticeBarrier.RELEASE_TIMEOUT_NANOS / 100;
+
+  private static final int MAX_DEFERRED_COUNT = 4096;
+  private static final long NO_RELEASE = Long.MAX_VALUE;
+
+  /** The last sequence number and the end of the wait, as of the first refusal of a request. */
+  record Deferral(long lastSequence, long deadlineNanos) {}
+
+  /** No request waits again for the {@code expired} releases, whose ingress does not answer. */
+  private record UnconfirmedReleases(ReleaseIndex recent, ReleaseIndex expired) {}
+
+  private final ReplicaState state;
+  private final Scheduler scheduler;
+  private List<Runnable> retries = new ArrayList<>();
+
+  /** Not null only while the deferred requests are being decided again. */
+  private @Nullable UnconfirmedReleases releases;
+
+  /** A request has waited the whole timeout for the releases up to this sequence number. */
+  private long expiredSequence;
+
+  RefusalDeferrals(ReplicaState state, Scheduler scheduler) {
+    this.state = state;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns {@code outcome} if it may be decided now, or {@code RELEASE_UNCONFIRMED}, or null after
+   * arranging a call of {@code retry}, which must decide the request again.
+   *
+   * @param heldPaths the paths that the request's reservation already books
+   */
+  @Nullable Outcome checkOutcome(
+      PendingProposal pending,
+      Request request,
+      List<PathVersion> heldPaths,
+      Outcome outcome,
+      Runnable retry) {
+    if (!mayDependOnRelease(request, heldPaths, outcome)) {
+      return outcome;
+    }
+    if (pending.deferral == null) {
+      pending.deferral =
+          new Deferral(
+              state.getLastSequence(), scheduler.getNanos() + NoticeBarrier.RELEASE_TIMEOUT_NANOS);
+    }
+    Deferral deferral = pending.deferral;
+    if (releases != null) {
+      if (releases.recent().findRevision(request, heldPaths, outcome) > deferral.lastSequence()) {
+        return releases.expired().findRevision(request, heldPaths, outcome) == NO_RELEASE
+            ? outcome
+            : Outcome.RELEASE_UNCONFIRMED;
+      }
+      if (scheduler.getNanos() >= deferral.deadlineNanos()) {
+        expiredSequence = Math.max(expiredSequence, deferral.lastSequence());
+        return Outcome.RELEASE_UNCONFIRMED;
+      }
+    }
+    if (retries.size() == MAX_DEFERRED_COUNT) {
+      return Outcome.RELEASE_UNCONFIRMED;
+    }
+    if (retries.isEmpty()) {
+      scheduler.schedule(RETRY_PERIOD_NANOS, this::retryRequests);
+    }
+    retries.add(retry);
+    return null;
+  }
+
+  /** A test without a scan of the records, which lets most refusals pass at once. */
+  private boolean mayDependOnRelease(
+      Request request, List<PathVersion> heldPaths, Outcome outcome) {
+    return switch (outcome) {
+      case STATE_FULL, LABELS_EXHAUSTED -> state.findNextNoticeSlot(0) >= 0;
+      case NO_CAPACITY ->
+          state.findNextNoticeSlot(0) >= 0
+              && findRetiringLinks(request, heldPaths).findAny().isPresent();
+      default -> false;
+    };
+  }
+
+  /** Returns the full links of a refusal that have room for it without their retiring bandwidth. */
+  private IntStream findRetiringLinks(Request request, List<PathVersion> heldPaths) {
+    Refusal refusal = request.getRefusal();
+    return IntStream.range(0, refusal.getFullLinksCount())
+        .map(refusal::getFullLinks)
+        .filter(link ->
+            state
+                .getBookings()
+                .fitsAfterConfirmations(link, request.getBandwidthMbps(), heldPaths));
+  }
+
+  private void retryRequests() {
+    List<Runnable> due = retries;
+    retries = new ArrayList<>();
+    releases = scanReleases();
+    due.forEach(Runnable::run);
+    releases = null;
+  }
+
+  private UnconfirmedReleases scanReleases() {
+    ReleaseIndex recent = new ReleaseIndex();
+    ReleaseIndex expired = new ReleaseIndex();
+    for (int slot = state.findNextNoticeSlot(0);
+        slot >= 0;
+        slot = state.findNextNoticeSlot(slot + 1)) {
+      EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
+      (record.getNoticeRevision() <= expiredSequence ? expired : recent).addRecord(record);
+    }
+    return new UnconfirmedReleases(recent, expired);
+  }
+
+  /** For each resource, the oldest revision whose notice may have reported a part of it as free. */
+  private final class ReleaseIndex {
+    private final Int2LongOpenHashMap revisionsByLink = new Int2LongOpenHashMap();
+
+    /** A released record holds a slot, and a binding label of its source switch. */
+    private final Int2LongOpenHashMap revisionsBySource = new Int2LongOpenHashMap();
+
+    private long oldestReleaseRevision = NO_RELEASE;
+
+    void addRecord(EncodedRecord record) {
+      long revision = record.getNoticeRevision();
+      if (record.getPhase() == Phase.RELEASED) {
+        oldestReleaseRevision = Math.min(oldestReleaseRevision, revision);
+        revisionsBySource.mergeLong(record.getSource(), revision, Math::min);
+      }
+      int pathCount = record.getPathCount();
+      if (pathCount > 1
+          || (pathCount == 1
+              && record.getBookedMbps(record.getFirstPath()) > record.getBandwidthMbps())) {
+        // Any unconfirmed revision may be the move or shrink, and may have had its own notice.
+        revision = Math.max(record.getCreatedIndex(), record.getRetiredRevision()) + 1;
+      } else if (record.getPhase() == Phase.ACTIVE) {
+        return;
+      }
+      int path = record.getFirstPath();
+      for (int pathIndex = 0; pathIndex < pathCount; pathIndex++) {
+        for (int hop = 0; hop < record.getHopCount(path); hop++) {
+          revisionsByLink.mergeLong(record.getLink(path, hop), revision, Math::min);
+        }
+        path = record.getNextPath(path);
+      }
+    }
+
+    /** Returns the oldest revision on which {@code refusal} may depend, or {@code NO_RELEASE}. */
+    long findRevision(Request request, List<PathVersion> heldPaths, Outcome refusal) {
+      if (refusal == Outcome.STATE_FULL) {
+        return oldestReleaseRevision;
+      }
+      if (refusal == Outcome.LABELS_EXHAUSTED) {
+        return revisionsBySource.getOrDefault(request.getDemand().getSource(), NO_RELEASE);
+      }
+      return findRetiringLinks(request, heldPaths)
+          .mapToLong(link -> revisionsByLink.getOrDefault(link, NO_RELEASE))
+          .min()
+          .orElse(NO_RELEASE);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Reason;
+import org.netquorum.model.Demand;
+import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.state.WireValues;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Route;
+
+/** Bandwidth that a direct notice has reported as free is not then reported as booked. */
+class UnconfirmedReleaseTest {
+  /** The controller at which {@link ScriptedCluster} submits resizes and releases. */
+  private static final int ORIGIN_ID = 2;
+
+  private static final long TIMEOUT_MILLIS = NoticeBarrier.RELEASE_TIMEOUT_NANOS / 1_000_000;
+
+  // Directed link 0 leads from a to b; the detour over c is smaller.
+  private final ScriptedCluster cluster =
+      new ScriptedCluster("a b 1000 10", "a c 300 20", "c b 300 20");
+  private final ReservationManager origin = cluster.replicas.get(ORIGIN_ID - 1).manager;
+  private int slot;
+
+  @BeforeEach
+  void reserveMostOfTheDirectLink() {
+    slot = cluster.await(cluster.reserve(1, "old", "a", "b", 900)).orElseThrow().record().slot();
+    cluster.confirmsIngress = false;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void requestThatWouldFitWaitsForTheConfirmation(long remainingMbps) {
+    shrinkWithNotice(remainingMbps);
+    var reply = cluster.reserve(1, "new", "a", "b", 800);
+    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+    assertFalse(reply.isDone());
+
+    cluster.confirmsIngress = true;
+    assertTrue(cluster.await(reply).orElseThrow().installed());
+  }
+
+  @Test
+  void laterResizeDoesNotHideAnUnconfirmedShrink() {
+    shrinkWithNotice(100);
+    var reply = cluster.reserve(1, "new", "a", "b", 800);
+    var bookedMbps = startLinkRead(0);
+    cluster.resize("old", 150);
+    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+
+    cluster.confirmsIngress = true;
+    assertTrue(cluster.await(reply).orElseThrow().installed());
+    assertEquals(150, cluster.await(bookedMbps));
+  }
+
+  @Test
+  void requestGetsARetryableErrorIfNoConfirmationArrives() {
+    shrinkWithNotice(0);
+
+    cluster.assertRefused(Reason.OVERLOADED, cluster.reserve(1, "new", "a", "b", 800));
+    assertRefusedWithoutWaiting(Reason.OVERLOADED, cluster.reserve(1, "new", "a", "b", 800));
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(2 * TIMEOUT_MILLIS);
+    assertNull(cluster.getState().findRecord("new"));
+  }
+
+  @Test
+  void requestThatWouldNotFitIsRefusedWithoutWaiting() {
+    shrinkWithNotice(500);
+
+    assertRefusedWithoutWaiting(Reason.NO_CAPACITY, cluster.reserve(1, "new", "a", "b", 501));
+  }
+
+  @Test
+  void refusalDoesNotWaitForAReleaseThatFollowedIt() {
+    Request.Builder reserve = createDirectReserve("small");
+    shrinkWithNotice(0);
+    var reply = cluster.reserve(1, "new", "a", "b", 1000);
+    cluster.advanceMillis(20);
+    cluster.commit(reserve);
+    cluster.commit(
+        Request.newBuilder()
+            .setKind(Request.Kind.RELEASE)
+            .setId("small")
+            .setCheckedIndex(cluster.getState().getLastSequence())
+            .setNotifyOrigin(true));
+    cluster.advanceMillis(20);
+    assertFalse(reply.isDone());
+
+    origin.getInstallListener().onIngressConfirmed(slot, getRevision());
+    assertRefusedWithoutWaiting(Reason.NO_CAPACITY, reply);
+  }
+
+  @Test
+  void reserveAtTheRecordLimitWaitsForTheSlotOfAReleasedRecord() {
+    shrinkWithNotice(0);
+    cluster.commit(createDirectReserve("new").setMaxRecordCount(1));
+    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+    assertNull(cluster.getState().findRecord("new"));
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(100);
+    assertEquals(1, cluster.getState().findRecord("new").bandwidthMbps());
+  }
+
+  @Test
+  void nextRequestAtTheOriginGetsThePathThatTheReleaseOpened() {
+    shrinkWithNotice(0);
+    // The confirmation reaches the leader before the request, but the origin has not applied it.
+    origin.getInstallListener().onIngressConfirmed(slot, getRevision());
+    cluster.advanceMillis(1);
+    assertEquals(900, cluster.getBookedMbps(0));
+
+    var reply = cluster.reserve(ORIGIN_ID, "new", "a", "b", 200);
+    cluster.confirmsIngress = true;
+    assertArrayEquals(
+        new int[] {0}, cluster.await(reply).orElseThrow().record().getCurrentPath().links());
+  }
+
+  @Test
+  void linkReadWaitsOnlyForTheReleasesOnItsLinks() {
+    shrinkWithNotice(0);
+    var bookedMbps = startLinkRead(0);
+    assertEquals(0, startLinkRead(2).resultNow());
+    assertFalse(bookedMbps.isDone());
+
+    cluster.confirmsIngress = true;
+    assertEquals(0, cluster.await(bookedMbps));
+  }
+
+  @Test
+  void linkReadsWaitOnlyOnceForAnIngressThatDoesNotConfirm() {
+    cluster.release("old");
+    cluster.advanceMillis(20);
+
+    assertEquals(900, cluster.await(startLinkRead(0)));
+    assertEquals(900, startLinkRead(0).resultNow());
+  }
+
+  @Test
+  void inventoryChangeWaitsForTheConfirmation() {
+    shrinkWithNotice(0);
+    var reply =
+        cluster.loadTopology(
+            ScriptedCluster.createTopology("a b 500 10", "a c 300 20", "c b 300 20"));
+    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+
+    cluster.confirmsIngress = true;
+    cluster.await(reply);
+    assertEquals(500, cluster.getState().getInventory().getCapacityMbps(0));
+  }
+
+  /** Shrinks the reservation, or releases it if {@code remainingMbps} is 0. */
+  private void shrinkWithNotice(long remainingMbps) {
+    var reply = remainingMbps == 0 ? cluster.release("old") : cluster.resize("old", remainingMbps);
+    cluster.advanceMillis(20);
+    origin.getNoticeListener().onNotice(slot, getRevision());
+    assertTrue(cluster.await(reply).orElseThrow().installed());
+    assertEquals(900, cluster.getBookedMbps(0));
+  }
+
+  private Request.Builder createDirectReserve(String id) {
+    Demand demand = cluster.getState().getRecord(slot).demand();
+    return Request.newBuilder()
+        .setId(id)
+        .setBandwidthMbps(1)
+        .setDemand(WireValues.encodeDemand(demand))
+        .addCandidates(Route.newBuilder().addLinks(0));
+  }
+
+  private long getRevision() {
+    return cluster.getState().getRecord(slot).revision();
+  }
+
+  private CompletableFuture<Long> startLinkRead(int directedLink) {
+    CompletableFuture<Long> reply = new CompletableFuture<>();
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getReader()
+        .readBookings(
+            link -> link == directedLink, bookings -> bookings.getBookedMbps(directedLink), reply);
+    cluster.advanceMillis(20);
+    return reply;
+  }
+
+  private void assertRefusedWithoutWaiting(Reason expected, CompletableFuture<?> reply) {
+    cluster.advanceMillis(TIMEOUT_MILLIS / 10);
+    assertTrue(reply.isDone());
+    cluster.assertRefused(expected, reply);
+  }
+}
