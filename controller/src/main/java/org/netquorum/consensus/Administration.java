@@ -123,6 +123,10 @@ final class Administration {
     return submit(AdminRequest.newBuilder().setTransferTargetId(controllerId), TIMEOUT_NANOS);
   }
 
+  void setCandidateOrder(List<Integer> controllerIds) {
+    replica.candidates().setRankedIds(controllerIds);
+  }
+
   CompletableFuture<Void> changeMembers(List<Member> newMembers, List<Integer> previousIds) {
     return submit(
         AdminRequest.newBuilder()

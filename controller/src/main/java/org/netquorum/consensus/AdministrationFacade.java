@@ -69,6 +69,11 @@ final class AdministrationFacade implements LogAdministration {
   }
 
   @Override
+  public void setCandidateOrder(List<Integer> controllerIds) {
+    consensusThread.execute(() -> target.setCandidateOrder(controllerIds));
+  }
+
+  @Override
   public CompletableFuture<Void> changeMembers(List<Member> members) {
     List<Member> copy = List.copyOf(members);
     // The caller derived its request from these members; the consensus thread may know newer ones.

@@ -1,7 +1,10 @@
 package org.netquorum.consensus;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +12,7 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.consensus.wire.VoteReply;
 import org.netquorum.consensus.wire.VoteRequest;
+import org.netquorum.model.Member;
 import org.netquorum.quorum.Participation;
 import org.netquorum.quorum.QuorumRules;
 import org.netquorum.quorum.VoterSet;
@@ -18,12 +22,22 @@ import org.slf4j.LoggerFactory;
 /**
  * A controller without a leader. It waits for its turn, asks for pre-votes, and only with a quorum
  * of those starts a term and asks for votes.
+ *
+ * <p>The first live controller of the {@link CandidateOrder} should win, whichever timer expires
+ * first. So the pre-vote of any other prompts it to start its own, and the other delays its
+ * election. That delay is bounded, so a preferred controller that cannot win blocks nobody.
  */
 final class CandidateRole implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateRole.class);
 
   /** Long enough for another candidate's two rounds over the WAN. */
   static final long RETRY_NANOS = 300 * Timing.MILLISECOND;
+
+  /** From its pre-vote, the time that a candidate waits for that of a preferred controller. */
+  private static final long PREFERENCE_NANOS = RETRY_NANOS / 3;
+
+  /** The time within which a round of requests normally succeeds. */
+  private static final long ROUND_NANOS = RETRY_NANOS / 2;
 
   private static final long STAGGER_NANOS = 5 * Timing.MILLISECOND;
   private static final int MAX_BACKOFF_FACTOR = 8;
@@ -37,6 +51,13 @@ final class CandidateRole implements Role {
   private final Replica replica;
   private final Transitions transitions;
   private final BooleanSupplier installingSnapshot;
+
+  /** The leader that was lost, or 0. The failure detector may still report it alive. */
+  private final int previousLeaderId;
+
+  /** The voters that refused {@link #preVote}, usually because they still expected the leader. */
+  private final List<Integer> refusingIds = new ArrayList<>();
+
   private @Nullable Ballot preVote;
 
   /** It stays open for its whole term, since slow disks can delay votes beyond any timeout. */
@@ -48,20 +69,30 @@ final class CandidateRole implements Role {
   private int electionCount;
   private long leaderExpectedUntilNanos;
   private long preVoteStartNanos;
+  private long electionDelayNanos;
+  private long deferredUntilNanos;
+  private long timerDueNanos;
   private long timerNumber;
   private boolean closed;
 
-  CandidateRole(Replica replica, Transitions transitions, BooleanSupplier installingSnapshot) {
+  CandidateRole(
+      Replica replica,
+      Transitions transitions,
+      BooleanSupplier installingSnapshot,
+      int previousLeaderId) {
     this.replica = replica;
     this.transitions = transitions;
     this.installingSnapshot = installingSnapshot;
+    this.previousLeaderId = previousLeaderId;
     leaderExpectedUntilNanos = replica.getNanos();
+    deferredUntilNanos = replica.getNanos();
   }
 
   /** Abandons any pre-vote, and starts the next after {@code delayNanos} plus a delay by rank. */
   void postpone(long delayNanos) {
     preVote = null;
-    startTimer(delayNanos);
+    refusingIds.clear();
+    startTimer(addStagger(delayNanos));
   }
 
   /** Gives the candidate of this controller's vote, which has just become durable, time to win. */
@@ -71,19 +102,35 @@ final class CandidateRole implements Role {
   }
 
   /**
-   * Returns whether to grant a pre-vote to a candidate whose log is at least as new. Concurrent
-   * candidates would split the vote, which is fatal when nearly every member is needed, so all but
-   * the one with the newest log and lowest id give way.
+   * Returns whether this controller's pre-vote may be about to succeed. Concurrent candidates would
+   * split the vote, which is fatal when nearly every member is needed.
    */
-  boolean yieldTo(int candidateId, boolean hasNewerLog) {
+  boolean isCompeting() {
+    return preVote != null && replica.getNanos() - preVoteStartNanos < ROUND_NANOS;
+  }
 
-    // A round that has not succeeded by now must not block a candidate that can win.
-    boolean competing = preVote != null && replica.getNanos() - preVoteStartNanos < RETRY_NANOS / 2;
-    if (competing && !hasNewerLog && candidateId > replica.getLocalId()) {
-      return false;
+  /**
+   * Gives a preferred candidate, whose pre-vote has just arrived, the time to start its election.
+   */
+  void deferToOtherCandidate() {
+    deferredUntilNanos = replica.getNanos() + ROUND_NANOS;
+    if (isCompeting()) {
+      delayElection(PREFERENCE_NANOS + ROUND_NANOS);
+    } else {
+      postpone(RETRY_NANOS);
     }
-    postpone(RETRY_NANOS);
-    return true;
+  }
+
+  /** Starts a pre-vote soon, since a less preferred candidate has started one. */
+  void expediteCampaign() {
+    long nowNanos = replica.getNanos();
+    long delayNanos = addStagger(0);
+    if (!isCompeting()
+        && electionCount == 0
+        && nowNanos >= deferredUntilNanos
+        && nowNanos + delayNanos < timerDueNanos) {
+      startTimer(delayNanos);
+    }
   }
 
   /** Starts a term and asks for votes. */
@@ -106,7 +153,7 @@ final class CandidateRole implements Role {
             replica.getLocalId(),
             replica.confirmation().getIncarnation()));
     LOGGER.info("Starting the election of term {}", log.getCurrentTerm());
-    requestVotes(ballot, false);
+    requestVotes(replica.configurations().getNewest().voterIds(), ballot, false);
     log.runWhenDurable(() -> {
       if (ballot.equals(election)) {
         awaitWinner();
@@ -119,13 +166,16 @@ final class CandidateRole implements Role {
   public void receive(int senderId, PeerMessage message) {}
 
   /** Counts a reply; a pre-vote may come from a controller in an earlier term. */
-  void countReply(int senderId, VoteReply reply) {
-    if (!reply.getGranted()) {
-      return;
-    }
+  void countReply(int senderId, VoteReply reply) throws IOException {
     if (preVote != null && reply.getNonce() == preVote.nonce()) {
-      countPreVote(preVote, senderId, reply.getStatus());
-    } else if (election != null && reply.getNonce() == election.nonce()) {
+      if (!reply.getGranted()) {
+        refusingIds.add(senderId);
+      } else if (!reply.hasTail()
+          || (canCampaign() && CandidateCatchUp.appendTail(replica.log(), reply.getTail()))) {
+        preVote.grants().put(senderId, reply.getStatus());
+        startElectionIfDue();
+      }
+    } else if (reply.getGranted() && election != null && reply.getNonce() == election.nonce()) {
       countVote(election, senderId, reply.getStatus());
     }
   }
@@ -152,7 +202,12 @@ final class CandidateRole implements Role {
   }
 
   @Override
-  public void onTick(boolean timeoutsEnabled) {}
+  public void onTick(boolean timeoutsEnabled) {
+    if (preVote != null && isCompeting()) {
+      requestVotes(refusingIds, preVote, true);
+    }
+    refusingIds.clear();
+  }
 
   @Override
   public void onDurable() {}
@@ -164,19 +219,27 @@ final class CandidateRole implements Role {
     election = null;
   }
 
-  private void startTimer(long delayNanos) {
-    long rank =
-        replica.configurations().getNewest().replicas().stream()
-            .filter(member -> member.id() < replica.getLocalId())
-            .filter(member -> replica.health().isAlive(member.id()))
-            .count();
+  private long countPreferredPeers() {
+    return replica.configurations().getNewest().replicas().stream()
+        .map(Member::id)
+        .filter(id -> id != previousLeaderId && replica.health().isAlive(id))
+        .filter(id -> replica.candidates().compare(id, replica.getLocalId()) < 0)
+        .count();
+  }
+
+  private long addStagger(long delayNanos) {
     // The random part lets any candidate go first at times, in case the usual first cannot win.
     long jitterNanos = replica.random().nextLong(2 * STAGGER_NANOS + delayNanos / 2);
+    return delayNanos + countPreferredPeers() * STAGGER_NANOS + jitterNanos;
+  }
+
+  private void startTimer(long delayNanos) {
+    timerDueNanos = replica.getNanos() + delayNanos;
     long startedTimerNumber = ++timerNumber;
     replica
         .scheduler()
         .schedule(
-            delayNanos + rank * STAGGER_NANOS + jitterNanos,
+            delayNanos,
             () -> {
               if (!closed && timerNumber == startedTimerNumber) {
                 startPreVote();
@@ -196,8 +259,9 @@ final class CandidateRole implements Role {
                   ? QuorumRules.TRUST_ALL_DISKS
                   : replica.options().toleratedRollbacks());
       preVote = ballot;
-      requestVotes(ballot, true);
-      countPreVote(ballot, replica.getLocalId(), replica.confirmation().getStatus());
+      requestVotes(replica.configurations().getNewest().voterIds(), ballot, true);
+      ballot.grants().put(replica.getLocalId(), replica.confirmation().getStatus());
+      delayElection(countPreferredPeers() == 0 ? 0 : PREFERENCE_NANOS);
     }
   }
 
@@ -225,23 +289,36 @@ final class CandidateRole implements Role {
     return new Ballot(replica.random().nextLong(), toleratedRollbacks, new HashMap<>());
   }
 
-  private void requestVotes(Ballot ballot, boolean isPreVote) {
+  private void requestVotes(List<Integer> voterIds, Ballot ballot, boolean isPreVote) {
     replica.sendToAll(
-        replica.configurations().getNewest().voterIds(),
+        voterIds,
         replica
             .createMessage()
             .setVoteRequest(
                 VoteRequest.newBuilder()
                     .setPreVote(isPreVote)
+                    .setRank(replica.candidates().getRank(replica.getLocalId()))
+                    .setSuccessor(!isPreVote && preVotes.isEmpty())
                     .setNonce(ballot.nonce())
                     .setIncarnation(replica.confirmation().getIncarnation())
                     .setLastIndex(replica.log().getLastIndex())
                     .setLastTerm(replica.log().getLastTerm())));
   }
 
-  private void countPreVote(Ballot ballot, int voterId, ReplicaStatus status) {
-    ballot.grants().put(voterId, status);
-    if (hasQuorum(ballot, ballot.grants())) {
+  /** Lets the election start no earlier than {@code delayNanos} after the start of the pre-vote. */
+  private void delayElection(long delayNanos) {
+    electionDelayNanos = delayNanos;
+    replica
+        .scheduler()
+        .schedule(
+            Math.max(0, preVoteStartNanos + delayNanos - replica.getNanos()),
+            this::startElectionIfDue);
+  }
+
+  private void startElectionIfDue() {
+    if (preVote != null
+        && replica.getNanos() - preVoteStartNanos >= electionDelayNanos
+        && hasQuorum(preVote, preVote.grants())) {
       startElection();
     }
   }

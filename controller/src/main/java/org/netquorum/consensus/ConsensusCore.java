@@ -48,7 +48,13 @@ final class ConsensusCore {
     members = MemberCodec.mergeMembers(List.of(replica.options().members()));
     snapshots = new SnapshotManager(replica, storage);
     snapshotReceiver = new SnapshotReceiver(replica, storage, snapshots);
-    roles = new RoleManager(replica, snapshots, snapshotReceiver, this::notifyLeaderChanged);
+    roles =
+        new RoleManager(
+            replica,
+            snapshots,
+            snapshotReceiver,
+            this::notifyLeaderChanged,
+            this::notifyProposalTargetChanged);
     reader = new QuorumReader(replica, () -> roles.getRole().getConfirmedIds());
     administration = new Administration(replica, roles, snapshots, peers, () -> members);
     publishedView = createView();
@@ -83,7 +89,7 @@ final class ConsensusCore {
   }
 
   void propose(Command command) {
-    roles.getRole().propose(command);
+    roles.getRouter().routeCommand(command);
   }
 
   void read(int stateClass, long key, ReplicatedLog.ReadCallback callback) {
@@ -196,6 +202,7 @@ final class ConsensusCore {
               log.getPosition(
                   Math.min(replica.frontiers().getCommitIndex(), log.getDurableIndex())));
       roles.getRole().onTick(!tickSkipped);
+      roles.getRouter().updateTarget();
       updateMembers();
       if (roles.getRole() instanceof FollowerRole follower && follower.hasForkedLeader()) {
         peers.reportFork(follower.getLeaderId());
@@ -238,9 +245,11 @@ final class ConsensusCore {
   }
 
   LogView createView() {
+    int targetId = roles.getRouter().getTargetId();
     return new LogView(
         getLeaderId(),
-        replica.hasCaughtUp() && getLeaderId() != 0 && !isDiskStalled(),
+        targetId,
+        replica.hasCaughtUp() && targetId != 0 && !isDiskStalled(),
         StrongClasses.ALL.stream()
             .map(stateClass -> replica.frontiers().getVisibleIndex(stateClass.ordinal()))
             .toList(),
@@ -265,6 +274,10 @@ final class ConsensusCore {
     publishView();
     administration.completeCalls();
     replica.state().notifyListeners(ReplicatedLog.Listener::onLeaderChanged);
+  }
+
+  private void notifyProposalTargetChanged() {
+    publishView();
     replica.state().notifyListeners(ReplicatedLog.Listener::onProposalTargetChanged);
   }
 

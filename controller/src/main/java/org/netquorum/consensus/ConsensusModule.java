@@ -112,6 +112,11 @@ public final class ConsensusModule implements ReplicatedLog {
   }
 
   @Override
+  public int getProposalTargetId() {
+    return applier.getView().proposalTargetId();
+  }
+
+  @Override
   public boolean isReady() {
     return applier.getView().ready();
   }
@@ -139,7 +144,7 @@ public final class ConsensusModule implements ReplicatedLog {
           "command of %d bytes with %d keys is too large".formatted(command.size(), keys.length));
     }
     int ordinal = proposal.getStateClass();
-    if (getLeaderId() == 0) {
+    if (getProposalTargetId() == 0) {
       return Admission.NO_QUORUM;
     }
     if (proposalBytes.get(ordinal) >= options.limits().getQueueBytes()) {

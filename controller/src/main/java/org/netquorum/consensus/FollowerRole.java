@@ -10,6 +10,7 @@ import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.FrontierNotice;
+import org.netquorum.consensus.wire.Handover;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.Proposals;
 import org.netquorum.consensus.wire.Rejection;
@@ -95,6 +96,12 @@ final class FollowerRole implements Role {
     }
   }
 
+  /** Returns whether this controller is the successor, and holds the leader's whole log. */
+  boolean canTakeOver(Handover handover) {
+    return handover.getSuccessorId() == replica.getLocalId()
+        && verifiedIndex >= handover.getLastIndex();
+  }
+
   /**
    * Returns whether the leader belongs to another history, although it may have committed none of
    * it. A deposed leader can also contradict a committed entry, but it steps down sooner.
@@ -120,7 +127,7 @@ final class FollowerRole implements Role {
           learnFrontiers(message.getNotice());
         }
       }
-      case TIMEOUT_NOW -> transitions.becomeCandidate(CandidateRole.RETRY_NANOS).startElection();
+
       default -> {}
     }
   }

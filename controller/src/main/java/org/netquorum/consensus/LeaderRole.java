@@ -58,7 +58,7 @@ final class LeaderRole implements Role {
     membership =
         new MembershipChanger(
             replica, leases, this::holdsNewestConfiguration, this::appendConfiguration);
-    transfer = new LeadershipTransfer(replica, acks);
+    transfer = new LeadershipTransfer(replica, acks, this::announceSuccessor);
     stalls = new StallDetector(replica, acks);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
     blocks = new BlockQueue(replica);
@@ -168,8 +168,8 @@ final class LeaderRole implements Role {
     if (!newest.voters().contains(replica.getLocalId())
         && replica.hasCommittedInTerm()
         && newest.index() <= replica.frontiers().getCommitIndex()) {
+      transfer.appointSuccessor(this::canLead);
       sendBatch();
-      transfer.appointSuccessor();
       transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
       return;
     }
@@ -243,6 +243,11 @@ final class LeaderRole implements Role {
     transfer.advance();
   }
 
+  private void announceSuccessor(int successorId) {
+    transitions.expectSuccessor(successorId);
+    batchPacer.requestRun();
+  }
+
   private void sendBatch() {
     if (canAppendProposals()) {
       appendProposals();
@@ -258,6 +263,7 @@ final class LeaderRole implements Role {
             .setStalledIds(ByteString.copyFrom(getStalledIds().toByteArray()));
     leases.addLeases(
         builder, stateClass -> resizer.isLowering(stateClass) || membership.isActive());
+    transfer.addHandover(builder);
     Append header = builder.build();
     replica.lease().update(replica.log().getCurrentTerm(), header);
     recordOwnAck();
@@ -290,11 +296,11 @@ final class LeaderRole implements Role {
   }
 
   private void grantCredit() {
-    blocks.grantCredit(transfer.isActive() ? 0 : getFreeWindowBytes());
+    blocks.grantCredit(transfer.isLogClosed() ? 0 : getFreeWindowBytes());
   }
 
   private boolean canAppendProposals() {
-    return getQueuedBytes() > 0 && !transfer.isActive() && getFreeWindowBytes() > 0;
+    return getQueuedBytes() > 0 && !transfer.isLogClosed() && getFreeWindowBytes() > 0;
   }
 
   /** The window also waits for the local disk, since only durable entries can be evicted. */

@@ -1,34 +1,55 @@
 package org.netquorum.consensus;
 
-import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.wire.AdminRequest;
-import org.netquorum.consensus.wire.Signal;
+import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.Handover;
 import org.netquorum.model.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands leadership to a follower once it holds the whole log. Proposals wait meanwhile. */
+/**
+ * Hands leadership to a follower. The leader keeps appending until that successor has stored the
+ * log as it was at the start. It then closes its log, and names the successor in its appends. The
+ * successor starts its election on the last entry, while the other controllers already send it
+ * their proposals.
+ */
 final class LeadershipTransfer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
-  private static final long TIMEOUT_NANOS = 1000 * Timing.MILLISECOND;
+  private static final long CATCH_UP_TIMEOUT_NANOS = Timing.STALL_TIMEOUT_NANOS;
 
   private final Replica replica;
   private final AckTable acks;
+  private final IntConsumer successorListener;
   private @Nullable AdminCall call;
   private long deadlineNanos;
-  private boolean signalled;
+  private long catchUpIndex;
+  private @Nullable Handover handover;
 
-  LeadershipTransfer(Replica replica, AckTable acks) {
+  /** {@code successorListener} gets the successor when the log closes, and 0 if it reopens. */
+  LeadershipTransfer(Replica replica, AckTable acks, IntConsumer successorListener) {
     this.replica = replica;
     this.acks = acks;
+    this.successorListener = successorListener;
   }
 
   boolean isActive() {
     return call != null;
+  }
+
+  /** Returns whether proposals must stay out of the log. */
+  boolean isLogClosed() {
+    return handover != null;
+  }
+
+  void addHandover(Append.Builder header) {
+    if (handover != null) {
+      header.setHandover(handover);
+    }
   }
 
   /** Only a failure is answered; the requester sees success as a change of leader. */
@@ -46,12 +67,12 @@ final class LeadershipTransfer {
       newCall.fail(Reason.OVERLOADED, "another leadership transfer is in progress");
     } else {
       call = newCall;
-      signalled = false;
-      deadlineNanos = replica.getNanos() + TIMEOUT_NANOS;
+      catchUpIndex = replica.log().getLastIndex();
+      deadlineNanos = replica.getNanos() + CATCH_UP_TIMEOUT_NANOS;
     }
   }
 
-  /** Starts a transfer to the ready voter with the longest durable log, if there is one. */
+  /** Starts a transfer to the most preferred ready voter, if there is one. */
   void replaceStalledLeader(IntPredicate readyReplica) {
     findSuccessor(readyReplica)
         .ifPresent(targetId -> {
@@ -72,25 +93,31 @@ final class LeadershipTransfer {
     if (replica.getNanos() >= deadlineNanos) {
       call.fail(Reason.OUTCOME_UNKNOWN, Member.formatId(targetId) + " did not take over in time");
       call = null;
-    } else if (!signalled
-        && acks.getAck(targetId).getMatchIndex() == replica.log().getLastIndex()) {
-      signalled = true;
-      sendTimeoutNow(targetId);
+      handover = null;
+      successorListener.accept(0);
+    } else if (handover == null && acks.getAck(targetId).getMatchIndex() >= catchUpIndex) {
+      closeLog(targetId);
     }
   }
 
-  /** Asks the voter with the longest log to start an election at once. */
-  void appointSuccessor() {
-    findSuccessor(_ -> true).ifPresent(this::sendTimeoutNow);
+  /** Names the most preferred ready voter as the successor in the next append. */
+  void appointSuccessor(IntPredicate readyReplica) {
+    findSuccessor(readyReplica).ifPresent(this::closeLog);
   }
 
-  private Optional<Integer> findSuccessor(IntPredicate eligibleVoter) {
+  private Optional<Integer> findSuccessor(IntPredicate readyReplica) {
     return replica.configurations().getNewest().voterIds().stream()
-        .filter(eligibleVoter::test)
-        .max(Comparator.comparingLong(id -> acks.getAck(id).getMatchIndex()));
+        .filter(id -> id != replica.getLocalId() && readyReplica.test(id))
+        .min(replica.candidates());
   }
 
-  private void sendTimeoutNow(int targetId) {
-    replica.send(targetId, replica.createMessage().setTimeoutNow(Signal.getDefaultInstance()));
+  private void closeLog(int successorId) {
+    handover =
+        Handover.newBuilder()
+            .setSuccessorId(successorId)
+            .setLastIndex(replica.log().getLastIndex())
+            .build();
+    deadlineNanos = replica.getNanos() + Timing.ELECTION_TIMEOUT_NANOS;
+    successorListener.accept(successorId);
   }
 }

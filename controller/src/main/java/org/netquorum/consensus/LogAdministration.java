@@ -75,6 +75,12 @@ public interface LogAdministration {
   CompletableFuture<Void> transferLeadership(int controllerId);
 
   /**
+   * Sets which controllers this one prefers as the next leader, best first. The others follow them
+   * in the order of their ids. The order is local, and affects only who wins, never safety.
+   */
+  void setCandidateOrder(List<Integer> controllerIds);
+
+  /**
    * Replaces the members through joint consensus. Both strong classes return to majority quorums,
    * and all classes to the policy. A joining controller must already run, with an empty data
    * directory.

@@ -14,6 +14,7 @@ import org.netquorum.model.Member;
  */
 record LogView(
     int leaderId,
+    int proposalTargetId,
     boolean ready,
     List<Long> visibleIndexes,
     List<Member> members,

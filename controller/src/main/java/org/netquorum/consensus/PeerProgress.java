@@ -28,6 +28,7 @@ final class PeerProgress {
   boolean readingDisk;
 
   private final ArrayDeque<Long> catchUpEndIndexes = new ArrayDeque<>();
+  private final long startIndex;
   private long incarnation;
   private long rewindIndex;
   private long rewindRound;
@@ -40,9 +41,19 @@ final class PeerProgress {
   PeerProgress(Member member, long nextIndex, long nowNanos) {
     this.member = member;
     this.nextIndex = nextIndex;
+    startIndex = nextIndex - 1;
     lastSentNanos = nowNanos - Timing.HEARTBEAT_NANOS;
     lastHeardNanos = nowNanos;
     bypassUntilNanos = nowNanos;
+  }
+
+  /**
+   * Returns the index after which entries count as in flight. Unless it rejects an append, a
+   * follower is assumed to hold the earlier log, so a new leader uses the relays from its first
+   * batch.
+   */
+  long getWindowStartIndex() {
+    return Math.max(matchIndex, startIndex);
   }
 
   long getLastHeardNanos() {
@@ -66,7 +77,7 @@ final class PeerProgress {
     if (unanswered && nowNanos - unansweredSinceNanos > timeoutNanos) {
       bypassUntilNanos = nowNanos + BYPASS_NANOS;
     }
-    return incarnation != 0 && nowNanos >= bypassUntilNanos;
+    return nowNanos >= bypassUntilNanos;
   }
 
   boolean canSendCatchUpBatch() {

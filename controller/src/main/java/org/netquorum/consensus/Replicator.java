@@ -74,7 +74,7 @@ final class Replicator {
         // Its answer to a heartbeat will say where to continue.
         peer.rewindTo(broadcastIndex + 1, 0);
       } else if (peer.nextIndex == previousIndex + 1
-          && cache.getBytesAfter(peer.matchIndex) <= 2 * limits.getWindowBytes()) {
+          && cache.getBytesAfter(peer.getWindowStartIndex()) <= 2 * limits.getWindowBytes()) {
         currentPeers.add(peer);
         peer.nextIndex = broadcastIndex + 1;
         continue;

@@ -56,5 +56,8 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
     CandidateRole becomeCandidate(long delayNanos);
 
     void becomeLeader(int toleratedRollbacks);
+
+    /** Directs proposals to the next term's leader {@code successorId}; 0 cancels that. */
+    void expectSuccessor(int successorId);
   }
 }

@@ -2,9 +2,11 @@ package org.netquorum.consensus;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.LogPosition;
+import org.netquorum.consensus.wire.LogTail;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.VoteReply;
 import org.netquorum.consensus.wire.VoteRequest;
@@ -20,20 +22,30 @@ final class RoleManager implements Role.Transitions {
   private final SnapshotManager snapshots;
   private final SnapshotReceiver snapshotReceiver;
   private final Runnable leaderListener;
+  private final ProposalRouter router;
   private Role role;
   private long announcedTerm;
 
-  /** {@code leaderListener} runs, as a task of its own, once per term that has a known leader. */
+  /**
+   * {@code leaderListener} runs, as a task of its own, once per term that has a known leader, and
+   * {@code targetListener} once per target of the {@link ProposalRouter}.
+   */
   RoleManager(
       Replica replica,
       SnapshotManager snapshots,
       SnapshotReceiver snapshotReceiver,
-      Runnable leaderListener) {
+      Runnable leaderListener,
+      Runnable targetListener) {
     this.replica = replica;
     this.snapshots = snapshots;
     this.snapshotReceiver = snapshotReceiver;
     this.leaderListener = leaderListener;
-    role = new CandidateRole(replica, this, snapshotReceiver::isInstalling);
+    role = new CandidateRole(replica, this, snapshotReceiver::isInstalling, 0);
+    router = new ProposalRouter(replica, this::getRole, targetListener);
+  }
+
+  ProposalRouter getRouter() {
+    return router;
   }
 
   Role getRole() {
@@ -75,7 +87,8 @@ final class RoleManager implements Role.Transitions {
 
   @Override
   public CandidateRole becomeCandidate(long delayNanos) {
-    CandidateRole candidate = new CandidateRole(replica, this, snapshotReceiver::isInstalling);
+    CandidateRole candidate =
+        new CandidateRole(replica, this, snapshotReceiver::isInstalling, role.getLeaderId());
     setRole(candidate);
     candidate.postpone(delayNanos);
     return candidate;
@@ -88,6 +101,11 @@ final class RoleManager implements Role.Transitions {
     leader.start();
   }
 
+  @Override
+  public void expectSuccessor(int successorId) {
+    router.expectSuccessor(successorId, replica.log().getCurrentTerm() + 1);
+  }
+
   private void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     int leaderId = append.getLeaderId();
     if (role instanceof CandidateRole && leaderId != replica.getLocalId()) {
@@ -95,6 +113,10 @@ final class RoleManager implements Role.Transitions {
     }
     if (role instanceof FollowerRole follower && follower.getLeaderId() == leaderId) {
       follower.receiveAppend(append, payloads, encoded);
+      expectSuccessor(append.getHandover().getSuccessorId());
+      if (follower.canTakeOver(append.getHandover())) {
+        becomeCandidate(CandidateRole.RETRY_NANOS).startElection();
+      }
     }
   }
 
@@ -107,19 +129,34 @@ final class RoleManager implements Role.Transitions {
       replica.confirmation().endDiskAcceptance();
       LOGGER.info("{} leads term {}", Member.formatId(newRole.getLeaderId()), term);
       replica.scheduler().execute(leaderListener);
+      replica.scheduler().execute(router::updateTarget);
     }
   }
 
   private void answerPreVote(int candidateId, long candidateTerm, VoteRequest request) {
     int logOrder = compareWithLocalLog(request);
-    boolean granted =
-        candidateTerm >= replica.log().getCurrentTerm() && logOrder >= 0 && !role.refusesPreVotes();
+    boolean preferred =
+        replica.candidates().isPreferred(candidateId, request.getRank(), replica.getLocalId());
+    boolean open = candidateTerm >= replica.log().getCurrentTerm() && !role.refusesPreVotes();
+    Optional<LogTail> tail =
+        open && preferred && logOrder < 0
+            ? CandidateCatchUp.createTail(replica, request)
+            : Optional.empty();
+    boolean granted = open && (logOrder >= 0 || tail.isPresent());
     if (granted) {
       CandidateRole candidate =
           role instanceof CandidateRole current ? current : becomeCandidate(0);
-      granted = candidate.yieldTo(candidateId, logOrder > 0);
+      // No voter can complete a log that ends in an earlier term.
+      if (preferred || (logOrder > 0 && replica.log().getLastTerm() < candidateTerm)) {
+        candidate.deferToOtherCandidate();
+      } else {
+        granted = logOrder > 0 || !candidate.isCompeting();
+        candidate.expediteCampaign();
+      }
     }
-    replica.send(candidateId, createVoteReply(request, granted));
+    PeerMessage.Builder reply = createVoteReply(request, granted);
+    tail.ifPresent(reply.getVoteReplyBuilder()::setTail);
+    replica.send(candidateId, reply);
   }
 
   private void answerVote(int candidateId, VoteRequest request) {
@@ -129,6 +166,10 @@ final class RoleManager implements Role.Transitions {
     boolean available = log.getVote().candidateId() == 0 || log.getVote().equals(vote);
     if (available && compareWithLocalLog(request) >= 0 && role instanceof CandidateRole candidate) {
       log.saveVote(vote);
+      if (request.getSuccessor()) {
+        // This request may arrive before the last append, which names the successor.
+        router.expectSuccessor(candidateId, log.getCurrentTerm());
+      }
       candidate.postpone(CandidateRole.RETRY_NANOS);
       PeerMessage.Builder reply = createVoteReply(request, true);
       log.runWhenDurable(() -> {

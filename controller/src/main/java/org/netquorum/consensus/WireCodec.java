@@ -106,7 +106,7 @@ final class WireCodec {
         snapshot.getIndex(), snapshot.getTerm(), snapshot.getSizeBytes(), snapshot.getChecksum());
   }
 
-  private static EntryPayload parsePayload(ByteString bytes) throws IOException {
+  static EntryPayload parsePayload(ByteString bytes) throws IOException {
     require(bytes.size() <= LogEntry.MAX_PAYLOAD_BYTES, "payload size", bytes.size());
     EntryPayload payload = EntryPayload.parseFrom(openAliased(bytes));
     if (payload.hasCommand()) {
@@ -130,6 +130,9 @@ final class WireCodec {
 
   private static void validateAppend(long term, Append append) throws IOException {
     validateId(append.getLeaderId());
+    if (append.hasHandover()) {
+      validateId(append.getHandover().getSuccessorId());
+    }
     validateClassCount(append.getFrontiers().getVisibleIndexesCount());
     validateClassCount(append.getLeasedWriteQuorumsCount());
     require(append.getPreviousIndex() >= 0, "previous_index", append.getPreviousIndex());

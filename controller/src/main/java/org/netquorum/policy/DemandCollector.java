@@ -3,6 +3,7 @@ package org.netquorum.policy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -65,15 +66,10 @@ final class DemandCollector {
     return scheduler.getNanos() - Objects.requireNonNull(lastReadNanos.get(stateClass));
   }
 
-  /** Returns whether the controller has reported to this leader that it is not draining. */
-  boolean acceptsLeadership(int controllerId) {
-    ArrayDeque<TimedReport> reports = reportsById.get(controllerId);
-    return reports != null && !reports.getLast().report().getDraining();
-  }
-
   /** Returns one report per element of {@code regions}, from the members that are {@code live}. */
   List<RegionReport> summarizeRegions(List<List<Member>> regions, IntPredicate live) {
     double[][] roundTripMillis = findMinimumRoundTrips(regions, live);
+    replaceUnknownRoundTrips(roundTripMillis);
     List<RegionReport> summaries = new ArrayList<>();
     for (int index = 0; index < regions.size(); index++) {
       summaries.add(summarizeRegion(regions.get(index), live, roundTripMillis[index]));
@@ -84,7 +80,8 @@ final class DemandCollector {
   private RegionReport summarizeRegion(
       List<Member> members, IntPredicate live, double[] roundTripMillis) {
     long nowNanos = scheduler.getNanos();
-    int candidateId = 0;
+    List<Integer> candidateIds = new ArrayList<>();
+    DoubleSummaryStatistics queueingMillis = new DoubleSummaryStatistics();
     OperationCounts reservation = OperationCounts.NONE;
     OperationCounts ownership = OperationCounts.NONE;
     long recentWriteCount = 0;
@@ -108,19 +105,18 @@ final class DemandCollector {
       DemandReport last = reports.getLast().report();
       recentWriteCount += last.getRecentWriteCount();
       writingSeconds = Math.max(writingSeconds, last.getWritingSeconds());
-      if (candidateId == 0
-          && acceptsLeadership(member.id())
-          && roundTripsById.containsKey(member.id())) {
-        candidateId = member.id();
+      DemandReport roundTrips = roundTripsById.get(member.id());
+      if (roundTrips != null) {
+        queueingMillis.accept(roundTrips.getQueueingMillis());
+        if (!last.getDraining()) {
+          candidateIds.add(member.id());
+        }
       }
     }
-    List<Double> knownMillis = new ArrayList<>();
-    for (double millis : roundTripMillis) {
-      knownMillis.add(Double.isFinite(millis) ? millis : 0);
-    }
     return new RegionReport(
-        candidateId,
-        knownMillis,
+        candidateIds,
+        Arrays.stream(roundTripMillis).boxed().toList(),
+        queueingMillis.getAverage(),
         Map.of(StateClass.RESERVATION, reservation, StateClass.OWNERSHIP, ownership),
         recentWriteCount,
         writingSeconds);
@@ -148,6 +144,23 @@ final class DemandCollector {
       }
     }
     return millis;
+  }
+
+  /** A region that nobody has measured yet must not look near to the others. */
+  private static void replaceUnknownRoundTrips(double[][] millis) {
+    double longestMillis =
+        Arrays.stream(millis)
+            .flatMapToDouble(Arrays::stream)
+            .filter(Double::isFinite)
+            .max()
+            .orElse(0);
+    for (int source = 0; source < millis.length; source++) {
+      for (int target = 0; target < millis.length; target++) {
+        if (!Double.isFinite(millis[source][target])) {
+          millis[source][target] = source == target ? 0 : longestMillis;
+        }
+      }
+    }
   }
 
   private static float findMinimumRoundTrip(DemandReport report, List<Member> targets) {

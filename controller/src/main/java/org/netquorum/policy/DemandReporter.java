@@ -1,6 +1,7 @@
 package org.netquorum.policy;
 
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.netquorum.model.Member;
@@ -9,7 +10,10 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.wire.DemandReport;
 
-/** Reports this controller's demand and its round-trip times to the leader. */
+/**
+ * Reports this controller's demand and its round-trip times to the leader. Until it has known a
+ * leader, it reports to all members, so that each can rank the candidates of the first election.
+ */
 final class DemandReporter {
   private static final long PERIOD_NANOS = 200_000_000;
   private static final int PERIODS_PER_SECOND = 5;
@@ -26,8 +30,9 @@ final class DemandReporter {
   private float[] previousMinimumMillis = createMinimums();
   private long periodCount;
   private int reportedLeaderId;
+  private float queueingMillis;
 
-  /** {@code sender} receives the leader's id and the report. */
+  /** {@code sender} receives the receiver's id and the report. */
   DemandReporter(
       CountingLog log,
       PeerHealth health,
@@ -54,8 +59,9 @@ final class DemandReporter {
     writeHistory.addWrites(reservation.writes());
     int leaderId = log.getLeaderId();
     boolean idle = reservation.add(ownership).equals(OperationCounts.NONE);
-    boolean complete = newSecond || leaderId != reportedLeaderId;
-    if (leaderId == 0 || (idle && !complete)) {
+    boolean starting = leaderId == 0 && reportedLeaderId == 0;
+    boolean complete = starting || newSecond || leaderId != reportedLeaderId;
+    if ((leaderId == 0 && !starting) || (idle && !complete)) {
       return;
     }
     reportedLeaderId = leaderId;
@@ -65,14 +71,19 @@ final class DemandReporter {
             .setReservationWrites((int) reservation.writes())
             .setOwnershipReads((int) ownership.reads())
             .setOwnershipWrites((int) ownership.writes())
+            .setQueueingMillis(queueingMillis)
             .setDraining(draining.getAsBoolean())
             .setRecentWriteCount(writeHistory.getWriteCount())
             .setWritingSeconds(writeHistory.getWritingSeconds());
     for (int id = 0; complete && id <= lastId; id++) {
-      report.addMinimumRoundTripMillis(
-          Math.min(currentMinimumMillis[id], previousMinimumMillis[id]));
+      report.addMinimumRoundTripMillis(getMinimumMillis(id));
     }
-    sender.accept(leaderId, report.build());
+    DemandReport built = report.build();
+    if (starting) {
+      log.getMembers().forEach(member -> sender.accept(member.id(), built));
+    } else {
+      sender.accept(leaderId, built);
+    }
   }
 
   /** Returns the highest member id. */
@@ -82,15 +93,22 @@ final class DemandReporter {
       currentMinimumMillis = createMinimums();
     }
     int lastId = 0;
+    DoubleSummaryStatistics excessMillis = new DoubleSummaryStatistics();
     for (Member member : log.getMembers()) {
       int id = member.id();
       long nanos = health.getRoundTripNanos(id);
       if (nanos > 0 && health.isAlive(id)) {
         currentMinimumMillis[id] = Math.min(currentMinimumMillis[id], nanos / 1e6f);
+        excessMillis.accept(nanos / 1e6f - getMinimumMillis(id));
       }
       lastId = Math.max(lastId, id);
     }
+    queueingMillis = (float) excessMillis.getAverage();
     return lastId;
+  }
+
+  private float getMinimumMillis(int id) {
+    return Math.min(currentMinimumMillis[id], previousMinimumMillis[id]);
   }
 
   private static float[] createMinimums() {

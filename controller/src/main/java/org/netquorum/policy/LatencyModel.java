@@ -82,10 +82,15 @@ final class LatencyModel {
   }
 
   double getMeanMillis(QuorumSize size) {
+    return getWeightedMillis(size, 1);
+  }
+
+  /** Returns the latency per operation, if that of a write counts {@code writeWeight} times. */
+  double getWeightedMillis(QuorumSize size, double writeWeight) {
     double sum = 0;
     for (Origin origin : origins) {
       sum += origin.demand().reads() * origin.getReadMillis(size);
-      sum += origin.demand().writes() * origin.getWriteMillis(size);
+      sum += writeWeight * origin.demand().writes() * origin.getWriteMillis(size);
     }
     return sum / Math.max(1, total.reads() + total.writes());
   }
@@ -119,16 +124,16 @@ final class LatencyModel {
   }
 
   /**
-   * Returns the mean latency saved by replacing {@code size} with {@code other}, less two standard
-   * deviations of the counts, so that a few operations or a random mix near the break-even point
-   * show no gain.
+   * Returns the weighted latency saved by replacing {@code size} with {@code other}, less two
+   * standard deviations of the counts, so that a few operations or a random mix near the break-even
+   * point show no gain.
    */
-  double getCertainGainMillis(QuorumSize size, QuorumSize other) {
+  double getCertainGainMillis(QuorumSize size, QuorumSize other, double writeWeight) {
     double gain = 0;
     double variance = 0;
     for (Origin origin : origins) {
       double readGain = origin.getReadMillis(size) - origin.getReadMillis(other);
-      double writeGain = origin.getWriteMillis(size) - origin.getWriteMillis(other);
+      double writeGain = writeWeight * (origin.getWriteMillis(size) - origin.getWriteMillis(other));
       OperationCounts demand = origin.demand();
       gain += demand.reads() * readGain + demand.writes() * writeGain;
       variance += demand.reads() * readGain * readGain + demand.writes() * writeGain * writeGain;

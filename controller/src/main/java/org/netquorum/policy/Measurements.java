@@ -9,6 +9,7 @@ import org.netquorum.model.StateClass;
 /**
  * The input of the policy at one controller.
  *
+ * @param leaderId 0 without a leader
  * @param leading false on a follower, which decides only the weak classes
  * @param strongClasses empty unless {@code leading}
  * @param eventsPerSecond the rate at which ports go up or down in the whole cluster
@@ -17,6 +18,7 @@ import org.netquorum.model.StateClass;
 record Measurements(
     long nowNanos,
     String localRegion,
+    int leaderId,
     boolean leading,
     int writeBudgetMillis,
     List<Region> regions,
@@ -39,18 +41,20 @@ record Measurements(
   /**
    * What the live controllers of one region have reported to the leader.
    *
-   * @param candidateId the controller that would lead there, or 0
+   * @param candidateIds the controllers that may lead there
    * @param roundTripMillis the lowest recent round-trip time, by index in {@link #regions}
+   * @param queueingMillis by how much their round-trip times now exceed the lowest, on average
    * @param recentWriteCount reservation writes in the last {@link WriteHistory#WINDOW_SECONDS}
    * @param writingSeconds how many of those seconds had a write, at the busiest controller
    */
   record RegionReport(
-      int candidateId,
+      List<Integer> candidateIds,
       List<Double> roundTripMillis,
+      double queueingMillis,
       Map<StateClass, OperationCounts> demands,
       long recentWriteCount,
       int writingSeconds) {
-    static final RegionReport NONE = new RegionReport(0, List.of(), Map.of(), 0, 0);
+    static final RegionReport NONE = new RegionReport(List.of(), List.of(), 0, Map.of(), 0, 0);
 
     OperationCounts getDemand(StateClass stateClass) {
       return demands.getOrDefault(stateClass, OperationCounts.NONE);
@@ -79,6 +83,29 @@ record Measurements(
 
   int getLiveCount() {
     return regions.stream().mapToInt(Region::liveCount).sum();
+  }
+
+  /** Returns the mean of {@link RegionReport#queueingMillis} over the live regions. */
+  double getQueueingMillis() {
+    return regions.stream()
+        .filter(region -> region.liveCount() > 0)
+        .mapToDouble(region -> region.report().queueingMillis())
+        .average()
+        .orElse(0);
+  }
+
+  Measurements withFailedRegion(Region failed) {
+    Region empty = new Region(failed.name(), failed.memberCount(), 0, 0, RegionReport.NONE);
+    return new Measurements(
+        nowNanos,
+        localRegion,
+        leaderId,
+        leading,
+        writeBudgetMillis,
+        regions.stream().map(region -> region.equals(failed) ? empty : region).toList(),
+        strongClasses,
+        eventsPerSecond,
+        viewAgeMillis);
   }
 
   StrongClass getStrongClass(StateClass stateClass) {

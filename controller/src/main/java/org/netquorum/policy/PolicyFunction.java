@@ -8,7 +8,7 @@ import org.netquorum.model.StateClass;
 /** The policy: a pure function from measurements and its previous output to its next output. */
 final class PolicyFunction {
   /** The leader rule is the most expensive one, and its input changes slowly. */
-  private static final long LEADER_PERIOD_NANOS = 1_000_000_000;
+  static final long LEADER_PERIOD_NANOS = 1_000_000_000;
 
   private PolicyFunction() {}
 
@@ -31,13 +31,14 @@ final class PolicyFunction {
           });
     }
     Choice<String> leaderRegion = previous.leaderRegion().observeValue(input.localRegion());
+    LeaderTenure tenure = previous.tenure().observeLeader(input.leaderId(), input.nowNanos());
     long evaluatedNanos = previous.leaderEvaluatedNanos();
     if (!input.leading()) {
       leaderRegion = Choice.create(input.localRegion(), "elected", input.nowNanos());
     } else if (input.nowNanos() - evaluatedNanos >= LEADER_PERIOD_NANOS) {
-      leaderRegion = LeaderRule.chooseRegion(input, leaderRegion, liveness);
+      leaderRegion = LeaderRule.chooseRegion(input, leaderRegion, liveness, tenure);
       evaluatedNanos = input.nowNanos();
     }
-    return new PolicyState(sizes, leaderRegion, evaluatedNanos, liveness, lateness);
+    return new PolicyState(sizes, leaderRegion, evaluatedNanos, tenure, liveness, lateness);
   }
 }

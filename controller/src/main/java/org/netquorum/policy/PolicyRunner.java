@@ -3,7 +3,6 @@ package org.netquorum.policy;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,14 +26,16 @@ import org.netquorum.model.PeerHealth;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
-import org.netquorum.policy.wire.DemandReport;
+import org.netquorum.policy.wire.CandidateRanking;
+import org.netquorum.policy.wire.PolicyMessage;
 import org.netquorum.view.WeakQuorums;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the policy on the log thread. Every controller decides its own weak quorums; the leader also
- * decides the strong quorums and its own region. Pins of all classes are stored in the log.
+ * decides the strong quorums and its own region, and ranks its successors. Pins of all classes are
+ * stored in the log.
  */
 public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
@@ -53,6 +54,7 @@ public final class PolicyRunner {
   private final Scheduler scheduler;
   private final CountingLog log;
   private final LogAdministration administration;
+  private final PeerChannel channel;
   private final PeerHealth health;
   private final WeakQuorums view;
   private final BooleanSupplier draining;
@@ -69,6 +71,7 @@ public final class PolicyRunner {
   private String localRegion;
 
   private long leaderChangedNanos;
+  private long rankedNanos;
   private long tickCount;
   private int connectedCount;
   private List<Member> groupedMembers = List.of();
@@ -89,26 +92,22 @@ public final class PolicyRunner {
     this.scheduler = scheduler;
     this.log = log;
     this.administration = administration;
+    this.channel = channel;
     this.health = health;
     this.view = view;
     this.draining = draining;
     collector = new DemandCollector(scheduler);
     channel.setReceiver(
-        (senderId, bytes) -> collector.recordReport(senderId, DemandReport.parseFrom(bytes)));
+        (senderId, bytes) -> receiveMessage(senderId, PolicyMessage.parseFrom(bytes)));
     reporter =
         new DemandReporter(
             log,
             health,
             draining,
-            (leaderId, report) -> {
-              if (leaderId == config.id()) {
-                collector.recordReport(leaderId, report);
-              } else {
-                channel.send(leaderId, report.toByteArray());
-              }
-            });
+            (id, report) -> sendMessage(id, PolicyMessage.newBuilder().setReport(report).build()));
     history = new QuorumHistory(wallClock);
     localRegion = config.getLocalMember().region();
+    rankedNanos = scheduler.getNanos() - PolicyFunction.LEADER_PERIOD_NANOS;
     state = PolicyState.createInitial(localRegion, scheduler.getNanos());
   }
 
@@ -155,6 +154,22 @@ public final class PolicyRunner {
     return history.getCurrent(stateClass);
   }
 
+  private void sendMessage(int controllerId, PolicyMessage message) {
+    if (controllerId == config.id()) {
+      receiveMessage(controllerId, message);
+    } else {
+      channel.send(controllerId, message.toByteArray());
+    }
+  }
+
+  private void receiveMessage(int senderId, PolicyMessage message) {
+    if (message.hasReport()) {
+      collector.recordReport(senderId, message.getReport());
+    } else if (message.hasRanking() && senderId == log.getLeaderId()) {
+      administration.setCandidateOrder(message.getRanking().getControllerIdsList());
+    }
+  }
+
   private void runTick() {
     viewSampler.addSample(scheduler.getNanos(), view.getPortEventCount(), view.getAgeMillis());
     int previousCount = connectedCount;
@@ -174,13 +189,36 @@ public final class PolicyRunner {
       input
           .strongClasses()
           .forEach((stateClass, strong) -> requestSize(stateClass, strong.requested()));
+      publishRanking(input);
       if (draining.getAsBoolean()) {
-        yieldLeadership();
+        yieldLeadership(input);
       } else {
         requestLeaderRegion(input);
       }
+    } else if (isAwaitingFirstLeader()) {
+      administration.setCandidateOrder(rankCandidates(input));
     }
     publishSettings();
+  }
+
+  private boolean isAwaitingFirstLeader() {
+    return state.tenure().leaderId() == 0;
+  }
+
+  private List<Integer> rankCandidates(Measurements input) {
+    return new LeaderPlacement(input, state.liveness()).rankCandidates();
+  }
+
+  private void publishRanking(Measurements input) {
+    if (input.nowNanos() - rankedNanos < PolicyFunction.LEADER_PERIOD_NANOS) {
+      return;
+    }
+    rankedNanos = input.nowNanos();
+    PolicyMessage message =
+        PolicyMessage.newBuilder()
+            .setRanking(CandidateRanking.newBuilder().addAllControllerIds(rankCandidates(input)))
+            .build();
+    log.getMembers().forEach(member -> sendMessage(member.id(), message));
   }
 
   private Measurements collectMeasurements() {
@@ -210,6 +248,7 @@ public final class PolicyRunner {
     return new Measurements(
         scheduler.getNanos(),
         localRegion,
+        log.getLeaderId(),
         leading,
         config.writeBudgetMillis(),
         describeRegions(members, leading),
@@ -230,7 +269,7 @@ public final class PolicyRunner {
     IntPredicate writable = leading ? findWritableIds()::contains : _ -> true;
     IntPredicate live = writable.and(health::isAlive);
     List<Measurements.RegionReport> reports =
-        leading
+        leading || isAwaitingFirstLeader()
             ? collector.summarizeRegions(membersByRegion, live)
             : Collections.nCopies(membersByRegion.size(), Measurements.RegionReport.NONE);
     List<Measurements.Region> regions = new ArrayList<>();
@@ -284,14 +323,15 @@ public final class PolicyRunner {
     if (choice.value().equals(localRegion)) {
       return;
     }
-    transferLeadership(input.getRegion(choice.value()).report().candidateId(), choice.reason());
+    transferLeadership(
+        input.getRegion(choice.value()).report().candidateIds().getFirst(), choice.reason());
   }
 
   /** A draining leader keeps its role until a controller that is not draining can take it. */
-  private void yieldLeadership() {
-    findWritableIds().stream()
-        .filter(id -> id != config.id() && health.isAlive(id) && collector.acceptsLeadership(id))
-        .min(Comparator.comparingLong(health::getRoundTripNanos))
+  private void yieldLeadership(Measurements input) {
+    rankCandidates(input).stream()
+        .filter(id -> id != config.id())
+        .findFirst()
         .ifPresent(id -> transferLeadership(id, "this controller is draining"));
   }
 

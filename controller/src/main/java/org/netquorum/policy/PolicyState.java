@@ -11,6 +11,7 @@ record PolicyState(
     Map<StateClass, Choice<QuorumSize>> sizes,
     Choice<String> leaderRegion,
     long leaderEvaluatedNanos,
+    LeaderTenure tenure,
     Liveness liveness,
     ViewLateness viewLateness) {
 
@@ -23,6 +24,7 @@ record PolicyState(
         sizes,
         Choice.create(localRegion, "elected", nowNanos),
         nowNanos,
+        LeaderTenure.NONE,
         Liveness.createInitial(nowNanos),
         ViewLateness.createInitial(nowNanos));
   }
@@ -31,7 +33,8 @@ record PolicyState(
   PolicyState resetChoice(StateClass stateClass, QuorumSize size, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
     changed.put(stateClass, Choice.create(size, "pinned", nowNanos));
-    return new PolicyState(changed, leaderRegion, leaderEvaluatedNanos, liveness, viewLateness);
+    return new PolicyState(
+        changed, leaderRegion, leaderEvaluatedNanos, tenure, liveness, viewLateness);
   }
 
   Choice<QuorumSize> getChoice(StateClass stateClass) {

@@ -1,18 +1,21 @@
 package org.netquorum.policy;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 
-/** Chooses the size of a strong class: the lowest expected latency that leaves slack. */
+/**
+ * Chooses the size of a strong class: it weighs faster reads against slower installations and
+ * failovers, and leaves slack.
+ */
 final class StrongRule {
-  /**
-   * After a change of the mix, the window holds only the new mix by the end of these times. Reads
-   * outweigh writes when they are a third of the window, and writes when they are two thirds.
-   */
+  /** After a change of the mix, the window holds only the new mix by the end of these times. */
   private static final long RAISE_CONFIRMATION_NANOS = 800_000_000;
 
   private static final long LOWERING_CONFIRMATION_NANOS = 600_000_000;
@@ -27,6 +30,21 @@ final class StrongRule {
   private static final int SLACK = 1;
 
   private static final int FAILURE_SLACK = 2;
+
+  /**
+   * How much more the latency of a write counts than that of a read. A write waits for W twice:
+   * before switches act on it, and before its result can be read. Each wait counts double, since
+   * changing the network is the cluster's main job.
+   */
+  private static final double WRITE_WEIGHT = 4;
+
+  /**
+   * The read latency that a raise must save per second to pay for its risk, with one live
+   * controller beyond W. If more fail together, failovers and restorations wait until their leases
+   * expire. The cost is divided by the number of controllers beyond W
+   * (journal/write-quorum-cost.md).
+   */
+  private static final double FAILOVER_COST_MILLIS_PER_SECOND = 300;
 
   /** Sizes within this ratio of the lowest latency are equivalent. */
   private static final double TOLERANCE_RATIO = 0.03;
@@ -81,8 +99,14 @@ final class StrongRule {
     boolean raise = target.write() > current.write();
     double currentMillis = model.getMeanMillis(current);
     boolean overBudget = !raise && model.getWorstWriteMillis(current) > input.writeBudgetMillis();
+    // The risk alone lowers nothing, so that a raise outlasts a short pause of the reads.
+    double addedRiskMillis =
+        Math.max(
+            0,
+            getFailoverCostMillis(input, model, target)
+                - getFailoverCostMillis(input, model, current));
     boolean gainful =
-        model.getCertainGainMillis(current, target)
+        model.getCertainGainMillis(current, target, WRITE_WEIGHT) - addedRiskMillis
             >= Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis);
     // As after an operator unpins a class in a cluster whose controllers are all near each other.
     boolean needless = model.getTotalDemand().reads() > 0 && isMajorityNear(input, model);
@@ -133,11 +157,29 @@ final class StrongRule {
         candidates.add(size);
       }
     }
-    double bestMillis = candidates.stream().mapToDouble(model::getMeanMillis).min().orElseThrow();
+    ToDoubleFunction<QuorumSize> costMillis =
+        size ->
+            model.getWeightedMillis(size, WRITE_WEIGHT) + getFailoverCostMillis(input, model, size);
+    QuorumSize best = Collections.min(candidates, Comparator.comparingDouble(costMillis));
     // A malformed report can make the latencies negative.
-    double limitMillis = bestMillis + TOLERANCE_RATIO * Math.abs(bestMillis);
-    candidates.removeIf(size -> model.getMeanMillis(size) > limitMillis);
+    double limitMillis =
+        costMillis.applyAsDouble(best) + TOLERANCE_RATIO * Math.abs(model.getMeanMillis(best));
+    candidates.removeIf(size -> costMillis.applyAsDouble(size) > limitMillis);
     return candidates;
+  }
+
+  /** Returns the cost of the risk to failovers, per operation of the measured demand. */
+  private static double getFailoverCostMillis(
+      Measurements input, LatencyModel model, QuorumSize size) {
+    if (size.write() <= input.getMajority().write()) {
+      return 0;
+    }
+    OperationCounts demand = model.getTotalDemand();
+    double operationsPerSecond =
+        Math.max(1, demand.reads() + demand.writes()) * 1e9 / Measurements.WINDOW_NANOS;
+    return FAILOVER_COST_MILLIS_PER_SECOND
+        / Math.max(1, input.getLiveCount() - size.write())
+        / operationsPerSecond;
   }
 
   private static boolean isMajorityNear(Measurements input, LatencyModel model) {

@@ -15,8 +15,10 @@ import static org.netquorum.policy.SimulatedPolicies.getRegion;
 import static org.netquorum.policy.SimulatedPolicies.listIds;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,7 @@ import org.netquorum.model.StateClass;
 import org.netquorum.policy.SimulatedLog.State;
 import org.netquorum.policy.SimulatedPolicies.Change;
 import org.netquorum.policy.wire.DemandReport;
+import org.netquorum.policy.wire.PolicyMessage;
 
 /** All times are simulated. */
 class PolicyTest {
@@ -51,7 +54,10 @@ class PolicyTest {
     runPhase(7400, 400, 5000);
     cluster.sendToLeader(
         OBSERVER_ID,
-        DemandReport.newBuilder().setReservationReads(Integer.MIN_VALUE).build().toByteArray());
+        PolicyMessage.newBuilder()
+            .setReport(DemandReport.newBuilder().setReservationReads(Integer.MIN_VALUE))
+            .build()
+            .toByteArray());
 
     runPhase(7400, 400, 5000);
 
@@ -100,7 +106,7 @@ class PolicyTest {
     long backMillis = restartRegion(lostRegion);
     runPhase(7400, 400, 80_000);
     assertOneChangeAfter(backMillis, RESERVATION, 47, 47, survivorIds);
-    assertOneChangeAfter(backMillis, OWNERSHIP, 47, 47, survivorIds);
+    assertOneChangeAfter(backMillis, OWNERSHIP, 45, 45, survivorIds);
     assertOneChangeAfter(backMillis, TOPOLOGY, 48, 48, survivorIds);
     assertNoChange(survivorIds, LOAD);
     assertEquals(List.of(DENVER), cluster.getLeaderRegions());
@@ -208,7 +214,7 @@ class PolicyTest {
   @Test
   void returnsToTheMajorityWhenReadsStop() {
     runPhase(30, 0, SETTLING_MILLIS);
-    assertEquals(NEAREST_PEER, cluster.getSize(OBSERVER_ID, RESERVATION));
+    assertEquals(new QuorumSize(43, 6), cluster.getSize(OBSERVER_ID, RESERVATION));
     runPhase(0, 0, 5600);
     assertEquals(MAJORITY, cluster.getSize(OBSERVER_ID, RESERVATION));
   }
@@ -269,6 +275,97 @@ class PolicyTest {
   }
 
   @Test
+  void firstRankedSurvivorIsNotMovedAfterItsElection() {
+    runPhase(0, 4000, 5000);
+    electFirstRankedSurvivor(id -> id == cluster.log.leaderIds.getFirst());
+    runPhase(0, 4000, 90_000);
+    assertEquals(List.of(DENVER, DENVER), cluster.getLeaderRegions());
+  }
+
+  @Test
+  void firstRankedSurvivorIsNotMovedAfterTheLossOfTheLeadersRegion() {
+    runPhase(0, 4000, 5000);
+    electFirstRankedSurvivor(id -> getRegion(id) == DENVER);
+    runPhase(0, 4000, 90_000);
+    assertEquals(2, cluster.getLeaderRegions().size());
+  }
+
+  @Test
+  void everyControllerGetsOneRankingWithoutDrainingAndStalledControllers() {
+    cluster.draining = id -> id == 14;
+    cluster.scheduleState(15, 0, State.STALLED);
+    cluster.runMillis(3000);
+    cluster.log.candidateOrders.clear();
+    cluster.runMillis(1000);
+    assertEquals(48, cluster.log.candidateOrders.size());
+    cluster.log.candidateOrders.forEach(
+        order -> assertEquals(List.of(13, 16, 17, 18), order.subList(0, 4)));
+  }
+
+  @Test
+  void controllersAgreeOnTheFirstLeaderWithinOneSecondOfTheirStart() {
+    cluster.log.electLeader(0);
+    cluster.runMillis(800);
+    cluster.log.candidateOrders.clear();
+    cluster.runMillis(200);
+    assertEquals(
+        Collections.nCopies(48, 13),
+        cluster.log.candidateOrders.stream().map(List::getFirst).toList());
+  }
+
+  @Test
+  void drainingLeaderChoosesTheBestRegionAndNotTheNearestPeer() {
+    cluster = new SimulatedPolicies(1, SEATTLE, 100);
+    cluster.runMillis(3000);
+    cluster.draining = id -> id == 1;
+    cluster.runMillis(1000);
+    assertEquals(List.of(SEATTLE, DENVER), cluster.getLeaderRegions());
+  }
+
+  @Test
+  void leaderStaysOnASaturatedMachine() {
+    cluster.distanceFactor = 0.01;
+    cluster.queueingMillis = 30;
+    for (int period = 0; period < 6; period++) {
+      Arrays.setAll(cluster.hostDelayMillis, _ -> cluster.random.nextDouble(20));
+      // The leader's region has the most work, so its round trips are the longest.
+      listIds(cluster.getLeaderRegions().getLast())
+          .forEach(id -> cluster.hostDelayMillis[id] += 10);
+      runPhase(0, 1000, 30_000);
+    }
+    assertEquals(List.of(DENVER), cluster.getLeaderRegions());
+  }
+
+  @Test
+  void tenureGrowsWithRepeatedChangesOfLeaderAndIsResetByALongOne() {
+    long second = 1_000_000_000;
+    LeaderTenure tenure = LeaderTenure.NONE;
+    List<Long> minimumSeconds = new ArrayList<>();
+    for (long changeSecond : new long[] {0, 10, 50, 210, 510, 1110}) {
+      tenure = tenure.observeLeader(tenure.leaderId() + 1, changeSecond * second);
+      minimumSeconds.add(tenure.minimumNanos() / second);
+    }
+    assertEquals(List.of(10L, 40L, 160L, 300L, 300L, 10L), minimumSeconds);
+  }
+
+  @Test
+  void installationsOutweighAsManyReads() {
+    runPhase(2000, 2000, 10_000);
+    assertEquals(MAJORITY, cluster.getSize(OBSERVER_ID, RESERVATION));
+  }
+
+  @Test
+  void fewOwnerReadsLeaveFailoversMoreSlackThanMany() {
+    cluster.runMillis(1000);
+    cluster.ownerReadsPerSecond = 30;
+    runPhase(0, 0, 10_000);
+    assertOneChange(OWNERSHIP, 43, 43, OBSERVER_ID);
+    cluster.ownerReadsPerSecond = 3000;
+    runPhase(0, 0, 10_000);
+    assertOneChange(OWNERSHIP, 47, 47, OBSERVER_ID);
+  }
+
+  @Test
   void lateViewShrinksWAndWidensRUntilItIsClearlyTimely() {
     cluster.runMillis(3000);
     for (int cycle = 0; cycle < 3; cycle++) {
@@ -303,6 +400,16 @@ class PolicyTest {
     cluster.writesPerSecond = writesPerSecond;
     phaseStartMillis = cluster.getMillis();
     cluster.runMillis(durationMillis);
+  }
+
+  private void electFirstRankedSurvivor(IntPredicate failed) {
+    List<Integer> order = cluster.log.candidateOrders.getLast();
+    IntStream.rangeClosed(1, 48)
+        .filter(failed)
+        .forEach(id -> cluster.scheduleState(id, 0, State.DOWN));
+    cluster.runMillis(300);
+    cluster.log.electLeader(
+        order.stream().filter(id -> !failed.test(id)).findFirst().orElseThrow());
   }
 
   /** The failures are detected over 300 ms. */

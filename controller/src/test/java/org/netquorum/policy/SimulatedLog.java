@@ -31,6 +31,10 @@ final class SimulatedLog implements LogAdministration {
   final List<Member> members;
   final State[] states;
   final List<Integer> leaderIds = new ArrayList<>();
+
+  /** Every order that any controller has set. */
+  final List<List<Integer>> candidateOrders = new ArrayList<>();
+
   private final ManualScheduler scheduler;
   private final List<ReplicatedLog.Listener> listeners = new ArrayList<>();
   private final Map<StateClass, QuorumSetting> settings = new EnumMap<>(StateClass.class);
@@ -123,6 +127,11 @@ final class SimulatedLog implements LogAdministration {
           transfer.complete(null);
         });
     return transfer;
+  }
+
+  @Override
+  public void setCandidateOrder(List<Integer> controllerIds) {
+    candidateOrders.add(controllerIds);
   }
 
   @Override

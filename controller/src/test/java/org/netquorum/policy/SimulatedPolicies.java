@@ -52,6 +52,9 @@ final class SimulatedPolicies {
   /** The mean of the exponential delay that queueing adds to each round-trip time. */
   double queueingMillis = 2;
 
+  /** By controller id, a lasting delay that a busy host adds to each of its round trips. */
+  final double[] hostDelayMillis = new double[MEMBER_COUNT + 1];
+
   IntPredicate draining = _ -> false;
   IntPredicate hasClients = _ -> true;
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -252,6 +255,8 @@ final class SimulatedPolicies {
       double millis =
           distanceFactor
                   * SimulatedNetwork.getRoundTripMillis(getRegion(id), getRegion(controllerId))
+              + hostDelayMillis[id]
+              + hostDelayMillis[controllerId]
               + queueingMillis * random.nextExponential();
       return controllerId == id ? 0 : Math.round(millis * 1e6);
     }

@@ -4,12 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
-import org.netquorum.consensus.wire.Origin;
 import org.netquorum.consensus.wire.PeerMessage;
-import org.netquorum.consensus.wire.Signal;
 
 /** Leaders that die, pause or are cut off. The durations asserted are simulated, hence exact. */
 class ElectionScenarioTest {
@@ -169,15 +168,16 @@ class ElectionScenarioTest {
   @Test
   void onlyOneOfTwoConcurrentCandidatesWinsATerm() {
     Scenario scenario = new Scenario(3);
-    PeerMessage timeoutNow =
-        PeerMessage.newBuilder()
-            .setTerm(scenario.getStatus(1).term())
-            .setOrigin(Origin.newBuilder().setControllerId(1))
-            .setTimeoutNow(Signal.getDefaultInstance())
-            .build();
+    List<PeerMessage> heartbeats = new ArrayList<>();
+    scenario.network.setDropFilter(
+        (_, _, message) -> message.hasAppend() && heartbeats.add(message));
+    scenario.waitUntil(() -> !heartbeats.isEmpty());
     scenario.network.setDropFilter((senderId, receiverId, _) -> senderId != 1 && receiverId != 1);
-    scenario.network.deliver(1, 2, timeoutNow);
-    scenario.network.deliver(1, 3, timeoutNow);
+    for (int successorId : List.of(2, 3)) {
+      PeerMessage.Builder message = heartbeats.getFirst().toBuilder();
+      message.getAppendBuilder().getHandoverBuilder().setSuccessorId(successorId);
+      scenario.network.deliver(1, successorId, message.build());
+    }
     scenario.runFor(50);
     assertTrue(scenario.getController(2).isLeader() ^ scenario.getController(3).isLeader());
     scenario.assertRecovers();

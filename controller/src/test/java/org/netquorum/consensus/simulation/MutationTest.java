@@ -50,10 +50,16 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           capture a snapshot on the consensus thread ~ StateChannel \
           ~ execute(() -> { var snapshots ~ consensusThread.execute(() -> { var snapshots \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ Register
+          ~ ThreadStallScenarioTest.snapshotThatIsDueDuringAStallHoldsEveryDeliveredEntry ~ Register
           store entries without regard to the apply lag ~ FollowerRole \
           ~ replica.frontiers().isBacklogged() ~ false \
           ~ ThreadStallScenarioTest.followerStopsStoringEntriesAtTheApplyLagBoundAndThenCatchesUp ~ unbounded
+          elect without waiting for a preferred candidate ~ CandidateRole \
+          ~ countPreferredPeers() == 0 ~ true \
+          ~ SuccessionScenarioTest.firstCandidateWinsAfterAnEvenSplitWhicheverTimerExpiresFirst ~ expected: <13>
+          leave a preferred candidate without the last entries ~ RoleManager \
+          ~ open && preferred ~ false \
+          ~ SuccessionScenarioTest.firstCandidateGetsTheEntriesThatItMissedFromItsVoters ~ expected: <5>
           keep a lease for ever ~ ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
@@ -71,7 +77,7 @@ class MutationTest {
           ~ MembershipScenarioTest.laggingReaderDoesNotApplyANewLeaseToItsOldMembers ~ LinearizableRegisters
           count copies of an earlier term ~ AckTable \
           ~ replica.log().getTermAt(index) == replica.log().getCurrentTerm() ~ true \
-          ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters
+          ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters|NoFalseAlarms
           count an unconfirmed vote ~ CandidateRole \
           ~ Confirmation.getParticipation(status) ~ Participation.CONFIRMED \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>|NoFalseAlarms

@@ -85,11 +85,24 @@ public final class RegisterWorkload implements Workload {
   /** Gives the index of the write once it is visible. It fails if refused, and hangs if lost. */
   public CompletableFuture<Long> write(
       SimulatedController controller, StateClass stateClass, long key) {
-    ByteString command = RegisterMachine.createCommand(key, commandCount++);
+    ByteString command = createCommand(key);
     var admission = controller.getLog().propose(stateClass, new long[] {key}, command);
     if (admission != ReplicatedLog.Admission.ACCEPTED) {
       return CompletableFuture.failedFuture(new IllegalStateException(admission.name()));
     }
+    return observeWrite(controller, stateClass, key, command);
+  }
+
+  ByteString createCommand(long key) {
+    return RegisterMachine.createCommand(key, commandCount++);
+  }
+
+  /**
+   * Gives the index of {@code command} once it is visible at {@code controller}, whoever proposes
+   * it.
+   */
+  CompletableFuture<Long> observeWrite(
+      SimulatedController controller, StateClass stateClass, long key, ByteString command) {
     CompletableFuture<Long> result = new CompletableFuture<>();
     getMachine(controller, stateClass)
         .runWhenApplied(command, beginOperation(controller, stateClass, key, "write", result));

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.EventQueue;
@@ -34,6 +35,7 @@ public final class SimulatedNetwork {
   private final boolean[] prefersClone;
   private Filter dropFilter;
   private double faultProbability;
+  private IntBinaryOperator roundTripMillis;
 
   private long trafficHash;
 
@@ -64,6 +66,11 @@ public final class SimulatedNetwork {
   /** Sets the probability of each of loss, duplication and reordering. */
   public void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  /** Replaces the line of regions with the round-trip times between pairs of regions. */
+  void setRoundTripMillis(IntBinaryOperator millis) {
+    roundTripMillis = millis;
   }
 
   public void blockOneWay(int senderId, int receiverId) {
@@ -213,9 +220,15 @@ public final class SimulatedNetwork {
             });
   }
 
-  /** The regions lie on a line. */
-  private long getDelayNanos(int senderId, int receiverId) {
+  /** By default, the regions lie on a line. */
+  long getDelayNanos(int senderId, int receiverId) {
     ClusterSettings settings = cluster.getSettings();
+    if (roundTripMillis != null) {
+      return roundTripMillis.applyAsInt(
+              settings.getRegion(senderId), settings.getRegion(receiverId))
+          * EventQueue.MILLISECOND
+          / 2;
+    }
     long distance = Math.abs(settings.getRegion(senderId) - settings.getRegion(receiverId));
     return REGION_DELAY_NANOS + distance * settings.regionSpacingMillis() * EventQueue.MILLISECOND;
   }

@@ -81,6 +81,16 @@ class ThreadStallScenarioTest {
     assertEquals(startCount, producer.getStartCount(), "the producer was started");
   }
 
+  @Test
+  void snapshotThatIsDueDuringAStallHoldsEveryDeliveredEntry() {
+    for (int stall = 0; stall < 40; stall++) {
+      stallStateThread(3, 49);
+      scenario.runTraffic(1, 2, 50);
+    }
+    scenario.getController(3).crash();
+    scenario.assertRecovers();
+  }
+
   private void stallStateThread(int id, long durationMillis) {
     scenario.getController(id).getStateThread().stallFor(durationMillis * EventQueue.MILLISECOND);
   }
