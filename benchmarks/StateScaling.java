@@ -1,26 +1,45 @@
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import org.netquorum.admission.SequentialAdmission;
 import org.netquorum.history.NetworkIndex;
+import org.netquorum.model.Demand;
 import org.netquorum.model.Inventory;
-import org.netquorum.reservation.state.InventoryChanges;
-import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.*;
+import org.netquorum.reservation.state.*;
+import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.routing.*;
 import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyGenerator;
 
 // Measures the reservation state machine and the path finder on one thread, without a cluster.
 // Endpoints are Zipf-distributed and each reservation has 1 Mbit/s, so that all sizes accept all.
+// A write is a reserve or a release with its confirmation. The searches and the leader's state run
+// between the timed blocks, so the replica's state is not in the core's cache.
 //
 //   java -XX:+UseCompactObjectHeaders -Xmx16g -cp 'build/lib/*' benchmarks/StateScaling.java \
 //       SWITCHES RESERVATIONS SHAPE
 
 static final int REPLACEMENT_COUNT = 100_000;
+
+/** The first rounds fill the request history and warm up the compiler; the last one is reported. */
+static final int ROUND_COUNT = 4;
+
+/** The writes in flight at 100,000 writes/s, if a confirmation follows 40 ms after its write. */
+static final int UNCONFIRMED_WRITE_COUNT = 4000;
+
+/** The writes and confirmations of 0.5 ms at that rate. */
+static final int DECISIONS_PER_BLOCK = 100;
+
+static final int CHUNK_BYTES = 128 << 10;
+static final int ORIGIN_ID = 2;
 static final double ZIPF_EXPONENT = 0.8;
 
 final SplittableRandom random = new SplittableRandom(1);
 final ReservationStateMachine state = new ReservationStateMachine(1);
+ReplicaState leaderState;
+final BlockWriter writer = new BlockWriter();
+final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 PathFinder finder;
 List<Integer> switchesByRank;
 double[] cumulativeWeights;
@@ -28,6 +47,10 @@ long logIndex;
 long searchNanos;
 long applyNanos;
 long linkCount;
+long allocatedBytes;
+long logBytes;
+
+record Confirmation(int slot, long revision) {}
 
 void main(String[] arguments) throws IOException {
   int switchCount = Integer.parseInt(arguments[0]);
@@ -47,21 +70,32 @@ void main(String[] arguments) throws IOException {
   long networkHeapMib = measureHeapMib();
   IntStream.range(0, reservationCount).forEach(this::addReservation);
 
-  searchNanos = applyNanos = linkCount = 0;
-  for (int count = 0; count < REPLACEMENT_COUNT; count++) {
-    int number = random.nextInt(reservationCount);
-    applyWrite(number, Request.newBuilder().setKind(Request.Kind.RELEASE));
-    addReservation(number);
+  for (int round = 0; round < ROUND_COUNT; round++) {
+    searchNanos = applyNanos = linkCount = allocatedBytes = logBytes = 0;
+    for (int count = 0; count < REPLACEMENT_COUNT; count++) {
+      int number = random.nextInt(reservationCount);
+      int slot = leaderState.findSlot(formatId(number));
+      writer.addRelease(slot, ORIGIN_ID);
+      endWrite(number, slot);
+      addReservation(number);
+    }
+    applyBlock();
   }
   if (state.getCounts().total() != reservationCount) {
     throw new IllegalStateException(state.getCounts() + ", expected " + reservationCount);
   }
+  leaderState = null;
+  double writeCount = 2.0 * REPLACEMENT_COUNT;
   System.out.printf(
       "%s switches=%d reservations=%d network_mib=%d reservations_mib=%d index_ms=%d links_per_path=%.1f"
-          + " search_us=%.1f apply_us=%.1f",
+          + " search_us=%.1f apply_us=%.2f apply_allocated_bytes=%.2f log_bytes=%.0f",
       shape, switchCount, reservationCount, networkHeapMib - initialHeapMib,
       measureHeapMib() - networkHeapMib, indexMillis, (double) linkCount / REPLACEMENT_COUNT,
-      searchNanos / 1e3 / REPLACEMENT_COUNT, applyNanos / 1e3 / (2 * REPLACEMENT_COUNT));
+      searchNanos / 1e3 / REPLACEMENT_COUNT, applyNanos / 1e3 / writeCount,
+      allocatedBytes / writeCount, logBytes / writeCount);
+  long copyStartNanos = System.nanoTime();
+  leaderState = state.copyState();
+  System.out.printf(" copy_ms=%.1f", (System.nanoTime() - copyStartNanos) / 1e6);
   measureSnapshot();
 }
 
@@ -70,9 +104,16 @@ void loadInventory(int switchCount, Shape shape) {
       SequentialAdmission.createInventory(
           new NetworkIndex(TopologyGenerator.generate(switchCount, 8, shape, 1).topology()));
   ByteString change = InventoryChanges.computeChange(state.getInventory(), inventory).toByteString();
-  applyCommand(
-      Command.newBuilder()
-          .setInventoryChunk(InventoryChunk.newBuilder().setLast(true).setData(change)));
+  writer.startBlock(1, 0);
+  for (int offset = 0; offset < change.size(); offset += CHUNK_BYTES) {
+    int end = Math.min(change.size(), offset + CHUNK_BYTES);
+    InventoryChunk.Builder chunk = InventoryChunk.newBuilder().setSequence(offset / CHUNK_BYTES);
+    chunk.setLast(end == change.size()).setData(change.substring(offset, end));
+    writer.addInventoryChunk(ORIGIN_ID, chunk.build(), true);
+    writer.endDecision();
+    applyBlock();
+  }
+  leaderState = state.copyState();
 }
 
 int drawSwitch() {
@@ -86,42 +127,49 @@ void addReservation(int number) {
   int destination =
       IntStream.generate(this::drawSwitch).filter(other -> other != source).findFirst().orElseThrow();
   PathQuery query =
-      new PathQuery(source, destination, 1_000_000, link -> state.getBookings().hasCapacity(link, 1, List.of()));
+      new PathQuery(source, destination, 1_000_000, link -> leaderState.getBookings().hasCapacity(link, 1, List.of()));
   long startNanos = System.nanoTime();
   int[] links = ((PathResult.Found) finder.findPath(query, SequentialAdmission.ALL_LINKS_UP)).links();
   searchNanos += System.nanoTime() - startNanos;
   linkCount += links.length;
-  applyWrite(
-      number,
-      Request.newBuilder()
-          .setBandwidthMbps(1)
-          .setDemand(
-              StoredDemand.newBuilder()
-                  .setSource(source)
-                  .setDestination(destination)
-                  .setMaxDelayMicros(query.maxDelayMicros()))
-          .setInventoryRevision(state.getInventory().getRevision())
-          .addCandidates(Route.newBuilder().addAllLinks(Arrays.stream(links).boxed().toList())));
+  int slot = leaderState.findFreeSlot();
+  writer.addCreate(
+      slot, formatId(number), new Demand(source, destination, query.maxDelayMicros(), null),
+      leaderState.findFreeBindingLabel(source), 1, links, leaderState.findFreeLabels(links), ORIGIN_ID);
+  endWrite(number, slot);
 }
 
-/** Applies the request, and then the RETIRE command that follows its installation. */
-void applyWrite(int number, Request.Builder request) {
-  String id = "reservation-" + number;
-  var before = state.findRecord(id);
-  applyCommand(
-      Command.newBuilder()
-          .setRequest(request.setId(id).setRequestId(random.nextLong()).setCheckedIndex(logIndex)));
-  var record = before == null ? state.findRecord(id) : state.getRecord(before.slot());
-  applyCommand(
-      Command.newBuilder()
-          .setRetire(Revisions.newBuilder().addSlots(record.slot()).addRevisions(record.revision())));
+String formatId(int number) {
+  return "reservation-" + number;
 }
 
-void applyCommand(Command.Builder command) {
-  ByteString bytes = command.build().toByteString();
+/** Ends the decision of a write, and confirms an earlier write. */
+void endWrite(int number, int slot) {
+  long requestId = random.nextLong();
+  long sequence = writer.getSequence();
+  writer.addHistoryEntry(requestId, ReservationKeys.hashId(formatId(number)), sequence, Outcome.APPLIED);
+  writer.addRequestResult(ORIGIN_ID, requestId, 0, state.getLastSequence(), Outcome.APPLIED);
+  leaderState.applyDecision(writer.endDecision(), 0);
+  confirmations.add(new Confirmation(slot, sequence));
+  if (confirmations.size() > UNCONFIRMED_WRITE_COUNT) {
+    Confirmation oldest = confirmations.remove();
+    writer.addConfirm(oldest.slot(), oldest.revision());
+    leaderState.applyDecision(writer.endDecision(), 0);
+  }
+  if (writer.getDecisionCount() >= DECISIONS_PER_BLOCK) {
+    applyBlock();
+  }
+}
+
+void applyBlock() {
+  ByteString block = writer.finishBlock();
+  writer.startBlock(writer.getSequence(), System.currentTimeMillis());
+  logBytes += block.size();
+  long startBytes = threads.getCurrentThreadAllocatedBytes();
   long startNanos = System.nanoTime();
-  state.apply(++logIndex, bytes);
+  state.apply(++logIndex, block);
   applyNanos += System.nanoTime() - startNanos;
+  allocatedBytes += threads.getCurrentThreadAllocatedBytes() - startBytes;
 }
 
 void measureSnapshot() throws IOException {
