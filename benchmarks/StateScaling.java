@@ -13,8 +13,8 @@ import org.netquorum.topologyfile.TopologyGenerator;
 
 // Measures the reservation state machine and the path finder on one thread, without a cluster.
 // Endpoints are Zipf-distributed and each reservation has 1 Mbit/s, so that all sizes accept all.
-// A write is a reserve or a release with its confirmation. The searches and the leader's state run
-// between the timed blocks, so the replica's state is not in the core's cache.
+// A write is a reserve or a release with its confirmation. The blocks of a round are decided first,
+// and then applied in sequence, as on a state thread. apply_us is that thread's CPU time.
 //
 //   java -XX:+UseCompactObjectHeaders -Xmx16g -cp 'build/lib/*' benchmarks/StateScaling.java \
 //       SWITCHES RESERVATIONS SHAPE
@@ -39,6 +39,7 @@ final ReservationStateMachine state = new ReservationStateMachine(1);
 ReplicaState leaderState;
 final BlockWriter writer = new BlockWriter();
 final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+final ArrayDeque<ByteString> blocks = new ArrayDeque<>();
 final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 PathFinder finder;
 List<Integer> switchesByRank;
@@ -79,7 +80,7 @@ void main(String[] arguments) throws IOException {
       endWrite(number, slot);
       addReservation(number);
     }
-    applyBlock();
+    applyBlocks();
   }
   if (state.getCounts().total() != reservationCount) {
     throw new IllegalStateException(state.getCounts() + ", expected " + reservationCount);
@@ -111,7 +112,7 @@ void loadInventory(int switchCount, Shape shape) {
     chunk.setLast(end == change.size()).setData(change.substring(offset, end));
     writer.addInventoryChunk(ORIGIN_ID, chunk.build(), true);
     writer.endDecision();
-    applyBlock();
+    applyBlocks();
   }
   leaderState = state.copyState();
 }
@@ -148,7 +149,7 @@ void endWrite(int number, int slot) {
   long requestId = random.nextLong();
   long sequence = writer.getSequence();
   writer.addHistoryEntry(requestId, ReservationKeys.hashId(formatId(number)), sequence, Outcome.APPLIED);
-  writer.addRequestResult(ORIGIN_ID, requestId, 0, state.getLastSequence(), Outcome.APPLIED);
+  writer.addRequestResult(ORIGIN_ID, requestId, 0, sequence - UNCONFIRMED_WRITE_COUNT, Outcome.APPLIED);
   leaderState.applyDecision(writer.endDecision(), 0);
   confirmations.add(new Confirmation(slot, sequence));
   if (confirmations.size() > UNCONFIRMED_WRITE_COUNT) {
@@ -157,18 +158,24 @@ void endWrite(int number, int slot) {
     leaderState.applyDecision(writer.endDecision(), 0);
   }
   if (writer.getDecisionCount() >= DECISIONS_PER_BLOCK) {
-    applyBlock();
+    endBlock();
   }
 }
 
-void applyBlock() {
-  ByteString block = writer.finishBlock();
+void endBlock() {
+  blocks.add(writer.finishBlock());
+  logBytes += writer.getByteCount();
   writer.startBlock(writer.getSequence(), System.currentTimeMillis());
-  logBytes += block.size();
+}
+
+void applyBlocks() {
+  endBlock();
   long startBytes = threads.getCurrentThreadAllocatedBytes();
-  long startNanos = System.nanoTime();
-  state.apply(++logIndex, block);
-  applyNanos += System.nanoTime() - startNanos;
+  long startNanos = threads.getCurrentThreadCpuTime();
+  while (!blocks.isEmpty()) {
+    state.apply(++logIndex, blocks.remove());
+  }
+  applyNanos += threads.getCurrentThreadCpuTime() - startNanos;
   allocatedBytes += threads.getCurrentThreadAllocatedBytes() - startBytes;
 }
 

@@ -172,6 +172,15 @@ public sealed class EncodedRecord permits RecordBuffer {
             getMatchOffset(), other, other.getMatchOffset(), TrafficMatch.SELECTOR_FIELD_COUNT);
   }
 
+  /** Returns whether both records have the same phase, bandwidth and paths. */
+  public final boolean hasSameBookings(EncodedRecord other) {
+    int pathsLength = getLength() - getFirstPath();
+    return getPhase() == other.getPhase()
+        && getBandwidthMbps() == other.getBandwidthMbps()
+        && pathsLength == other.getLength() - other.getFirstPath()
+        && hasSameRange(getFirstPath(), other, other.getFirstPath(), pathsLength);
+  }
+
   public final int getPathCount() {
     return (data[offset + FLAGS] >> PATH_COUNT_SHIFT) & PATH_COUNT_MASK;
   }

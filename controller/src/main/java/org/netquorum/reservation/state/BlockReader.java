@@ -82,6 +82,11 @@ public final class BlockReader {
     inDecision = true;
   }
 
+  /** Moves the cursor to that of {@code other}, which must be in a decision. */
+  void openAt(BlockReader other) {
+    openDecision(other.data, other.offset, other.limit, other.sequence, other.leaderTimeMillis);
+  }
+
   /** Skips the rest of the current decision. Returns false at the end of the block. */
   public boolean nextDecision() {
     while (inDecision) {

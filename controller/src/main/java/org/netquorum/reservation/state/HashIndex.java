@@ -54,6 +54,11 @@ final class HashIndex {
     return findTag(computeTag(hash), bucket + 1);
   }
 
+  /** See {@link BlockPrefetcher}. */
+  long prefetchBucket(long hash) {
+    return buckets.get(computeTag(hash) & mask);
+  }
+
   int getValue(int bucket) {
     return (int) buckets.get(bucket) - 1;
   }

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -29,6 +30,16 @@ final class LabelAllocator {
 
   void setScopeCount(int scopeCount) {
     cursors = Arrays.copyOf(cursors, scopeCount);
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchCursors(IntArrayList scopes) {
+    long sum = 0;
+    for (int index = 0; index < scopes.size(); index++) {
+      int scope = scopes.getInt(index);
+      sum += scope >= 0 && scope < cursors.length ? cursors[scope] : 0;
+    }
+    return sum;
   }
 
   int[] copyCursors() {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
@@ -126,12 +127,26 @@ public final class LinkBookings {
 
   /** Replaces the bookings of {@code before} by those of {@code after}, and asserts P2. */
   void replaceRecord(@Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    if (before != null && after != null && before.hasSameBookings(after)) {
+      return;
+    }
     if (before != null) {
       addBookings(before, -1);
     }
     if (after != null) {
       addBookings(after, 1);
     }
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchLinks(IntArrayList links) {
+    long sum = 0;
+    for (int index = 0; index < links.size(); index++) {
+      int offset = STRIDE * links.getInt(index);
+      sum +=
+          offset >= 0 && offset < values.length ? values[offset] + values[offset + STRIDE - 1] : 0;
+    }
+    return sum;
   }
 
   void requireNotOverbooked(int link) {

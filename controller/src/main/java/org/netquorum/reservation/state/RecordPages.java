@@ -26,6 +26,11 @@ final class RecordPages {
   private static final int OFFSET_BITS = 14;
   private static final int PAGE_LENGTH = 1 << OFFSET_BITS;
 
+  private static final int CACHE_LINE_LENGTH = 16;
+
+  /** Covers a record with one path of typical length. */
+  private static final int PREFETCH_LENGTH = 4 * CACHE_LINE_LENGTH;
+
   /** The address of an empty slot; page 0 does not exist. */
   private static final int NO_ADDRESS = 0;
 
@@ -86,6 +91,24 @@ final class RecordPages {
     Copy copy = new Copy(pages.clone(), Arrays.copyOf(addresses, slotLimit));
     openCopies.add(new WeakReference<>(copy));
     return StreamSupport.stream(copy, false);
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchRecords(IntArrayList slots) {
+    long sum = 0;
+    for (int index = 0; index < slots.size(); index++) {
+      sum += getAddress(slots.getInt(index));
+    }
+    for (int index = 0; index < slots.size(); index++) {
+      int address = getAddress(slots.getInt(index));
+      int[] page = pages[address >> OFFSET_BITS];
+      int end =
+          address == NO_ADDRESS ? 0 : Math.min(PAGE_LENGTH, getOffset(address) + PREFETCH_LENGTH);
+      for (int offset = getOffset(address); offset < end; offset += CACHE_LINE_LENGTH) {
+        sum += page[offset];
+      }
+    }
+    return sum;
   }
 
   int getPageCount() {

@@ -1,8 +1,10 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -124,6 +126,20 @@ final class RecordStore {
   /** Returns the record that decision {@code sequence} released, unless that is confirmed. */
   @Nullable ReservationRecord findReleasedRecord(long sequence) {
     return getRecord(releasedSlotByRevision.getOrDefault(sequence, NO_SLOT));
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchRecords(IntArrayList slots) {
+    return records.prefetchRecords(slots);
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchIds(LongArrayList idHashes) {
+    long sum = 0;
+    for (int index = 0; index < idHashes.size(); index++) {
+      sum += slotsById.prefetchBucket(idHashes.getLong(index));
+    }
+    return sum;
   }
 
   int findNextNoticeSlot(int firstSlot) {

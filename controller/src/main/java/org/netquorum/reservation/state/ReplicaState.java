@@ -35,6 +35,7 @@ public final class ReplicaState {
   final InventoryUploads uploads;
 
   private final DecisionApplier applier;
+  private final BlockPrefetcher prefetcher;
   private final BlockReader blockReader = new BlockReader();
   private final EncodedRecord view = new EncodedRecord();
   private long lastSequence;
@@ -58,6 +59,7 @@ public final class ReplicaState {
     this.history = history;
     this.cancelledReserves = cancelledReserves;
     this.uploads = uploads;
+    prefetcher = new BlockPrefetcher(store, history);
     applier = new DecisionApplier(this, observer);
   }
 
@@ -80,7 +82,10 @@ public final class ReplicaState {
   /** Applies the decisions of {@code block}, whose sequence numbers must exceed the last one. */
   public void applyBlock(long logIndex, ByteString block) {
     blockReader.open(block);
-    while (blockReader.nextDecision()) {
+    for (int count = 0; blockReader.nextDecision(); count++) {
+      if (count % BlockPrefetcher.BATCH_DECISION_COUNT == 0) {
+        prefetcher.prefetchBatch(blockReader);
+      }
       requireSequence(blockReader, lastSequence + 1);
       applyDecision(blockReader, logIndex);
     }

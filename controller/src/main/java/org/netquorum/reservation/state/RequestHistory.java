@@ -1,6 +1,7 @@
 package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.wire.StoredHistory;
@@ -127,6 +128,25 @@ final class RequestHistory {
         lastEntriesByIdKey.setValue(bucket, entry);
       }
     }
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchEntries(LongArrayList keys, LongArrayList idKeys) {
+    long sum = 0;
+    for (int index = 0; index < keys.size(); index++) {
+      int evicted = ENTRY_LENGTH * (int) ((addedCount + index) % CAPACITY);
+      sum +=
+          entriesByKey.prefetchBucket(keys.getLong(index))
+              + entriesByKey.prefetchBucket(entries.get(evicted + KEY))
+              + lastEntriesByIdKey.prefetchBucket(idKeys.getLong(index))
+              + lastEntriesByIdKey.prefetchBucket(entries.get(evicted + ID_KEY));
+    }
+    for (int index = 0; index < idKeys.size(); index++) {
+      int bucket = lastEntriesByIdKey.findFirst(idKeys.getLong(index));
+      sum +=
+          bucket == HashIndex.NONE ? 0 : entries.get(lastEntriesByIdKey.getValue(bucket) + ID_KEY);
+    }
+    return sum;
   }
 
   /**

@@ -1,0 +1,120 @@
+package org.netquorum.reservation.state;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.ReservationRecord.Phase;
+
+/**
+ * Loads the memory that the next decisions of a block will use into the cache. Applying a write is
+ * a chain of about ten dependent cache misses; the loops here issue those of many writes at once
+ * (journal/decision-format.md). It changes no state.
+ *
+ * <p>Java has no prefetch instruction, so each {@code prefetch} method of the state reads its
+ * memory and returns the sum of the values, which the caller must keep.
+ */
+final class BlockPrefetcher {
+  /** About 25 cache lines per write, so that a batch fits the second-level cache and TLB. */
+  static final int BATCH_DECISION_COUNT = 64;
+
+  private final RecordStore store;
+  private final RequestHistory history;
+  private final BlockReader reader = new BlockReader();
+  private final RecordBuffer createdRecord = new RecordBuffer();
+  private final EncodedRecord view = new EncodedRecord();
+  private final IntArrayList revisedSlots = new IntArrayList();
+  private final IntArrayList confirmedSlots = new IntArrayList();
+  private final IntArrayList links = new IntArrayList();
+  private final LongArrayList idHashes = new LongArrayList();
+  private final LongArrayList historyKeys = new LongArrayList();
+  private final LongArrayList idKeys = new LongArrayList();
+
+  /** Keeps the compiler from eliminating the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long sum;
+
+  BlockPrefetcher(RecordStore store, RequestHistory history) {
+    this.store = store;
+    this.history = history;
+  }
+
+  /** Prefetches for a batch that starts with the current decision of {@code position}. */
+  void prefetchBatch(BlockReader position) {
+    collectOperands(position);
+    sum += history.prefetchEntries(historyKeys, idKeys);
+    sum += store.linkLabels.prefetchCursors(links);
+    sum += store.prefetchRecords(revisedSlots) + store.prefetchRecords(confirmedSlots);
+    for (int index = 0; index < revisedSlots.size(); index++) {
+      EncodedRecord record = store.viewRecord(revisedSlots.getInt(index), view);
+      if (record != null) {
+        idHashes.add(record.hashId());
+        collectLinks(record);
+      }
+    }
+    for (int index = 0; index < confirmedSlots.size(); index++) {
+      EncodedRecord record = store.viewRecord(confirmedSlots.getInt(index), view);
+      // The first confirmation of an active record usually frees nothing.
+      if (record != null
+          && (record.getPhase() != Phase.ACTIVE || record.getRetiredRevision() != 0)) {
+        collectLinks(record);
+      }
+    }
+    sum += store.prefetchIds(idHashes) + store.getBookings().prefetchLinks(links);
+  }
+
+  private void collectOperands(BlockReader position) {
+    revisedSlots.clear();
+    confirmedSlots.clear();
+    links.clear();
+    idHashes.clear();
+    historyKeys.clear();
+    idKeys.clear();
+    reader.openAt(position);
+    int count = 0;
+    do {
+      for (Operation operation = reader.nextOperation();
+          operation != null;
+          operation = reader.nextOperation()) {
+        collectOperation(operation);
+      }
+    } while (++count < BATCH_DECISION_COUNT && reader.nextDecision());
+  }
+
+  private void collectOperation(Operation operation) {
+    switch (operation) {
+      case CREATE -> {
+        reader.startRecord(createdRecord);
+        idHashes.add(createdRecord.hashId());
+        collectNewLinks();
+      }
+      case MOVE -> {
+        revisedSlots.add(reader.getSlot());
+        collectNewLinks();
+      }
+      case RESIZE, RELEASE, MARK_DOWN -> revisedSlots.add(reader.getSlot());
+      case CONFIRM -> confirmedSlots.add(reader.getSlot());
+      case HISTORY_ENTRY -> {
+        historyKeys.add(reader.getKey());
+        idKeys.add(reader.getIdKey());
+      }
+      default -> {}
+    }
+  }
+
+  private void collectNewLinks() {
+    for (int hop = 0; hop < reader.getHopCount(); hop++) {
+      links.add(reader.getLink(hop));
+    }
+  }
+
+  private void collectLinks(EncodedRecord record) {
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+        links.add(record.getLink(path, hop));
+      }
+    }
+  }
+}
