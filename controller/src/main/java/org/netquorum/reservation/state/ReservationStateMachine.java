@@ -74,7 +74,9 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
           @Override
           public void onRangeSuperseded(int firstSlot, int endSlot) {
-            listeners.forEach(listener -> listener.onRangeSuperseded(firstSlot, endSlot));
+            for (int position = 0; position < listeners.size(); position++) {
+              listeners.get(position).onRangeSuperseded(firstSlot, endSlot);
+            }
           }
 
           @Override

@@ -1,0 +1,118 @@
+package org.netquorum.reservation.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.Demand;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.InventoryChunk;
+
+class BlockFormatTest {
+  private static final Demand DEMAND =
+      new Demand(4, 5, 300, new TrafficMatch(1, 2, -1, 32, 0, 0, 3));
+
+  /**
+   * The header, then one operation per line. Logs store these bytes, so they must stay readable.
+   */
+  private static final String BLOCK =
+      """
+      00 01 64 e807
+      01 07 02 0a 00 02 0610 0811 808020 0405ac02 01 0102ffffffff0f20000003 02c3a9 00
+      02 07 00 0b 00 01 0912
+      03 07 02 0c
+      04 07 02
+      05 08
+      06 01 09
+      07 07 01
+      08 0100000000000000 feffffffffffffff 03 05
+      09 da2ddc48a5ccdf75
+      0a 02 01 021801
+      0b 02 0100000000000000 03 0b 00
+      0c 02 07 01 07 00
+      """;
+
+  @Test
+  void writerProducesTheStoredBytes() {
+    BlockWriter writer = new BlockWriter();
+    writer.startBlock(100, 1000);
+    writer.addCreate(7, "é", DEMAND, 1 << 19, 10, new int[] {6, 8}, new int[] {16, 17}, 2);
+    writer.endDecision();
+    writer.addMove(7, 11, new int[] {9}, new int[] {18}, 0);
+    writer.addResize(7, 12, 2);
+    writer.addRelease(7, 2);
+    writer.addMarkDown(8);
+    writer.addSupersede(1, 9);
+    writer.addConfirm(7, 100);
+    writer.addHistoryEntry(1, -2, 98, Outcome.NO_CAPACITY);
+    writer.addCancellation("a", 1);
+    writer.addInventoryChunk(2, InventoryChunk.newBuilder().setLast(true).build(), true);
+    writer.addRequestResult(2, 1, 3, 90, Outcome.APPLIED);
+    writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
+    assertThrows(IllegalStateException.class, writer::finishBlock);
+    writer.endDecision();
+    assertEquals(
+        BLOCK.replaceAll("\\s", ""), HexFormat.of().formatHex(writer.finishBlock().toByteArray()));
+  }
+
+  @Test
+  void readerFindsEveryOperation() {
+    assertEquals(List.of(Operation.values()), readOperations(BLOCK));
+  }
+
+  @Test
+  void readerReturnsTheHeaderAndSkipsUnreadOperations() {
+    BlockReader reader = openBlock(BLOCK);
+    assertEquals(1000, reader.getLeaderTimeMillis());
+    assertTrue(reader.nextDecision());
+    assertEquals(Operation.CREATE, reader.nextOperation());
+    assertEquals(DEMAND, reader.decodeDemand());
+    assertTrue(reader.nextDecision());
+    assertEquals(101, reader.getSequence());
+    assertFalse(reader.nextDecision());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "08 01, marker is 8",
+    "00 02 01 00, version is 2",
+    "00 01 01 00 7f, tag is 127",
+    "00 01 01 00 05 08, a number exceeds",
+    "00 01 01 00 09 0102 00, 8 bytes exceed",
+    "00 01 01 00 02 07 00 0b 01 01 0912 00, path role is 1",
+    "00 01 01 00 02 07 00 0b 00 ffffff7f 00, hop count is",
+    "00 01 01 00 0c 02 07 01 7f 00, outcome is 127"
+  })
+  void malformedBlockIsRejected(String hex, String expectedMessage) {
+    String message =
+        assertThrows(IllegalStateException.class, () -> readOperations(hex)).getMessage();
+    assertTrue(message.contains(expectedMessage), message);
+  }
+
+  private static List<Operation> readOperations(String hex) {
+    BlockReader reader = openBlock(hex);
+    List<Operation> operations = new ArrayList<>();
+    while (reader.nextDecision()) {
+      for (Operation operation = reader.nextOperation();
+          operation != null;
+          operation = reader.nextOperation()) {
+        operations.add(operation);
+      }
+    }
+    return operations;
+  }
+
+  private static BlockReader openBlock(String hex) {
+    BlockReader reader = new BlockReader();
+    reader.open(ByteString.fromHex(hex.replaceAll("\\s", "")));
+    return reader;
+  }
+}

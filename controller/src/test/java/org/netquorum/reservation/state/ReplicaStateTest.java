@@ -1,0 +1,158 @@
+package org.netquorum.reservation.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.reservation.state.DecisionFixture.LOCAL_ID;
+import static org.netquorum.reservation.state.DecisionFixture.readSnapshot;
+import static org.netquorum.reservation.state.DecisionFixture.writeSnapshot;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TrafficMatch;
+
+/** Random decisions on a leader's copy of the state, and their blocks on a replica. */
+class ReplicaStateTest {
+  private static final int ID_COUNT = 3000;
+
+  private final DecisionFixture fixture = new DecisionFixture(1_000_000);
+  private final BlockWriter writer = fixture.writer;
+  private final Random random = new Random(1);
+
+  @Test
+  void changesOfACopyDoNotAffectTheOriginalWhichThenReachesTheSameState() throws IOException {
+    applyBlock(decideBlock(fixture.state.copy(), 10_000));
+    for (int round = 0; round < 5; round++) {
+      ByteString expected = writeSnapshot(fixture.state);
+      ReplicaState copy = fixture.state.copy();
+      ByteString block = decideBlock(copy, 3000);
+      assertState(expected, fixture.state);
+      applyBlock(block);
+      assertState(writeSnapshot(fixture.state), copy);
+    }
+  }
+
+  @Test
+  void changesOfTheOriginalAffectNeitherACopyNorAnEarlierCapture() throws IOException {
+    decideBlock(fixture.state, 10_000);
+    ByteString expectedCapture = writeSnapshot(fixture.state);
+    StateMachine.Snapshot capture = fixture.state.captureSnapshot();
+    decideBlock(fixture.state, 1000);
+    ByteString expectedCopy = writeSnapshot(fixture.state);
+    ReplicaState copy = fixture.state.copy();
+    ByteString block = decideBlock(fixture.state, 10_000);
+    assertState(expectedCopy, copy);
+    copy.applyBlock(fixture.logIndex, block);
+    assertState(writeSnapshot(fixture.state), copy);
+    ByteString.Output output = ByteString.newOutput();
+    capture.writeTo(output);
+    assertEquals(expectedCapture, output.toByteString());
+  }
+
+  @Test
+  void replicaThatLoadedASnapshotAppliesLaterBlocksToTheSameState() throws IOException {
+    decideBlock(fixture.state, 10_000);
+    ReservationStateMachine loaded = readSnapshot(writeSnapshot(fixture.state));
+    ByteString block = decideBlock(fixture.state, 10_000);
+    loaded.apply(fixture.logIndex, block);
+    assertState(writeSnapshot(fixture.state), loaded.getState());
+  }
+
+  @Test
+  void applyingBlocksToAStateOfSteadySizeAllocatesUnderOneBytePerDecision() {
+    ReplicaState leaderState = fixture.state.copy();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (int count = 0; count <= RequestHistory.CAPACITY; count += 1000) {
+      applyBlock(decideBlock(leaderState, 1000));
+    }
+    int decisionCount = 200_000;
+    long allocatedBytes = 0;
+    for (int count = 0; count < decisionCount; count += 500) {
+      ByteString block = decideBlock(leaderState, 500);
+      allocatedBytes -= threads.getCurrentThreadAllocatedBytes();
+      applyBlock(block);
+      allocatedBytes += threads.getCurrentThreadAllocatedBytes();
+    }
+    assertTrue(allocatedBytes < decisionCount, allocatedBytes + " bytes");
+  }
+
+  private void applyBlock(ByteString block) {
+    fixture.replica.apply(fixture.logIndex, block);
+  }
+
+  /** Applies random valid decisions to {@code state}, and returns them as the next log entry. */
+  private ByteString decideBlock(ReplicaState state, int decisionCount) {
+    fixture.logIndex++;
+    for (int count = 0; count < decisionCount; count++) {
+      int number = random.nextInt(ID_COUNT);
+      ReservationRecord unconfirmed = state.getRecord(number);
+      if (unconfirmed != null && !unconfirmed.isSettled() && random.nextInt(4) > 0) {
+        writer.addConfirm(number, unconfirmed.revision());
+      } else {
+        addWrite(state, number);
+      }
+      writer.addHistoryEntry(
+          random.nextLong(), number + 1, writer.getSequence() - random.nextInt(9), Outcome.APPLIED);
+      writer.addRequestResult(LOCAL_ID, random.nextLong(), 0, 0, Outcome.APPLIED);
+      state.applyDecision(writer.endDecision(), fixture.logIndex);
+    }
+    return fixture.finishBlock();
+  }
+
+  private void addWrite(ReplicaState state, int number) {
+    String id = "é-" + number;
+    ReservationRecord record = state.findRecord(id);
+    int[] links =
+        IntStream.range(number % 2, 2 + number % 3)
+            .map(source -> 4 * source + 2 * random.nextInt(2))
+            .toArray();
+    int bandwidthMbps = random.nextInt(1, 100);
+    if (record == null) {
+      TrafficMatch match =
+          random.nextBoolean() ? null : new TrafficMatch(99, 0, -number, 32, 0, 0, 98);
+      fixture.addCreate(state, id, match, bandwidthMbps, links);
+      return;
+    }
+    switch (random.nextInt(record.canAddPath() ? 6 : 5)) {
+      case 0 -> writer.addRelease(record.slot(), LOCAL_ID);
+      case 1 -> writer.addResize(record.slot(), bandwidthMbps, random.nextInt(3));
+      case 2 -> writer.addMarkDown(record.slot());
+      case 3 -> writer.addSupersede(record.slot(), record.slot() + 5);
+      case 4 -> writer.addCancellation(id, 1);
+      default ->
+          writer.addMove(record.slot(), bandwidthMbps, links, state.findFreeLabels(links), 0);
+    }
+  }
+
+  /** Also compares the indexes, counts and bookings with those that loading a snapshot derives. */
+  private static void assertState(ByteString expectedSnapshot, ReplicaState actual)
+      throws IOException {
+    assertEquals(expectedSnapshot, writeSnapshot(actual));
+    ReplicaState expected = readSnapshot(expectedSnapshot).getState();
+    assertEquals(expected.store.getCounts(), actual.store.getCounts());
+    assertEquals(expected.store.size.getHeapBytes(), actual.store.size.getHeapBytes());
+    assertEquals(expected.findFreeSlot(), actual.findFreeSlot());
+    for (int link = 0; link < 2 * DecisionFixture.LINK_COUNT; link++) {
+      assertEquals(
+          expected.getBookings().getFreeMbps(link), actual.getBookings().getFreeMbps(link));
+      assertEquals(
+          expected.getBookings().getReservedMbps(link), actual.getBookings().getReservedMbps(link));
+    }
+    for (int number = 0; number < ID_COUNT; number++) {
+      assertEquals(expected.getFenceSequence(number + 1), actual.getFenceSequence(number + 1));
+      assertEquals(expected.findNextNoticeSlot(number), actual.findNextNoticeSlot(number));
+    }
+    for (ReservationRecord record : expected.store.copyRecords().toList()) {
+      assertEquals(expected.findSlot(record.id()), actual.findSlot(record.id()));
+      assertEquals(
+          expected.findIdWithSameMatch(record.demand()),
+          actual.findIdWithSameMatch(record.demand()));
+    }
+  }
+}
