@@ -1,6 +1,5 @@
 package org.netquorum.model;
 
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +14,6 @@ public final class RecordChange {
   private @Nullable EncodedRecord after;
   private @Nullable ReservationRecord decodedBefore;
   private @Nullable ReservationRecord decodedAfter;
-
-  /** Returns the change from {@code before} to {@code after}, of which at most one is null. */
-  public static RecordChange encode(
-      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-    return new RecordChange()
-        .reset(
-            Objects.requireNonNull(before == null ? after : before).slot(),
-            before == null ? null : new RecordBuffer().encode(before),
-            after == null ? null : new RecordBuffer().encode(after));
-  }
 
   /** Replaces the content, and returns this object. */
   public RecordChange reset(

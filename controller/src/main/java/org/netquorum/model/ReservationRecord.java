@@ -50,36 +50,6 @@ public record ReservationRecord(
     RELEASED
   }
 
-  /** Creates a record that no notice may answer. */
-  public ReservationRecord(
-      String id,
-      int slot,
-      long createdIndex,
-      Demand demand,
-      int bindingLabel,
-      Phase phase,
-      long bandwidthMbps,
-      long revision,
-      long retiredRevision,
-      long modifiedIndex,
-      List<PathVersion> paths) {
-    this(
-        id,
-        slot,
-        createdIndex,
-        demand,
-        bindingLabel,
-        phase,
-        bandwidthMbps,
-        revision,
-        retiredRevision,
-        modifiedIndex,
-        paths,
-        0,
-        0,
-        0);
-  }
-
   /** Returns whether {@code expectedRevision} is the current revision or the one it superseded. */
   public boolean matchesRevision(long expectedRevision) {
     return expectedRevision == revision

@@ -274,7 +274,10 @@ final class DataPlaneFixture {
             toSequence(index),
             0,
             index,
-            List.of(createPath(bandwidthMbps, route))));
+            List.of(createPath(bandwidthMbps, route)),
+            0,
+            0,
+            0));
     return slot;
   }
 

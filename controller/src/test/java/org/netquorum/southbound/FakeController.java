@@ -171,7 +171,12 @@ final class FakeController
 
   void applyRecord(int slot, ReservationRecord after) {
     ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
-    tableListener.onRecordChanged(RecordChange.encode(before, after));
+    tableListener.onRecordChanged(
+        new RecordChange()
+            .reset(
+                slot,
+                before == null ? null : new RecordBuffer().encode(before),
+                after == null ? null : new RecordBuffer().encode(after)));
     PathVersion path = after == null ? null : after.getCurrentPath();
     if (fixture.bug == SeededBug.INGRESS_FIRST && path != null) {
       HopBatch.Builder batch = HopBatch.newBuilder();

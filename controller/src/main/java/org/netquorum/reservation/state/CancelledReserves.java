@@ -21,10 +21,6 @@ final class CancelledReserves {
     keys = original.keys.clone();
   }
 
-  void add(String id, long callerRequestId) {
-    addKey(computeKey(id, callerRequestId));
-  }
-
   void addKey(long key) {
     keys.addAndMoveToLast(key);
     if (keys.size() > CAPACITY) {

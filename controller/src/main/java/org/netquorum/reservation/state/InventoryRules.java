@@ -86,7 +86,6 @@ final class InventoryRules {
   }
 
   private boolean isAdded(int link) {
-    return !inventory.isLinkRemoved(link)
-        && (link >= base.getDirectedLinkCount() || base.isLinkRemoved(link));
+    return InventoryChanges.isLinkAdded(base, inventory, link);
   }
 }

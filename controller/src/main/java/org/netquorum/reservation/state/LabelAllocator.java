@@ -2,8 +2,10 @@ package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 
 /**
@@ -17,7 +19,10 @@ final class LabelAllocator {
   private final int firstLabel;
   private final int labelCount;
   private final IntFunction<IntSet> findLabelsInUse;
-  private final Int2ObjectOpenHashMap<IntSet> labelsOfWrappedScopes = new Int2ObjectOpenHashMap<>();
+  private Int2ObjectOpenHashMap<IntSet> labelsOfWrappedScopes = new Int2ObjectOpenHashMap<>();
+
+  /** The wrapped scopes whose set no copy shares. */
+  private final BitSet exclusiveScopes = new BitSet();
 
   /** The offset of the next label, plus {@code labelCount} once the scope has wrapped. */
   private int[] cursors = new int[0];
@@ -46,8 +51,27 @@ final class LabelAllocator {
     return cursors.clone();
   }
 
+  /** The caller then passes every label in use to {@link #loadLabel}. */
   void loadCursors(int[] stored) {
     cursors = stored;
+    for (int scope = 0; scope < cursors.length; scope++) {
+      if (cursors[scope] >= labelCount) {
+        labelsOfWrappedScopes.put(scope, new IntOpenHashSet());
+      }
+    }
+  }
+
+  void loadLabel(int scope, int label) {
+    if (cursors[scope] >= labelCount) {
+      getMutableLabels(scope).add(label);
+    }
+  }
+
+  /** Makes this new allocator an independent copy of {@code original}. */
+  void copyFrom(LabelAllocator original) {
+    cursors = original.copyCursors();
+    labelsOfWrappedScopes = original.labelsOfWrappedScopes.clone();
+    original.exclusiveScopes.clear();
   }
 
   /** Makes {@code scope} skip the labels that {@code previousScope} has allocated in this cycle. */
@@ -90,18 +114,26 @@ final class LabelAllocator {
     if (cursors[scope] < labelCount) {
       cursors[scope] = nextOffset;
     } else {
-      getLabelsInUse(scope).add(label);
+      getMutableLabels(scope).add(label);
       cursors[scope] = labelCount + nextOffset % labelCount;
     }
   }
 
   void releaseLabel(int scope, int label) {
-    IntSet labelsInUse = labelsOfWrappedScopes.get(scope);
-    if (labelsInUse != null) {
-      labelsInUse.remove(label);
+    if (labelsOfWrappedScopes.containsKey(scope)) {
+      getMutableLabels(scope).remove(label);
     }
   }
 
+  private IntSet getMutableLabels(int scope) {
+    if (!exclusiveScopes.get(scope)) {
+      labelsOfWrappedScopes.put(scope, new IntOpenHashSet(getLabelsInUse(scope)));
+      exclusiveScopes.set(scope);
+    }
+    return getLabelsInUse(scope);
+  }
+
+  /** Scans all records at the first call after the scope has wrapped. */
   private IntSet getLabelsInUse(int scope) {
     return labelsOfWrappedScopes.computeIfAbsent(scope, findLabelsInUse);
   }

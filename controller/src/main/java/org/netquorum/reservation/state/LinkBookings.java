@@ -11,8 +11,8 @@ import org.netquorum.model.ReservationRecord;
 /**
  * The bandwidth booked on each directed link of one inventory version.
  *
- * <p>Only the log thread writes. Path searches read without synchronization: an outdated value can
- * only produce a candidate or a refusal that the state machine rejects.
+ * <p>Only the thread that owns the state writes. Path searches read without synchronization: an
+ * outdated value can only produce a candidate or a refusal that admission rejects.
  */
 public final class LinkBookings {
   // The values of a link are adjacent, so a search reads them with one cache miss.
@@ -174,27 +174,6 @@ public final class LinkBookings {
         values[STRIDE * link + LABELS_IN_USE] += sign;
         values[STRIDE * link + RESERVED_MBPS] += sign * reservedMbps;
         requireNotOverbooked(link);
-      }
-    }
-  }
-
-  /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
-  void update(ReservationRecord record, int sign) {
-    List<PathVersion> paths = record.paths();
-    for (int pathIndex = 0; pathIndex < paths.size(); pathIndex++) {
-      PathVersion path = paths.get(pathIndex);
-
-      for (int link : path.links()) {
-        long additionalMbps =
-            Math.max(0, path.bookedMbps() - getSharedBookingMbps(link, paths, pathIndex));
-        values[STRIDE * link + FREE_MBPS] -= sign * (int) additionalMbps;
-        values[STRIDE * link + LABELS_IN_USE] += sign;
-      }
-    }
-    PathVersion current = record.getCurrentPath();
-    if (current != null) {
-      for (int link : current.links()) {
-        values[STRIDE * link + RESERVED_MBPS] += sign * (int) record.bandwidthMbps();
       }
     }
   }

@@ -65,8 +65,8 @@ final class RecordStore {
   }
 
   RecordStore(RecordStore original) {
-    linkLabels.loadCursors(original.linkLabels.copyCursors());
-    bindingLabels.loadCursors(original.bindingLabels.copyCursors());
+    linkLabels.copyFrom(original.linkLabels);
+    bindingLabels.copyFrom(original.bindingLabels);
     size = original.size.copy();
     records = original.records.copy();
     slotsById = original.slotsById.copy();
@@ -165,6 +165,19 @@ final class RecordStore {
 
   ReservationCounts getCounts() {
     return new ReservationCounts(slotsById.getSize(), size.getDownCount(), unsettledCount);
+  }
+
+  /** Adds a record of a snapshot, whose label cursors must be loaded. */
+  void loadRecord(EncodedRecord record) {
+    replaceRecord(record.getSlot(), null, record);
+    bindingLabels.loadLabel(record.getSource(), record.getBindingLabel());
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+        linkLabels.loadLabel(record.getLink(path, hop), record.getLabel(path, hop));
+      }
+    }
   }
 
   /**

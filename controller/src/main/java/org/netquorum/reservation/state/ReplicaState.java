@@ -194,7 +194,7 @@ public final class ReplicaState {
    * {@code idKey}.
    */
   public long getFenceSequence(long idKey) {
-    return history.getFenceIndex(idKey);
+    return history.getFenceSequence(idKey);
   }
 
   public boolean isCancelled(String id, long callerRequestId) {
@@ -287,7 +287,7 @@ public final class ReplicaState {
     RecordBuffer record = new RecordBuffer();
     for (int count = header.getRecordCount(); count > 0; count--) {
       StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);
-      store.replaceRecord(stored.getSlot(), null, record.encode(WireValues.decodeRecord(stored)));
+      store.loadRecord(record.encode(WireValues.decodeRecord(stored)));
       lastSequence = Math.max(lastSequence, stored.getRevision());
     }
   }

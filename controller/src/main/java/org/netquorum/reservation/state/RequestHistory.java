@@ -87,18 +87,13 @@ final class RequestHistory {
    * Returns an upper bound on the sequence number of the first attempt of every completed write of
    * {@code idKey}.
    */
-  long getFenceIndex(long idKey) {
+  long getFenceSequence(long idKey) {
     int entry = findEntry(lastEntriesByIdKey, ID_KEY, idKey);
     return entry < 0
         ? horizonSequence
         : Math.max(
             horizonSequence,
             getSequence(entry) - getFenceOffset(entries.get(entry + FENCE_OFFSET_AND_LOG_INDEX)));
-  }
-
-  /** Adds the outcome of a command, whose sequence number is its log index. */
-  void add(long key, long idKey, long index, long fenceIndex, Outcome outcome) {
-    add(key, idKey, index, index, fenceIndex, outcome);
   }
 
   /** Requires that {@code key} has no outcome. */

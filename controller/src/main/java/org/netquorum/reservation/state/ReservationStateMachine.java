@@ -176,9 +176,9 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.findIdWithSameMatch(demand);
   }
 
-  /** Returns the record that the request at {@code index} released, unless it is retired. */
-  public @Nullable ReservationRecord findReleasedRecord(long index) {
-    return state.store.findReleasedRecord(index);
+  /** Returns the record that decision {@code sequence} released, unless that is confirmed. */
+  public @Nullable ReservationRecord findReleasedRecord(long sequence) {
+    return state.store.findReleasedRecord(sequence);
   }
 
   /** Returns an upper bound on the log index of the last completed write of {@code id}. */
@@ -217,7 +217,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.getCounts();
   }
 
-  /** Returns the index of the command that is being applied or was applied last. */
+  /** Returns the log index of the block that is being applied or was applied last. */
   public long getLastIndex() {
     return lastIndex;
   }

@@ -139,6 +139,19 @@ class DecisionApplierTest {
   }
 
   @Test
+  void labelInUseIsSkippedAfterAWrapAlsoInACopyAndASnapshot() throws IOException {
+    int[] links = {0};
+    fixture.createRecord("a", 1, links);
+    writer.addMove(0, 1, links, new int[] {(1 << 19) - 1}, 0);
+    fixture.applyDecision();
+    ReplicaState loaded =
+        DecisionFixture.readSnapshot(DecisionFixture.writeSnapshot(state)).getState();
+    for (ReplicaState instance : List.of(state, state.copy(), loaded, loaded.copy())) {
+      assertEquals(17, instance.findFreeLabels(links)[0]);
+    }
+  }
+
+  @Test
   void resultsReachOnlyTheirOrigin() {
     List<Object> results = new ArrayList<>();
     fixture.replica.addDecisionListener(

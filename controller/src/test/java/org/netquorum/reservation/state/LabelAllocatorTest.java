@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.stream.IntStream;
@@ -14,6 +15,19 @@ class LabelAllocatorTest {
     int label = allocator.findFreeLabel(0);
     allocator.takeLabel(0, label);
     return label;
+  }
+
+  @Test
+  void neitherLoadingNorCopyingAWrappedScopeScansTheRecords() {
+    LabelAllocator original = new LabelAllocator(16, 4, _ -> fail("scan of the original"));
+    original.loadCursors(new int[] {4});
+    original.loadLabel(0, 16);
+    LabelAllocator copy = new LabelAllocator(16, 4, _ -> fail("scan of the copy"));
+    copy.copyFrom(original);
+    original.releaseLabel(0, 16);
+    assertEquals(17, allocateLabel(copy));
+    assertEquals(16, allocateLabel(original));
+    assertEquals(17, allocateLabel(original));
   }
 
   @Test

@@ -144,6 +144,9 @@ class RecordPagesTest {
                     random.ints(hopCount).toArray(),
                     random.nextInt()))
             .limit(hopCount > 100 ? 1 : random.nextInt(4))
-            .toList());
+            .toList(),
+        random.nextLong(),
+        random.nextInt(),
+        random.nextLong());
   }
 }
