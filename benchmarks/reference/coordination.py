@@ -22,6 +22,8 @@ CLOCK_PROBE_COUNT = 12
 
 class CoordinatorServer(http.server.ThreadingHTTPServer):
     request_queue_size = 1024
+    # Closing the server then waits for the reply to the last host.
+    daemon_threads = False
 
     def __init__(self, plan: Plan, results_directory: pathlib.Path) -> None:
         super().__init__((plan.coordinator.address, COORDINATOR_PORT), RequestHandler)

@@ -286,4 +286,5 @@ def run_host(directory: pathlib.Path, address: str, work_directory: pathlib.Path
             server = stack.enter_context(CoordinatorServer(plan, work_directory / "results"))
             threading.Thread(target=server.serve_forever, daemon=True).start()
             stack.callback(server.shutdown)
+            stack.callback(server.record_failure, "the coordinator has stopped")
         run.execute_plan(set_clock)

@@ -98,6 +98,7 @@ class Results:
         for name, hosts_by_id in [("busiest_emulator", self.plan.emulators), ("busiest_load_generator", self.plan.load_generators)]:
             processes[name] = max(self.collect_usage(phase, hosts_by_id).values(), key=lambda usage: usage["cores"])
         return {"peak_resident_mib": {"median": statistics.median_high(resident_mib), "max": max(resident_mib)},
+                "max_stolen_cores": max(record["phases"][phase.name]["host"]["stolen_cores"] for record in self.records.values()),
                 "processes": processes, "controller_counters": counters}
 
     def merge_phase(self, index: int, start_seconds: int, phase: Phase) -> dict:
@@ -157,7 +158,7 @@ def format_latency(phase: dict, key: str) -> str:
 
 def format_report(report: dict) -> str:
     phase_rows = [["phase", "offered/s", "goodput/s", "commit", "installed", "restored", "lag", "gap", "refused", "failed",
-                   "not installed", "MiB median/max"]]
+                   "not installed", "MiB median/max", "stolen cores"]]
     process_rows = [["phase", "process", "id", "host cores", "cores", "MiB", "GC ms total/max", "busiest threads"]]
     event_lines = []
     for phase in report["phases"]:
@@ -165,7 +166,8 @@ def format_report(report: dict) -> str:
             phase["name"], phase["offered_writes_per_second"], phase["goodput_per_second"],
             *(format_latency(phase, key) for key in ("commit_ms", "install_ms", "restore_ms", "schedule_lag_ms")),
             round(phase["longest_write_gap_ms"]), sum(phase["outcome_counts"].get(outcome, 0) for outcome in ANSWERS[1:]),
-            phase["failure_count"], phase["not_installed_count"], "{median}/{max}".format(**phase["peak_resident_mib"])])
+            phase["failure_count"], phase["not_installed_count"], "{median}/{max}".format(**phase["peak_resident_mib"]),
+            phase["max_stolen_cores"]])
         for role, usage in phase["processes"].items():
             process_rows.append([
                 phase["name"], role, f"{usage['id']} {usage['region']}", "{busy_cores:.1f}/{core_count}".format(**usage["host"]),

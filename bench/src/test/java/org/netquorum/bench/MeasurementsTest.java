@@ -5,12 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
 
 class MeasurementsTest {
-  private final Measurements measurements = new Measurements(List.of(), 1_000_000);
+  private Measurements measurements = new Measurements(List.of(), 1_000_000);
 
   private void recordWrite(
       long scheduledMillis, long endMillis, ReservationState waitFor, Reason reason) {
@@ -21,6 +22,17 @@ class MeasurementsTest {
         write,
         waitFor,
         new RequestSender.Result(reason, endMillis * 1000, Double.NaN, true, new int[0]));
+  }
+
+  @Test
+  void writeGapBelongsToThePhaseInWhichItStarts() {
+    Phase phase = new Phase("first", 1, 1, 0, Map.of(Operation.Kind.RESIZE, 1.0));
+    measurements = new Measurements(List.of(phase, phase.withSettings("name=second")), 1_000_000);
+    recordWrite(800, 1300, ReservationState.INSTALLED, Reason.REASON_UNSPECIFIED);
+    recordWrite(1400, 1420, ReservationState.INSTALLED, Reason.REASON_UNSPECIFIED);
+    JsonNode report = new ObjectMapper().valueToTree(measurements.toReport());
+    assertEquals(500, report.at("/phases/0/longest_write_gap_ms").asDouble());
+    assertEquals(20, report.at("/phases/1/longest_write_gap_ms").asDouble());
   }
 
   @Test
