@@ -21,6 +21,7 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
 

@@ -7,6 +7,7 @@ import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.netquorum.fairness.ClientId;
 
@@ -55,6 +56,11 @@ public final class ApiCall {
   /** Returns the call whose handler is running on this thread. */
   public static ApiCall getCurrent() {
     return Objects.requireNonNull(ServiceRequestContext.current().attr(KEY));
+  }
+
+  /** Returns the thread of the connection. Calls on the same thread get the same object. */
+  public Executor getEventLoop() {
+    return context.eventLoop().withoutContext();
   }
 
   public ClientId getClient() {

@@ -1,8 +1,10 @@
 package org.netquorum.server.service;
 
 import io.grpc.stub.StreamObserver;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ListReservationsRequest;
@@ -21,6 +23,7 @@ import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationReader;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.WriteRequest;
+import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.EncodedPage;
 import org.netquorum.server.watch.ReservationFeed;
@@ -39,6 +42,7 @@ public final class ReservationGrpcService
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
   private final Executor backgroundPool;
+  private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
   public ReservationGrpcService(
       Scheduler logThread,
@@ -124,8 +128,15 @@ public final class ReservationGrpcService
 
   private CompletableFuture<Optional<ReservationView>> submitWrite(WriteRequest write) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
-    manager.submitWrite(ApiCall.getCurrent().getClient(), write, reply);
-    return reply;
+    ApiCall call = ApiCall.getCurrent();
+    // The replies of one block reach their connection's thread together, and are encoded there.
+    CompletableFuture<Optional<ReservationView>> handedReply =
+        reply.whenCompleteAsync(
+            (_, _) -> {},
+            handoffsByEventLoop.computeIfAbsent(
+                call.getEventLoop(), eventLoop -> new ThreadHandoff(logThread, eventLoop)));
+    manager.submitWrite(call.getClient(), write, reply);
+    return handedReply;
   }
 
   private ListReservationsResponse encodePage(ReservationReader.Page page) {

@@ -1,17 +1,16 @@
-package org.netquorum.southbound;
+package org.netquorum.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import org.netquorum.model.Scheduler;
 
 /** Runs tasks of one thread on another, in order, with one wake-up per batch of events. */
-final class ThreadHandoff implements Executor {
-  private final Scheduler source;
-  private final Scheduler target;
+public final class ThreadHandoff implements Executor {
+  private final Executor source;
+  private final Executor target;
   private List<Runnable> batch = new ArrayList<>();
 
-  ThreadHandoff(Scheduler source, Scheduler target) {
+  public ThreadHandoff(Executor source, Executor target) {
     this.source = source;
     this.target = target;
   }
