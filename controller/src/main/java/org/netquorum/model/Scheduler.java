@@ -27,14 +27,6 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} on this thread once, after {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 
-  /**
-   * Returns the smoothed time by which timers run late. It grows when the thread is short of CPU,
-   * and lets periodic work become less frequent then.
-   */
-  default long getLagNanos() {
-    return 0;
-  }
-
   /** Runs {@code task} repeatedly, with {@code periodNanos} between runs. */
   default void repeat(long periodNanos, Runnable task) {
     schedule(

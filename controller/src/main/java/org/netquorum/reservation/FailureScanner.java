@@ -3,21 +3,27 @@ package org.netquorum.reservation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.fairness.ClientId;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.PeerHealth;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.Job;
+import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WorkScheduler;
 
 /**
  * Finds the reservations that need a new path, from the current state alone, so that restoration
@@ -28,15 +34,9 @@ final class FailureScanner implements ReservationTable.Listener {
   private static final long POLL_NANOS = 10_000_000L;
   private static final long RESCAN_NANOS = 300_000_000L;
 
-  /**
-   * In a storm every poll finds a new failure, so scans get a tenth of the thread after a burst.
-   */
-  private static final int SCAN_SHARE_DIVISOR = 10;
+  /** The minimum time between the scans that retry down records after a link has changed. */
+  private static final long DOWN_SCAN_NANOS = RESCAN_NANOS / 5;
 
-  /** Reduces that share while the host is short of CPU. */
-  private static final int CPU_SHORTAGE_FACTOR = 10;
-
-  private static final long SCAN_BURST_NANOS = 30_000_000L;
   private static final int SLOTS_PER_TASK = 4096;
 
   /** Below 1, since requests also change the affected records of a share that has stalled. */
@@ -62,7 +62,8 @@ final class FailureScanner implements ReservationTable.Listener {
   private final RandomGenerator random;
   private final Sink sink;
 
-  private final TimeBudget scanBudget;
+  /** In a storm every poll finds a new failure, so scans are background work. */
+  private final WorkScheduler<Job> stateJobs;
 
   /** The slots of the records that are down, in all shares. */
   private final BitSet downSlots = new BitSet();
@@ -74,6 +75,7 @@ final class FailureScanner implements ReservationTable.Listener {
   private long polledFailureCount;
   private long scannedChangeCount;
   private long nextRescanNanos;
+  private long nextDownScanNanos;
 
   private int runningScanCount;
   private int linkQuarter;
@@ -92,6 +94,7 @@ final class FailureScanner implements ReservationTable.Listener {
       ReplicatedLog log,
       ReservationStateMachine state,
       Scheduler scheduler,
+      WorkScheduler<Job> stateJobs,
       LinkStateTable linkStates,
       PathHealth pathHealth,
       PeerHealth health,
@@ -100,13 +103,14 @@ final class FailureScanner implements ReservationTable.Listener {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
+    this.stateJobs = stateJobs;
     this.linkStates = linkStates;
     this.pathHealth = pathHealth;
     this.health = health;
     this.random = random;
     this.sink = sink;
     nextRescanNanos = scheduler.getNanos();
-    scanBudget = new TimeBudget(scheduler, SCAN_SHARE_DIVISOR, SCAN_BURST_NANOS);
+    nextDownScanNanos = nextRescanNanos;
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
@@ -115,20 +119,24 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   @Override
-  public void onRecordChanged(
-      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-    if (after != null && after.phase() == Phase.DOWN) {
-      downSlots.set(after.slot());
-    } else if (before != null && before.phase() == Phase.DOWN) {
-      downSlots.clear(before.slot());
+  public void onRecordChanged(RecordChange change) {
+    int slot = change.getSlot();
+    EncodedRecord before = change.getBefore();
+    EncodedRecord after = change.getAfter();
+    if (after != null && after.getPhase() == Phase.DOWN) {
+      downSlots.set(slot);
+    } else if (before != null && before.getPhase() == Phase.DOWN) {
+      downSlots.clear(slot);
     }
     if (after != null
-        && after.slot() % share.count() == share.rank()
-        && after.phase() == Phase.ACTIVE
-        && !after.isSettled()
-        && pathHealth.needsPath(after)) {
-      foundAffected = true;
-      sink.addAffected(after);
+        && slot % share.count() == share.rank()
+        && after.getPhase() == Phase.ACTIVE
+        && !after.isSettled()) {
+      ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
+      if (pathHealth.needsPath(record)) {
+        foundAffected = true;
+        sink.addAffected(record);
+      }
     }
   }
 
@@ -158,10 +166,7 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void poll() {
-    if (!log.isReady()
-        || runningScanCount > 0
-        || sink.hasBacklog()
-        || scanBudget.getCreditNanos() <= 0) {
+    if (!log.isReady() || runningScanCount > 0 || sink.hasBacklog()) {
       return;
     }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
@@ -182,13 +187,14 @@ final class FailureScanner implements ReservationTable.Listener {
       needsScan |= foundAffected || hasFailedLink();
       foundAffected = false;
     }
-    // A link may have come up. Half of the burst is kept for scans after failures.
+    // A link may have come up.
     boolean mayRestoreDown =
         isRescanDue
             || (linkStates.getChangeCount() != scannedChangeCount
-                && scanBudget.getCreditNanos() > SCAN_BURST_NANOS / 2);
+                && scheduler.getNanos() - nextDownScanNanos >= 0);
     if (needsScan || (mayRestoreDown && !downSlots.isEmpty())) {
       scannedChangeCount = linkStates.getChangeCount();
+      nextDownScanNanos = scheduler.getNanos() + DOWN_SCAN_NANOS;
       checksLinks = needsScan;
       needsScan = false;
       startScan(share, sink::addAffected);
@@ -269,12 +275,18 @@ final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void startScan(Share scanned, Consumer<ReservationRecord> onFound) {
-    runningScanCount++;
-    scan(scanned.rank(), scanned.count(), onFound);
+    submitScan(scanned.rank(), scanned.count(), onFound);
+  }
+
+  private void submitScan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
+    if (stateJobs.trySubmit(
+        WorkClass.BACKGROUND, ClientId.LOCAL, () -> scan(firstSlot, stride, onFound))) {
+      runningScanCount++;
+    }
   }
 
   private void scan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
-    long startNanos = scheduler.getNanos();
+    runningScanCount--;
     int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
     IntPredicate isFailed = pathHealth.createFailureTest();
     for (int slot = firstSlot; slot < endSlot; slot += stride) {
@@ -289,13 +301,8 @@ final class FailureScanner implements ReservationTable.Listener {
         }
       }
     }
-    scanBudget.charge(
-        (scheduler.getNanos() - startNanos)
-            * (scheduler.getLagNanos() > 0 ? CPU_SHORTAGE_FACTOR : 1));
     if (endSlot < state.getSlotLimit()) {
-      scheduler.schedule(1, () -> scan(endSlot, stride, onFound));
-    } else {
-      runningScanCount--;
+      submitScan(endSlot, stride, onFound);
     }
   }
 }

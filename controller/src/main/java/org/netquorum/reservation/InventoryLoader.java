@@ -23,6 +23,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.WorkClass;
 
 /**
@@ -34,7 +35,9 @@ public final class InventoryLoader implements DecisionListener {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int MAX_ATTEMPTS = 4;
-  private static final long CHUNK_TIMEOUT_NANOS = 4_000_000_000L;
+
+  /** A chunk is large, and deciding the last one builds a whole inventory. */
+  private static final long CHUNK_TIMEOUT_NANOS = 6 * ProposalTracker.TIMEOUT_NANOS;
 
   private static final class Load {
     final Function<Inventory, InventoryChange> computeChange;
@@ -146,8 +149,8 @@ public final class InventoryLoader implements DecisionListener {
     startAttempt(load);
   }
 
-  private void startAttempt(Load load) {
-    load.awaitedChunk = null;
+  /** Counts an attempt, and returns false after failing {@code load} if it has none left. */
+  private boolean tryCountAttempt(Load load) {
     if (++load.attemptCount > MAX_ATTEMPTS) {
       load.fail(
           log.isReady()
@@ -157,6 +160,14 @@ public final class InventoryLoader implements DecisionListener {
                       + MAX_ATTEMPTS
                       + " attempts; retry later")
               : ReservationLog.createNoQuorumError());
+      return false;
+    }
+    return true;
+  }
+
+  private void startAttempt(Load load) {
+    load.awaitedChunk = null;
+    if (!tryCountAttempt(load)) {
       return;
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
@@ -213,18 +224,46 @@ public final class InventoryLoader implements DecisionListener {
             .setData(load.data.substring(sequence * CHUNK_BYTES, end))
             .build();
     load.awaitedChunk = chunk;
-    Proposal.Builder proposal = Proposal.newBuilder().setInventoryChunk(chunk);
-    if (log.propose(WorkClass.REQUEST, proposal) == ReplicatedLog.Admission.ACCEPTED
-        && chunk.getLast()) {
-      load.unresolvedCount++;
+    new ProposedChunk(load, chunk).sendChunk();
+  }
+
+  private final class ProposedChunk implements ProposalTracker.Proposer {
+    private final Load load;
+    private final InventoryChunk chunk;
+
+    ProposedChunk(Load load, InventoryChunk chunk) {
+      this.load = load;
+      this.chunk = chunk;
     }
-    scheduler.schedule(
-        CHUNK_TIMEOUT_NANOS,
-        () -> {
-          if (chunk.equals(load.awaitedChunk) && !load.reply.isDone()) {
-            startAttempt(load);
-          }
-        });
+
+    void sendChunk() {
+      load.unresolvedCount += chunk.getLast() ? 1 : 0;
+      log.propose(WorkClass.REQUEST, Proposal.newBuilder().setInventoryChunk(chunk), this);
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+      return CHUNK_TIMEOUT_NANOS;
+    }
+
+    @Override
+    public boolean isAwaited(long proposalId) {
+      return chunk.equals(load.awaitedChunk) && !load.reply.isDone();
+    }
+
+    /** If both copies are decided, the second is a conflict, which at worst restarts the upload. */
+    @Override
+    public void onLost() {
+      if (tryCountAttempt(load)) {
+        sendChunk();
+      }
+    }
+
+    @Override
+    public void onShed() {
+      load.unresolvedCount -= chunk.getLast() ? 1 : 0;
+      onLost();
+    }
   }
 
   @Override

@@ -24,13 +24,15 @@ import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
 
 /** Finds the candidate paths of a proposal. Callable from any thread. */
-final class PathPlanner {
+public final class PathPlanner {
   /**
+   * The result of the searches for one attempt.
+   *
    * @param result the outcome of the search for the best path
    * @param candidates the best path and possibly an alternative; empty unless a path was found
    * @param blockingSwitchId with {@code NoCapacity}, an avoided switch on a path that has capacity
    */
-  record Plan(
+  public record Plan(
       long inventoryRevision,
       PathResult result,
       List<Route> candidates,
@@ -43,7 +45,10 @@ final class PathPlanner {
   record RestorationSearch(List<Route> candidates, boolean excludedUncertain) {}
 
   /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
-  static final int MAX_REFUSAL_LINKS = 1024;
+  public static final int MAX_REFUSAL_LINKS = 1024;
+
+  /** How long a write or a restoration waits for a fresh state of the links that it needs. */
+  public static final long STALE_VIEW_TIMEOUT_NANOS = 1_500_000_000L;
 
   private final Function<Inventory, PathFinder> pathFinders;
   private final LinkStateTable linkStates;
@@ -60,7 +65,7 @@ final class PathPlanner {
     avoidedSwitches = new AvoidedSwitches(switchStates);
   }
 
-  SwitchStateTable getSwitchStates() {
+  public SwitchStateTable getSwitchStates() {
     return switchStates;
   }
 
@@ -71,7 +76,7 @@ final class PathPlanner {
    * @param freedMbps the booked bandwidth of a directed link whose confirmation is on its way
    * @param contendedMbps the bandwidth that concurrent proposals may book on a directed link
    */
-  Plan planPath(
+  public Plan planPath(
       LinkBookings bookings,
       Demand demand,
       long bandwidthMbps,
@@ -241,7 +246,7 @@ final class PathPlanner {
         link -> hasCapacity.test(link) && !isAvoided.test(link));
   }
 
-  static Refusal createRefusal(int[] fullLinks) {
+  public static Refusal createRefusal(int[] fullLinks) {
     return Refusal.newBuilder().addAllFullLinks(IntList.of(fullLinks)).build();
   }
 

@@ -57,11 +57,11 @@ public final class ReservationCounters {
     return counts.get(counter.ordinal());
   }
 
-  void increment(Counter counter) {
+  public void increment(Counter counter) {
     counts.incrementAndGet(counter.ordinal());
   }
 
-  void recordDecidedWrite(int attemptCount) {
+  public void recordDecidedWrite(int attemptCount) {
     increment(
         switch (attemptCount) {
           case 1 -> Counter.ONE_ATTEMPT;

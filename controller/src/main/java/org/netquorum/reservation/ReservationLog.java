@@ -11,12 +11,13 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.WorkClass;
 
 /**
  * The replicated log as the reservation class uses it, with bounds on the replies that wait for it.
  */
-final class ReservationLog {
+public final class ReservationLog {
   /**
    * Longer than an election, so that a change of leader delays requests instead of failing them.
    */
@@ -29,6 +30,7 @@ final class ReservationLog {
 
   private final ReplicatedLog log;
   private final ProposalChannel proposals;
+  private final ProposalTracker tracker;
   private final Scheduler scheduler;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private long lastReadyNanos;
@@ -38,6 +40,15 @@ final class ReservationLog {
     this.proposals = proposals;
     this.log = log;
     this.scheduler = scheduler;
+    tracker = new ProposalTracker(scheduler);
+    proposals.setShedListener(tracker::onProposalShed);
+    log.addListener(
+        new ReplicatedLog.Listener() {
+          @Override
+          public void onProposalTargetChanged() {
+            tracker.onLeaderChanged();
+          }
+        });
     lastReadyNanos = scheduler.getNanos() - LEADER_TIMEOUT_NANOS;
     scheduler.repeat(
         100_000_000L,
@@ -47,23 +58,23 @@ final class ReservationLog {
         });
   }
 
-  static NetquorumException createNoQuorumError() {
+  public static NetquorumException createNoQuorumError() {
     return new NetquorumException(
         Reason.NO_QUORUM,
         "this controller has no quorum; \"netquorum status\" names the controllers awaited");
   }
 
-  static NetquorumException createOverloadError() {
+  public static NetquorumException createOverloadError() {
     return new NetquorumException(
         Reason.OVERLOADED, MAX_HELD_REPLIES + " replies already wait for a quorum");
   }
 
-  boolean isReady() {
+  public boolean isReady() {
     return log.isReady();
   }
 
   /** Returns whether the log is ready, or was so recently that an election may be in progress. */
-  boolean expectsLeader() {
+  public boolean expectsLeader() {
     if (log.isReady()) {
       lastReadyNanos = scheduler.getNanos();
     }
@@ -74,27 +85,38 @@ final class ReservationLog {
     return log.getMembers().stream().map(Member::region).toList();
   }
 
-  boolean isOverloaded() {
+  public boolean isOverloaded() {
     return heldReplyCount >= MAX_HELD_REPLIES;
   }
 
-  long getAppliedIndex() {
+  public long getAppliedIndex() {
     return log.getAppliedIndex();
   }
 
-  ReplicatedLog.Admission propose(WorkClass workClass, Proposal.Builder proposal) {
-    if (log.getLeaderId() == 0) {
-      return ReplicatedLog.Admission.NO_QUORUM;
+  /**
+   * Sends {@code proposal} to the leader, and returns its id. Without a leader it is lost, which
+   * {@code proposer} learns like any other loss.
+   */
+  public long propose(
+      WorkClass workClass, Proposal.Builder proposal, ProposalTracker.Proposer proposer) {
+    long id = tracker.trackProposal(workClass, proposer);
+    proposeUntracked(workClass, proposal.setId(id));
+    return id;
+  }
+
+  /** For a proposal that its sender repeats in any case. */
+  void proposeUntracked(WorkClass workClass, Proposal.Builder proposal) {
+    int targetId = log.getProposalTargetId();
+    if (targetId != 0) {
+      proposals.send(targetId, proposal.setWorkClass(workClass.ordinal()).build());
     }
-    proposals.send(log.getLeaderId(), proposal.setWorkClass(workClass.ordinal()).build());
-    return ReplicatedLog.Admission.ACCEPTED;
   }
 
   /**
    * Runs {@code action} once the local state is linearizable for {@code key}, or fails {@code
    * reply}.
    */
-  void read(long key, CompletableFuture<?> reply, Runnable action) {
+  public void read(long key, CompletableFuture<?> reply, Runnable action) {
     if (isOverloaded()) {
       reply.completeExceptionally(createOverloadError());
       return;
@@ -127,7 +149,7 @@ final class ReservationLog {
   }
 
   /** Runs {@code action} once the write quorum holds {@code index}. */
-  void runWhenVisible(long index, Runnable action) {
+  public void runWhenVisible(long index, Runnable action) {
     heldReplyCount++;
     log.runWhenVisible(
         StateClass.RESERVATION,
@@ -141,15 +163,5 @@ final class ReservationLog {
   /** For removals, which decide which switch an ownership read finds for an id. */
   void runWhenVisibleInBothClasses(long index, Runnable action) {
     runWhenVisible(index, () -> log.runWhenVisible(StateClass.OWNERSHIP, index, action));
-  }
-
-  void addLeaderListener(Runnable listener) {
-    log.addListener(
-        new ReplicatedLog.Listener() {
-          @Override
-          public void onLeaderChanged() {
-            scheduler.execute(listener);
-          }
-        });
   }
 }

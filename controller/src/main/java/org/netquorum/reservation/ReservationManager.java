@@ -4,9 +4,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.fairness.ClientId;
 import org.netquorum.model.InstallListener;
@@ -20,13 +21,16 @@ import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.request.WriteContext;
+import org.netquorum.reservation.request.WriteDispatcher;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Proposal;
-import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.routing.PathFinder;
+import org.netquorum.runtime.Job;
 import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WorkScheduler;
 
 /**
  * Assembles the reservation logic of one controller. Construct and call it on the log thread,
@@ -45,18 +49,25 @@ public final class ReservationManager {
       Executor searchPool,
       Executor longSearchPool) {}
 
-  private static final int MAX_WRITES_IN_PROGRESS = 4096;
-  private static final int MAX_READS_IN_PROGRESS = 32_768;
+  /** Per class. One connection gets 16,384, which is as many calls as it can have open. */
+  private static final int QUEUE_CAPACITY = 20_480;
 
-  private final Scheduler scheduler;
-  private final AdmissionLimiter writeLimiter;
-  private final AdmissionLimiter releaseLimiter;
-  private final AdmissionLimiter readLimiter;
+  /** The searches of a batch take about half a millisecond. */
+  private static final int SEARCH_BATCH_SIZE = 32;
+
+  private static final int READ_BATCH_SIZE = 256;
+  private static final int READ_WINDOW_SIZE = 16_384;
+
+  private final WorkScheduler<Job> searches;
+
+  /** Reads of one reservation, and scans. */
+  private final WorkScheduler<Job> stateJobs;
+
   private final StateLimit stateLimit;
   private final ReservationCounters counters = new ReservationCounters();
   private final NoticeBarrier barrier;
   private final InstallTracker installs;
-  private final WriteCoordinator writes;
+  private final WriteDispatcher writes;
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
@@ -73,23 +84,27 @@ public final class ReservationManager {
       Executor backgroundPool,
       RandomGenerator random) {
     ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler);
-    this.scheduler = scheduler;
-    IntSupplier memberCount = () -> replicatedLog.getMembers().size();
-    writeLimiter =
-        new AdmissionLimiter(
-            scheduler, memberCount, log::isReady, "writes", MAX_WRITES_IN_PROGRESS);
-    // Releases relieve an overload, so other writes cannot take their permits.
-    releaseLimiter =
-        new AdmissionLimiter(
-            scheduler, memberCount, log::isReady, "releases", MAX_WRITES_IN_PROGRESS);
-    readLimiter =
-        new AdmissionLimiter(scheduler, memberCount, log::isReady, "reads", MAX_READS_IN_PROGRESS);
-    log.addLeaderListener(writeLimiter::onLeaderChanged);
-    log.addLeaderListener(releaseLimiter::onLeaderChanged);
-    log.addLeaderListener(readLimiter::onLeaderChanged);
+    searches =
+        new WorkScheduler<>(
+            scheduler,
+            routing.searchPool(),
+            new WorkScheduler.Limits(WorkScheduler.ALL_THREADS, SEARCH_BATCH_SIZE, QUEUE_CAPACITY),
+            Job.createHandler(scheduler));
+    WorkScheduler<Job> longSearches =
+        new WorkScheduler<>(
+            scheduler,
+            routing.longSearchPool(),
+            new WorkScheduler.Limits(
+                WorkScheduler.ALL_THREADS, /* batchSize= */ 1, QUEUE_CAPACITY / 4),
+            Job.createHandler(scheduler));
+    stateJobs =
+        new WorkScheduler<>(
+            scheduler,
+            scheduler,
+            new WorkScheduler.Limits(/* threadCount= */ 1, READ_BATCH_SIZE, QUEUE_CAPACITY),
+            Job.createHandler(Runnable::run));
+    stateJobs.addWindow(WorkClass.REQUEST, () -> READ_WINDOW_SIZE);
     stateLimit = new StateLimit(state, smallestHeap);
-    SearchScheduler searches =
-        new SearchScheduler(scheduler, routing.searchPool(), routing.longSearchPool());
     PathPlanner planner =
         new PathPlanner(routing.pathFinders(), routing.linkStates(), routing.switchStates());
     barrier =
@@ -97,7 +112,7 @@ public final class ReservationManager {
             state,
             scheduler,
             (firstSlot, endSlot) ->
-                log.propose(
+                log.proposeUntracked(
                     WorkClass.CONFIRMATION,
                     Proposal.newBuilder()
                         .setSupersession(
@@ -106,8 +121,18 @@ public final class ReservationManager {
                                 .setEndSlot(endSlot))));
     installs = new InstallTracker(state, scheduler, routing.switchStates(), barrier);
     writes =
-        new WriteCoordinator(
-            log, state, scheduler, searches, stateLimit, planner, installs, counters);
+        new WriteDispatcher(
+            new WriteContext(
+                log,
+                state,
+                scheduler,
+                searches,
+                longSearches,
+                planner,
+                stateLimit,
+                installs,
+                counters),
+            () -> replicatedLog.getMembers().size());
     reader = new ReservationReader(log, state, barrier);
     inventoryLoader =
         new InventoryLoader(log, state, barrier, stateLimit, scheduler, backgroundPool, random);
@@ -123,8 +148,8 @@ public final class ReservationManager {
             log,
             state,
             scheduler,
-            searches::executeLocalSearch,
-            new RestorationPlanner(scheduler, planner),
+            searches,
+            planner,
             pathHealth,
             counters,
             sink ->
@@ -132,6 +157,7 @@ public final class ReservationManager {
                     replicatedLog,
                     state,
                     scheduler,
+                    stateJobs,
                     routing.linkStates(),
                     pathHealth,
                     health,
@@ -141,31 +167,49 @@ public final class ReservationManager {
     state.addDecisionListener(restorer);
   }
 
-  /**
-   * Completes {@code reply} within 5 seconds; its value is empty only for a retired release.
-   * Callable from any thread. Throws {@code OVERLOADED} there, so that an excess write costs the
-   * log thread nothing.
-   */
+  /** See {@link WriteDispatcher#submitWrite}. Callable from any thread. */
   public void submitWrite(
       ClientId client, WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    AdmissionLimiter.Permit permit =
-        (request.kind() == Request.Kind.RELEASE ? releaseLimiter : writeLimiter)
-            .acquirePermit(client);
-    scheduler.execute(() -> writes.submitWrite(request, reply, permit));
+    writes.submitWrite(client, request, reply);
   }
 
   /** Reads one reservation. Callable from any thread, and throws like {@link #submitWrite}. */
   public void submitRead(ClientId client, String id, CompletableFuture<ReservationView> reply) {
-    AdmissionLimiter.Permit permit = readLimiter.acquirePermit(client);
-    scheduler.execute(() -> {
-      reply.whenComplete((_, _) -> permit.release());
-      reader.getReservation(id, reply);
-    });
+    if (!stateJobs.trySubmit(WorkClass.REQUEST, client, new ReadJob(id, reply))) {
+      throw createReadRefusal();
+    }
   }
 
-  /** Returns the current limit of writes in progress. Callable from any thread. */
-  public int getWriteLimit() {
-    return writeLimiter.getLimit();
+  private final class ReadJob implements Job {
+    private final String id;
+    private final CompletableFuture<ReservationView> reply;
+
+    ReadJob(String id, CompletableFuture<ReservationView> reply) {
+      this.id = id;
+      this.reply = reply;
+    }
+
+    @Override
+    public void run() {
+      reply.whenComplete((_, failure) -> stateJobs.endWork(WorkClass.REQUEST, failure == null));
+      reader.getReservation(id, reply);
+    }
+
+    @Override
+    public void onShed() {
+      reply.completeExceptionally(createReadRefusal());
+    }
+  }
+
+  private static NetquorumException createReadRefusal() {
+    return new NetquorumException(
+        Reason.OVERLOADED, "too many reads wait at this controller; retry later");
+  }
+
+  /** Returns the number of writes that have not started yet. Callable from any thread. */
+  public int getQueuedWriteCount() {
+    return searches.getWaitingCount(WorkClass.RELEASE)
+        + searches.getWaitingCount(WorkClass.REQUEST);
   }
 
   public PathSearch getLeaderPathSearch() {

@@ -11,7 +11,7 @@ import org.netquorum.model.ReservationRecord;
  * neither a failover nor a flap must cause that.
  */
 final class RestorationWaits {
-  private static final long TIMEOUT_NANOS = AttemptPlanner.STALE_VIEW_TIMEOUT_NANOS;
+  private static final long TIMEOUT_NANOS = PathPlanner.STALE_VIEW_TIMEOUT_NANOS;
 
   private record Wait(ReservationRecord record, long startNanos) {}
 

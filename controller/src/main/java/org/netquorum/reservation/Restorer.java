@@ -1,11 +1,15 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import org.netquorum.fairness.ClientId;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
@@ -17,7 +21,11 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
+import org.netquorum.runtime.InFlightWindow;
+import org.netquorum.runtime.Job;
+import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WorkScheduler;
 
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
@@ -26,71 +34,77 @@ import org.netquorum.runtime.WorkClass;
 final class Restorer implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
-  /** Searches for records that had no path before get a fifth of the time when they fail again. */
-  private static final int RETRY_SHARE_DIVISOR = 5;
+  /** The sum of all controllers' base windows: one round trip restores the paths of a spine. */
+  private static final int CLUSTER_WINDOW_SIZE = 24_576;
 
-  private static final long RETRY_BURST_NANOS = 20_000_000L;
+  /** Keeps an unreachable switch from occupying the window. */
+  private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
+
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
-  private final Executor searchPool;
-  private final RestorationPlanner planner;
+  private final WorkScheduler<Job> searches;
   private final PathHealth pathHealth;
   private final FailureScanner scanner;
   private final ReservationCounters counters;
-  private final TimeBudget retryBudget;
-  private final RestorationWindow window;
+  private final InFlightWindow window;
 
-  /** Records whose current path is broken. They precede {@link #retrySlots} and have no budget. */
-  private final IntLinkedOpenHashSet brokenSlots = new IntLinkedOpenHashSet();
+  /** Records whose current path is broken. */
+  private final PlanningQueue brokenRecords;
 
   /** Records that are down, or cannot be installed since a switch is unreachable. */
-  private final IntLinkedOpenHashSet retrySlots = new IntLinkedOpenHashSet();
+  private final PlanningQueue retriedRecords;
+
+  /** The slots in the window: first until their change is decided. */
+  private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
+      new Int2ObjectOpenHashMap<>();
+
+  /** Then until their new path is installed, or until this deadline. Oldest first. */
+  private final Int2LongLinkedOpenHashMap installDeadlinesBySlot = new Int2LongLinkedOpenHashMap();
 
   private final RestorationWaits waits = new RestorationWaits();
-
-  private boolean isPlanning;
 
   Restorer(
       ReservationLog log,
       ReservationStateMachine state,
       Scheduler scheduler,
-      Executor searchPool,
-      RestorationPlanner planner,
+      WorkScheduler<Job> searches,
+      PathPlanner planner,
       PathHealth pathHealth,
       ReservationCounters counters,
       Function<FailureScanner.Sink, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
     this.scheduler = scheduler;
-    this.searchPool = searchPool;
-    this.planner = planner;
+    this.searches = searches;
     this.pathHealth = pathHealth;
     this.counters = counters;
-    retryBudget = new TimeBudget(scheduler, RETRY_SHARE_DIVISOR, RETRY_BURST_NANOS);
+    brokenRecords = new PlanningQueue(planner, /* isRetry= */ false);
+    retriedRecords = new PlanningQueue(planner, /* isRetry= */ true);
     scanner = createScanner.apply(this);
 
-    window = new RestorationWindow(scheduler, scanner::getLiveControllerCount);
+    window =
+        new InFlightWindow(
+            () -> Math.ceilDiv(CLUSTER_WINDOW_SIZE, scanner.getLiveControllerCount()));
     state.addListener(scanner);
 
     scheduler.repeat(
         EXPIRY_PERIOD_NANOS,
         () -> {
-          window.checkTimeouts();
-          requestBatch();
+          expireInstallations();
+          requestBatches();
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
-    log.addLeaderListener(window::clearProposals);
   }
 
   @Override
   public void addAffected(ReservationRecord record) {
-    if (!window.isProposed(record.slot())) {
-      (pathHealth.isBroken(record) ? brokenSlots : retrySlots).add(record.slot());
-      requestBatch();
+    if (!proposalsBySlot.containsKey(record.slot())) {
+      (pathHealth.isBroken(record) ? brokenRecords : retriedRecords).slots.add(record.slot());
+      requestBatches();
     }
   }
 
@@ -109,65 +123,111 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
 
   @Override
   public boolean hasBacklog() {
-    return brokenSlots.size() > BATCH_SIZE;
+    return brokenRecords.slots.size() > BATCH_SIZE;
   }
 
-  private void requestBatch() {
-    if (!isPlanning && getBatchLimit() > 0 && (!brokenSlots.isEmpty() || canRetry())) {
-      isPlanning = true;
-      scheduler.execute(this::planBatch);
+  private void requestBatches() {
+    brokenRecords.requestBatch();
+    if (brokenRecords.slots.isEmpty()) {
+      retriedRecords.requestBatch();
     }
   }
 
-  private boolean canRetry() {
-    return !retrySlots.isEmpty() && retryBudget.getCreditNanos() > 0;
-  }
+  /** Slots that wait for a search. One batch of them at a time is a job of the search pool. */
+  private final class PlanningQueue implements Job {
+    final IntLinkedOpenHashSet slots = new IntLinkedOpenHashSet();
+    private final RestorationPlanner planner;
+    private final boolean isRetry;
+    private boolean isPlanning;
 
-  private int getBatchLimit() {
-    return Math.min(BATCH_SIZE, window.getFreeCount());
-  }
+    /** Retries are background work for as long as most of them fail again. */
+    private WorkClass workClass;
 
-  private void planBatch() {
-    boolean isRetry = brokenSlots.isEmpty();
-    IntLinkedOpenHashSet queue = isRetry ? retrySlots : brokenSlots;
-    List<ReservationRecord> records = new ArrayList<>();
-    for (int limit = getBatchLimit(); !queue.isEmpty() && records.size() < limit; ) {
-      int slot = queue.removeFirstInt();
-      ReservationRecord record = state.getRecord(slot);
-      if (record != null
-          && log.isReady()
-          && !window.isProposed(slot)
-          && pathHealth.needsPath(record)) {
-        records.add(record);
+    // The input and the result of the current batch.
+    private final List<ReservationRecord> records = new ArrayList<>();
+    private LinkBookings bookings = state.getBookings();
+    private int controllerCount;
+    private List<Plan> plans = List.of();
+
+    PlanningQueue(PathPlanner pathPlanner, boolean isRetry) {
+      this.isRetry = isRetry;
+      planner = new RestorationPlanner(scheduler, pathPlanner);
+      workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
+    }
+
+    void requestBatch() {
+      if (!isPlanning && !slots.isEmpty() && window.getFreeCount(scheduler.getNanos()) > 0) {
+        isPlanning = true;
+        scheduler.execute(this::submitBatch);
       }
     }
-    if (records.isEmpty()) {
-      finishBatch();
-      return;
-    }
-    LinkBookings bookings = state.getBookings();
-    int controllerCount = scanner.getLiveControllerCount();
-    searchPool.execute(() -> {
-      long startNanos = scheduler.getNanos();
-      List<Plan> plans = planner.planBatch(bookings, records, controllerCount, isRetry);
-      long searchNanos = scheduler.getNanos() - startNanos;
-      scheduler.execute(() -> {
-        if (isRetry) {
-          long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
-          retryBudget.charge(searchNanos * failureCount / plans.size());
+
+    private void submitBatch() {
+      int limit = Math.min(BATCH_SIZE, window.getFreeCount(scheduler.getNanos()));
+      while (!slots.isEmpty() && records.size() < limit) {
+        int slot = slots.removeFirstInt();
+        ReservationRecord record = state.getRecord(slot);
+        if (record != null
+            && log.isReady()
+            && !proposalsBySlot.containsKey(slot)
+            && pathHealth.needsPath(record)) {
+          records.add(record);
         }
-        records
-            .subList(plans.size(), records.size())
-            .forEach(record -> queue.addAndMoveToFirst(record.slot()));
-        proposeBatch(bookings.getInventory().getRevision(), plans);
+      }
+      bookings = state.getBookings();
+      controllerCount = scanner.getLiveControllerCount();
+      if (records.isEmpty() || !searches.trySubmit(workClass, ClientId.LOCAL, this)) {
         finishBatch();
-      });
-    });
+      }
+    }
+
+    @Override
+    public void run() {
+      plans = planner.planBatch(bookings, records, controllerCount, isRetry);
+    }
+
+    @Override
+    public void onCompleted() {
+      long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
+      workClass =
+          isRetry && 2 * failureCount >= plans.size()
+              ? WorkClass.BACKGROUND
+              : WorkClass.RESTORATION;
+      records
+          .subList(plans.size(), records.size())
+          .forEach(record -> slots.addAndMoveToFirst(record.slot()));
+      proposeBatch(bookings.getInventory().getRevision(), plans);
+      finishBatch();
+    }
+
+    private void finishBatch() {
+      records.clear();
+      isPlanning = false;
+      requestBatches();
+    }
   }
 
-  private void finishBatch() {
-    isPlanning = false;
-    requestBatch();
+  /** One proposal, whose changes the leader decides separately. */
+  private final class ProposedBatch implements ProposalTracker.Proposer {
+    final Int2LongOpenHashMap undecidedRevisionsBySlot = new Int2LongOpenHashMap();
+
+    @Override
+    public boolean isAwaited(long proposalId) {
+      return !undecidedRevisionsBySlot.isEmpty();
+    }
+
+    /** Searches again, since the links may have changed meanwhile. */
+    @Override
+    public void onLost() {
+      for (int slot : undecidedRevisionsBySlot.keySet().toIntArray()) {
+        proposalsBySlot.remove(slot);
+        window.recordEnd(scheduler.getNanos(), /* isCompleted= */ false);
+        ReservationRecord record = state.getRecord(slot);
+        if (record != null && pathHealth.needsPath(record)) {
+          addAffected(record);
+        }
+      }
+    }
   }
 
   /** Returns whether the record of a plan without candidates is to be marked down now. */
@@ -189,9 +249,11 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
 
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
+    ProposedBatch batch = new ProposedBatch();
     for (Plan plan : plans) {
       ReservationRecord record = plan.record();
-      if (waitsForFlappingLink(plan)) {
+      // Both queues may have searched for the record.
+      if (proposalsBySlot.containsKey(record.slot()) || waitsForFlappingLink(plan)) {
         continue;
       }
       if (plan.candidates().isEmpty()) {
@@ -205,42 +267,68 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
               .setSlot(record.slot())
               .setExpectedRevision(record.revision())
               .addAllCandidates(plan.candidates()));
-      window.recordProposal(record.slot());
+      endInstallation(record.slot(), /* isCompleted= */ false);
+      batch.undecidedRevisionsBySlot.put(record.slot(), record.revision());
+      proposalsBySlot.put(record.slot(), batch);
+      window.recordStart();
     }
     if (restore.getChangesCount() > 0) {
-      log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore));
+      log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore), batch);
     }
   }
 
   @Override
   public void onRestorationDecided(int slot, long expectedRevision, Outcome outcome) {
     ReservationRecord record = state.getRecord(slot);
-    if (record == null || (outcome == Outcome.APPLIED && record.getCurrentPath() == null)) {
-      window.recordApplied(slot, /* awaitsInstall= */ false);
-    } else {
-      boolean isMoved = outcome == Outcome.APPLIED;
-      boolean isConflict = outcome != Outcome.SUPERSEDED;
+    boolean isMoved =
+        outcome == Outcome.APPLIED && record != null && record.getCurrentPath() != null;
+    if (isMoved) {
+      counters.increment(Counter.RESTORE_MOVED);
+    } else if (outcome != Outcome.APPLIED) {
       counters.increment(
-          isMoved
-              ? Counter.RESTORE_MOVED
-              : isConflict ? Counter.RESTORE_CONFLICT : Counter.RESTORE_OUTDATED);
-      // True if the change lost a race, or its new path has failed already.
-      boolean needsPath = pathHealth.needsPath(record);
-      window.recordApplied(record.slot(), isMoved && !needsPath);
-      if (needsPath) {
-        addAffected(record);
-      }
+          outcome == Outcome.SUPERSEDED ? Counter.RESTORE_OUTDATED : Counter.RESTORE_CONFLICT);
     }
-    requestBatch();
+    ProposedBatch batch = proposalsBySlot.get(slot);
+    if (batch == null || !batch.undecidedRevisionsBySlot.remove(slot, expectedRevision)) {
+      return;
+    }
+    proposalsBySlot.remove(slot);
+    boolean isMarkedDown = outcome == Outcome.APPLIED && !isMoved;
+    if (record != null && !isMarkedDown && pathHealth.needsPath(record)) {
+      // The change lost a race, or its new path has failed already.
+      window.recordEnd(scheduler.getNanos(), /* isCompleted= */ false);
+      addAffected(record);
+    } else if (isMoved) {
+      installDeadlinesBySlot.putAndMoveToLast(slot, scheduler.getNanos() + INSTALL_TIMEOUT_NANOS);
+    } else {
+      window.recordEnd(scheduler.getNanos(), /* isCompleted= */ isMarkedDown);
+      requestBatches();
+    }
   }
 
   @Override
-  public void onRecordChanged(
-      @Nullable ReservationRecord before, @Nullable ReservationRecord after) {
-    if (before != null
-        && (after == null || after.isSettled())
-        && window.recordRetirement(before.slot())) {
-      requestBatch();
+  public void onRecordChanged(RecordChange change) {
+    EncodedRecord after = change.getAfter();
+    if (!installDeadlinesBySlot.isEmpty() && (after == null || after.isSettled())) {
+      endInstallation(change.getSlot(), /* isCompleted= */ true);
+      requestBatches();
+    }
+  }
+
+  private void expireInstallations() {
+    while (!installDeadlinesBySlot.isEmpty()) {
+      int slot = installDeadlinesBySlot.firstIntKey();
+      if (scheduler.getNanos() < installDeadlinesBySlot.get(slot)) {
+        return;
+      }
+      endInstallation(slot, /* isCompleted= */ false);
+    }
+  }
+
+  private void endInstallation(int slot, boolean isCompleted) {
+    if (installDeadlinesBySlot.containsKey(slot)) {
+      installDeadlinesBySlot.remove(slot);
+      window.recordEnd(scheduler.getNanos(), isCompleted);
     }
   }
 }

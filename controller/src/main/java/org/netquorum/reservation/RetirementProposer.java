@@ -1,83 +1,84 @@
 package org.netquorum.reservation;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.InstallListener;
-import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.WorkClass;
 
-/** Proposes the retirement of each confirmed revision, in batches, until it is applied. */
+/** Proposes the confirmation of each installed revision, in batches, until it is applied. */
 final class RetirementProposer implements InstallListener {
   private static final int MAX_BATCH_SIZE = 4096;
 
-  private static final long RESEND_NANOS = 500_000_000L;
-
   private final ReservationLog log;
-  private final ReservationTable table;
+  private final ReservationStateMachine state;
   private final Scheduler scheduler;
-  private final Int2LongOpenHashMap queued = new Int2LongOpenHashMap();
-  private Int2LongOpenHashMap recentlyProposed = new Int2LongOpenHashMap();
-  private Int2LongOpenHashMap overdue = new Int2LongOpenHashMap();
+  private final Int2LongLinkedOpenHashMap queuedRevisionsBySlot = new Int2LongLinkedOpenHashMap();
 
-  RetirementProposer(ReservationLog log, ReservationTable table, Scheduler scheduler) {
+  RetirementProposer(ReservationLog log, ReservationStateMachine state, Scheduler scheduler) {
     this.log = log;
-    this.table = table;
+    this.state = state;
     this.scheduler = scheduler;
-
-    scheduler.repeat(RESEND_NANOS, this::resendOverdue);
-    log.addLeaderListener(() -> {
-      // The old leader may have lost any proposal, and each call resends only the older generation.
-      resendOverdue();
-      resendOverdue();
-    });
   }
 
   @Override
   public void onIngressConfirmed(int slot, long revision) {
-    if (findUnretired(slot, revision) != null) {
-      if (queued.isEmpty()) {
-        scheduler.execute(this::flushRetirements);
+    if (isUnconfirmed(slot, revision)) {
+      if (queuedRevisionsBySlot.isEmpty()) {
+        scheduler.execute(this::proposeQueued);
       }
-      queued.mergeLong(slot, revision, Math::max);
+      queuedRevisionsBySlot.mergeLong(slot, revision, Math::max);
     }
   }
 
-  private @Nullable ReservationRecord findUnretired(int slot, long revision) {
-    ReservationRecord record = table.getRecord(slot);
-    return record != null
-            && revision >= record.createdIndex()
-            && revision > record.retiredRevision()
-        ? record
-        : null;
+  private boolean isUnconfirmed(int slot, long revision) {
+    EncodedRecord record = state.getState().viewRecord(slot);
+    return record != null && record.canConfirm(revision);
   }
 
-  private void flushRetirements() {
-    Revisions.Builder batch = Revisions.newBuilder();
-    for (Iterator<Int2LongMap.Entry> entries = queued.int2LongEntrySet().fastIterator();
-        entries.hasNext(); ) {
-      Int2LongMap.Entry entry = entries.next();
-      batch.addSlots(entry.getIntKey()).addRevisions(entry.getLongValue());
-      recentlyProposed.mergeLong(entry.getIntKey(), entry.getLongValue(), Math::max);
-      if (batch.getSlotsCount() == MAX_BATCH_SIZE || !entries.hasNext()) {
-        log.propose(WorkClass.CONFIRMATION, Proposal.newBuilder().setConfirmations(batch));
-        batch.clear();
+  private void proposeQueued() {
+    while (!queuedRevisionsBySlot.isEmpty()) {
+      Revisions.Builder builder = Revisions.newBuilder();
+      while (!queuedRevisionsBySlot.isEmpty() && builder.getSlotsCount() < MAX_BATCH_SIZE) {
+        builder.addSlots(queuedRevisionsBySlot.firstIntKey());
+        builder.addRevisions(queuedRevisionsBySlot.removeFirstLong());
       }
+      Revisions batch = builder.build();
+      log.propose(
+          WorkClass.CONFIRMATION,
+          Proposal.newBuilder().setConfirmations(batch),
+          new ProposedBatch(batch));
     }
-    queued.clear();
-    queued.trim(64);
   }
 
-  private void resendOverdue() {
-    overdue
-        .int2LongEntrySet()
-        .fastForEach(entry -> onIngressConfirmed(entry.getIntKey(), entry.getLongValue()));
-    overdue = recentlyProposed;
-    recentlyProposed = new Int2LongOpenHashMap();
+  /** Confirmations have no result, so the state shows whether they were applied. */
+  private final class ProposedBatch implements ProposalTracker.Proposer {
+    private final Revisions batch;
+    private int appliedCount;
+
+    ProposedBatch(Revisions batch) {
+      this.batch = batch;
+    }
+
+    @Override
+    public boolean isAwaited(long proposalId) {
+      while (appliedCount < batch.getSlotsCount()
+          && !isUnconfirmed(batch.getSlots(appliedCount), batch.getRevisions(appliedCount))) {
+        appliedCount++;
+      }
+      return appliedCount < batch.getSlotsCount();
+    }
+
+    @Override
+    public void onLost() {
+      for (int index = appliedCount; index < batch.getSlotsCount(); index++) {
+        onIngressConfirmed(batch.getSlots(index), batch.getRevisions(index));
+      }
+      proposeQueued();
+    }
   }
 }

@@ -44,7 +44,7 @@ public final class StateLimit {
    * Returns the limit for a new record of {@code recordBytes}, which allows for concurrent reserves
    * of that size.
    */
-  int computeReservationLimit(long recordBytes) {
+  public int computeReservationLimit(long recordBytes) {
     StateSize size = state.getSize();
     Inventory inventory = state.getInventory();
     long freeBytes =
@@ -61,7 +61,7 @@ public final class StateLimit {
         : Optional.of(describeReservations());
   }
 
-  NetquorumException createReserveRefusal() {
+  public NetquorumException createReserveRefusal() {
     return new NetquorumException(
         Reason.NO_CAPACITY, "no memory for another reservation: " + describeReservations());
   }

@@ -38,7 +38,7 @@ public record WriteRequest(
    * Returns the key of this write in the request history. It covers the body, so writes that share
    * a {@code requestId} by accident stay distinct. It is stored in the log and must never change.
    */
-  long computeHistoryKey() {
+  public long computeHistoryKey() {
     long key =
         ReservationKeys.hashValues(
             requestId, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
@@ -75,10 +75,12 @@ public record WriteRequest(
     private static final int MAX_PORTABLE_PORT = 0xfeff;
 
     /**
-     * Throws {@code INVALID_ARGUMENT} for a port that its switch lacks and is unlikely to support.
-     * A lower port that is absent is only a fault, since it may be added later.
+     * Throws {@code INVALID_ARGUMENT} for an egress port of a link, or a port that its switch lacks
+     * and is unlikely to support. A lower port that is absent is only a fault, since it may be
+     * added later.
      */
-    void checkPortNumbers(Inventory inventory, SwitchStateTable switchStates) {
+    public void checkPorts(Inventory inventory, SwitchStateTable switchStates) {
+      checkEgressPort(inventory);
       if (match != null) {
         checkPortNumber("in_port", match.inPort(), source, inventory, switchStates);
         checkPortNumber("egress_port", match.egressPort(), destination, inventory, switchStates);
@@ -103,7 +105,7 @@ public record WriteRequest(
      * Throws {@code INVALID_ARGUMENT} if the egress port belongs to a link. That link would carry
      * unbooked traffic, which an ingress rule of the next switch could select.
      */
-    void checkEgressPort(Inventory inventory) {
+    private void checkEgressPort(Inventory inventory) {
       if (match != null && hasEgressOnLink(inventory)) {
         throw Arguments.createError(
             "match.egress_port %s must be an access port, but belongs to a link of switch \"%s\""
@@ -112,7 +114,7 @@ public record WriteRequest(
     }
 
     /** Throws {@code INVALID_ARGUMENT} if a switch is not in the inventory. */
-    Demand resolve(Inventory inventory) {
+    public Demand resolve(Inventory inventory) {
       return new Demand(
           resolveSwitch(inventory, "source", source),
           resolveSwitch(inventory, "destination", destination),
@@ -121,12 +123,14 @@ public record WriteRequest(
     }
 
     /**
-     * Returns false if {@code inventory} would refuse the endpoints, which a newer one may accept.
+     * Returns null if {@code inventory} would refuse the endpoints, which a newer one may accept.
      */
-    boolean isKnown(Inventory inventory) {
-      return inventory.findSwitch(source) >= 0
-          && inventory.findSwitch(destination) >= 0
-          && !hasEgressOnLink(inventory);
+    public @Nullable Demand findDemand(Inventory inventory) {
+      int sourceIndex = inventory.findSwitch(source);
+      int destinationIndex = inventory.findSwitch(destination);
+      return sourceIndex < 0 || destinationIndex < 0 || hasEgressOnLink(inventory)
+          ? null
+          : new Demand(sourceIndex, destinationIndex, maxDelayMicros, match);
     }
 
     private boolean hasEgressOnLink(Inventory inventory) {

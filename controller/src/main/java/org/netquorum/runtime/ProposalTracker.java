@@ -18,9 +18,6 @@ public final class ProposalTracker {
   /** Several times a commit across a continent. */
   public static final long TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS / 3;
 
-  /** A proposal has one more timeout for each multiple of this size. */
-  private static final int BYTES_PER_TIMEOUT = 64 << 10;
-
   private static final long CHECK_PERIOD_NANOS = TIMEOUT_NANOS / 10;
 
   /** The sender of a proposal. It gets at most one of {@link #onLost} and {@link #onShed}. */
@@ -30,6 +27,11 @@ public final class ProposalTracker {
 
     /** The proposal should be sent again. This copy may nevertheless still take effect. */
     void onLost();
+
+    /** Returns the time before which only a change of leader loses the proposal. */
+    default long getTimeoutNanos() {
+      return TIMEOUT_NANOS;
+    }
 
     /** The leader has discarded this copy, which will never take effect. */
     default void onShed() {
@@ -58,8 +60,8 @@ public final class ProposalTracker {
   }
 
   /** Records a proposal that is about to be sent, and returns its id, which is positive. */
-  public long trackProposal(WorkClass workClass, int byteCount, Proposer proposer) {
-    long deadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS * (1 + byteCount / BYTES_PER_TIMEOUT);
+  public long trackProposal(WorkClass workClass, Proposer proposer) {
+    long deadlineNanos = scheduler.getNanos() + proposer.getTimeoutNanos();
     lastId++;
     entriesById.put(lastId, new Entry(lastId, workClass, deadlineNanos, isResending, proposer));
     return lastId;

@@ -29,6 +29,9 @@ public final class WorkScheduler<T> {
    */
   public static final long MAX_DELAY_NANOS = 2_000_000_000L;
 
+  /** As {@link Limits#threadCount}: only the executor limits the concurrent batches. */
+  public static final int ALL_THREADS = Integer.MAX_VALUE;
+
   private static final long TICK_NANOS = MAX_DELAY_NANOS / 100;
   private static final int REQUEST_SHARE_DIVISOR = 4;
   private static final int BACKGROUND_SHARE_DIVISOR = 5;

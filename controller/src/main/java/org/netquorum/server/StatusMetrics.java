@@ -82,7 +82,7 @@ final class StatusMetrics {
   }
 
   static void registerReservations(PrometheusMeterRegistry registry, ReservationManager manager) {
-    Gauge.builder("netquorum_write_limit", manager::getWriteLimit).register(registry);
+    Gauge.builder("netquorum_writes_queued", manager::getQueuedWriteCount).register(registry);
     Gauge.builder("netquorum_reservation_limit", manager.getStateLimit()::getReservationLimit)
         .register(registry);
     ReservationCounters counters = manager.getCounters();

@@ -3,17 +3,6 @@ package org.netquorum.model;
 /** A scheduler whose time advances only when a test says so. */
 public final class ManualScheduler implements Scheduler {
   private final EventQueue events = new EventQueue();
-  private long lagNanos;
-
-  /** Sets the result of {@link #getLagNanos}; timers still run on time. */
-  public void setLagNanos(long lagNanos) {
-    this.lagNanos = lagNanos;
-  }
-
-  @Override
-  public long getLagNanos() {
-    return lagNanos;
-  }
 
   /** Runs the tasks that become due. */
   public void advanceMillis(long millis) {

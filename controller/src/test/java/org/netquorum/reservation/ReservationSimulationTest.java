@@ -63,8 +63,8 @@ class ReservationSimulationTest {
           ~ entry.stateClass() == StateClass.RESERVATION ~ false ~ sequence number is|applying decision
           apply a decision differently on one replica ~ state/ReservationStateMachine \
           ~ applyBlock(index, bytes) ~ applyBlock(localId == 1 ? index - 1 : index, bytes) ~ EqualReplicas
-          refuse a write that may still apply ~ PendingWrite \
-          ~ unresolvedCount == 0 && !decided ~ true ~ its refusal
+          refuse a write that may still apply ~ request/Write \
+          ~ unresolvedCount > 0 || phase == Phase.DECIDED ~ false ~ its refusal
           apply every attempt of a request ~ admission/RequestRules \
           ~ outcome != null ~ false ~ TruthfulReplies
           read without a quorum ~ ReservationLog \

@@ -1,7 +1,6 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Random;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.ManualScheduler;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.wire.Request;
 
@@ -28,36 +26,28 @@ class RestorationPacingTest {
   }
 
   @Test
-  void unconfirmedRestorationsHalveTheWindowAndThenTimeOut() {
-    ScriptedCluster cluster = createLoadedCluster(15_000);
-    cluster.scheduler.setLagNanos(1);
+  void unconfirmedRestorationsFillTheWindowUntilTheyTimeOutAndDelayNoRequest() {
+    ScriptedCluster cluster = createLoadedCluster(30_000);
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(500);
-    assertEquals(3L * Math.ceilDiv(8192, 3), cluster.getBookedMbps(1));
+    cluster.advanceMillis(100);
+    assertEquals(24_576, cluster.getBookedMbps(1));
+    cluster.reserve(1, "new", "a", "b", 1);
+    cluster.advanceMillis(20);
+    assertEquals(24_577, cluster.getBookedMbps(1));
+    cluster.advanceMillis(1500);
+    assertEquals(24_577, cluster.getBookedMbps(1));
     cluster.advanceMillis(1000);
-    assertEquals(8192 + 4096, cluster.getBookedMbps(1));
-    cluster.advanceMillis(3000);
-    assertEquals(15_000, cluster.getBookedMbps(1));
+    assertEquals(30_001, cluster.getBookedMbps(1));
   }
 
   @Test
-  void hostsWithSpareCpuRestore20000WithoutWaitingForRetirements() {
-    ScriptedCluster cluster = createLoadedCluster(20_000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(500);
-    assertEquals(20_000, cluster.getBookedMbps(1));
-  }
-
-  @Test
-  void retirementsOpenTheWindow() {
-    ScriptedCluster cluster = createLoadedCluster(10_000);
-    cluster.scheduler.setLagNanos(1);
+  void confirmationsOpenTheWindow() {
+    ScriptedCluster cluster = createLoadedCluster(30_000);
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(200);
-    assertEquals(10_000, cluster.getBookedMbps(1));
-    assertEquals(10_000, cluster.sumCounter(Counter.RESTORE_MOVED));
+    assertEquals(30_000, cluster.getBookedMbps(1));
+    assertEquals(30_000, cluster.sumCounter(Counter.RESTORE_MOVED));
     assertEquals(0, cluster.sumCounter(Counter.RESTORE_OUTDATED));
   }
 
@@ -147,38 +137,5 @@ class RestorationPacingTest {
     cluster.advanceMillis(1000);
 
     assertEquals(List.of(2L, 1L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
-  }
-
-  @Test
-  void windowDoublesAfterQuickInstallsAndResetsWhenIdle() {
-    ManualScheduler scheduler = new ManualScheduler();
-    scheduler.setLagNanos(1);
-    RestorationWindow window = new RestorationWindow(scheduler, () -> 8);
-    assertEquals(1024, window.getFreeCount());
-    for (int slot = 0; slot < 1024; slot++) {
-      window.recordProposal(slot);
-      window.recordApplied(slot, /* awaitsInstall= */ true);
-    }
-    assertEquals(0, window.getFreeCount());
-    scheduler.advanceMillis(200);
-    for (int slot = 0; slot < 1024; slot++) {
-      assertTrue(window.recordRetirement(slot));
-    }
-    assertEquals(2048, window.getFreeCount());
-    scheduler.advanceMillis(3000);
-    window.checkTimeouts();
-    assertEquals(1024, window.getFreeCount());
-  }
-
-  @Test
-  void timeBudgetRefillsAtItsShareAndBoundsCreditAndDebt() {
-    ManualScheduler scheduler = new ManualScheduler();
-    TimeBudget budget = new TimeBudget(scheduler, 4, 10_000_000);
-    budget.charge(1_000_000_000);
-    assertEquals(-10_000_000, budget.getCreditNanos());
-    scheduler.advanceMillis(44);
-    assertTrue(budget.getCreditNanos() > 0);
-    scheduler.advanceMillis(1000);
-    assertEquals(10_000_000, budget.getCreditNanos());
   }
 }

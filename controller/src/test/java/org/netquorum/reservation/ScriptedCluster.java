@@ -70,9 +70,12 @@ final class ScriptedCluster {
   /** The time from the start of a search on the leader until it reads the bookings and ends. */
   long leaderSearchNanos;
 
+  /** The time for which an origin's long search waits for its thread. */
+  long longSearchDelayNanos;
+
   private long sequence;
   private long lastIndex;
-  private boolean runsNextTaskInline;
+  private int inlineTaskCount;
 
   /** Starts a write within {@code submit}, so that a test controls which events follow it. */
   private final Scheduler logThread =
@@ -83,14 +86,9 @@ final class ScriptedCluster {
         }
 
         @Override
-        public long getLagNanos() {
-          return scheduler.getLagNanos();
-        }
-
-        @Override
         public void execute(Runnable task) {
-          if (runsNextTaskInline) {
-            runsNextTaskInline = false;
+          if (inlineTaskCount > 0) {
+            inlineTaskCount--;
             task.run();
           } else {
             scheduler.execute(task);
@@ -122,7 +120,11 @@ final class ScriptedCluster {
               logThread,
               linkStates,
               new ReservationManager.Routing(
-                  PathFinders::createUnindexed, linkStates, linkStates, scheduler, scheduler),
+                  PathFinders::createUnindexed,
+                  linkStates,
+                  linkStates,
+                  logThread,
+                  task -> scheduler.schedule(longSearchDelayNanos, task)),
               () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
               scheduler,
               new Random(id));
@@ -390,11 +392,16 @@ final class ScriptedCluster {
   private CompletableFuture<Optional<ReservationView>> submit(
       int controllerId, Function<BooleanSupplier, WriteRequest> createRequest) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
-    runsNextTaskInline = true;
-    replicas
-        .get(controllerId - 1)
-        .manager
-        .submitWrite(ClientId.LOCAL, createRequest.apply(reply::isCancelled), reply);
+    // One task of the search pool, and one of the state thread.
+    inlineTaskCount = 2;
+    try {
+      replicas
+          .get(controllerId - 1)
+          .manager
+          .submitWrite(ClientId.LOCAL, createRequest.apply(reply::isCancelled), reply);
+    } finally {
+      inlineTaskCount = 0;
+    }
     return reply;
   }
 

@@ -21,6 +21,7 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   private final Set<Integer> suspectedIds = new HashSet<>();
   private final Map<Integer, Map<SwitchCondition, String>> conditionsBySwitch = new HashMap<>();
   final Set<Integer> flappingLinks = new HashSet<>();
+  final Set<Integer> unreachableSwitches = new HashSet<>();
   private long changeCount;
   private boolean late;
   boolean current = true;
@@ -87,7 +88,9 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
 
   @Override
   public SwitchState getSwitchState(int switchIndex) {
-    return SwitchState.REACHABLE;
+    return unreachableSwitches.contains(switchIndex)
+        ? SwitchState.UNREACHABLE
+        : SwitchState.REACHABLE;
   }
 
   @Override

@@ -130,6 +130,8 @@ class WriteReplyTest {
     cluster.await(cluster.release("first"));
     cluster.replicas.getFirst().ready = false;
     cluster.commit(cluster.withheldProposals.getFirst());
+    // The leader searches, and rejects the refusal, before the link is full again.
+    cluster.advanceMillis(10);
     cluster.await(cluster.reserve(2, "second", "a", "b", 800));
     int slot = cluster.getState().findRecord("second").slot();
     cluster.confirmsIngress = false;

@@ -4,18 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -143,45 +139,6 @@ class WriteScenariosTest {
   }
 
   @Test
-  void committedWritesCountTowardTheLimitUntilTheyAreInstalled() {
-    cluster.confirmsIngress = false;
-    cluster.await(submitCommittedWrite(Request.Kind.RESERVE, 1));
-    int limit = cluster.replicas.getFirst().manager.getWriteLimit();
-    var replies =
-        LongStream.rangeClosed(2, limit)
-            .mapToObj(requestId -> submitCommittedWrite(Request.Kind.RESIZE, requestId))
-            .toList();
-    replies.forEach(cluster::await);
-    NetquorumException refusal =
-        assertThrows(
-            NetquorumException.class, () -> submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
-    assertEquals(Reason.OVERLOADED, refusal.getReason());
-
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(100);
-    cluster.await(submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
-  }
-
-  @Test
-  void committedWritesThatNeverBecomeVisibleCountOnlyUntilTheyTimeOut() {
-    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
-    cluster.visibleLimit = cluster.getState().getLastIndex();
-    int limit = cluster.replicas.getFirst().manager.getWriteLimit();
-    var replies =
-        LongStream.rangeClosed(1, limit)
-            .mapToObj(requestId -> submitCommittedWrite(Request.Kind.RESIZE, requestId))
-            .toList();
-    cluster.advanceMillis(100);
-    assertTrue(cluster.getState().findRecord("r").isSettled());
-    assertThrows(
-        NetquorumException.class, () -> submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
-
-    cluster.replicas.getFirst().ready = false;
-    replies.forEach(reply -> cluster.assertRefused(Reason.OUTCOME_UNKNOWN, reply));
-    cluster.assertRefused(Reason.NO_QUORUM, submitCommittedWrite(Request.Kind.RESIZE, limit + 1));
-  }
-
-  @Test
   void refusalsThatRevealARemovalWaitUntilItIsVisible() {
     cluster.visibleLimit = cluster.getState().getLastIndex();
     var removal = cluster.removeSwitch("b");
@@ -200,23 +157,6 @@ class WriteScenariosTest {
     cluster.await(removal);
     cluster.assertRefused(Reason.INVALID_ARGUMENT, write);
     cluster.assertRefused(Reason.NOT_FOUND, read);
-  }
-
-  private CompletableFuture<Optional<ReservationView>> submitCommittedWrite(
-      Request.Kind kind, long requestId) {
-    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
-    var endpoints =
-        kind == Request.Kind.RESERVE ? new WriteRequest.Endpoints("a", "b", 1000, null) : null;
-    cluster
-        .replicas
-        .getFirst()
-        .manager
-        .submitWrite(
-            ClientId.LOCAL,
-            new WriteRequest(
-                kind, "r", requestId, 0, 100 + requestId % 2, endpoints, 0, 0, false, () -> false),
-            reply);
-    return reply;
   }
 
   @Test

@@ -13,17 +13,17 @@ class ProposalTrackerTest {
   private final ProposalTracker tracker = new ProposalTracker(scheduler);
   private final List<String> events = new ArrayList<>();
 
-  private final class Sender implements ProposalTracker.Proposer {
+  private class Sender implements ProposalTracker.Proposer {
     final String name;
     final WorkClass workClass;
     long proposalId;
     boolean isDecided;
     boolean resends;
 
-    Sender(String name, WorkClass workClass, int byteCount) {
+    Sender(String name, WorkClass workClass) {
       this.name = name;
       this.workClass = workClass;
-      proposalId = tracker.trackProposal(workClass, byteCount, this);
+      proposalId = tracker.trackProposal(workClass, this);
     }
 
     @Override
@@ -35,7 +35,7 @@ class ProposalTrackerTest {
     public void onLost() {
       events.add("lost " + name);
       if (resends) {
-        proposalId = tracker.trackProposal(workClass, 0, this);
+        proposalId = tracker.trackProposal(workClass, this);
       }
     }
 
@@ -46,7 +46,7 @@ class ProposalTrackerTest {
   }
 
   private Sender sendRequest(String name) {
-    return new Sender(name, WorkClass.REQUEST, 100);
+    return new Sender(name, WorkClass.REQUEST);
   }
 
   private List<Sender> sendBacklog() {
@@ -72,7 +72,7 @@ class ProposalTrackerTest {
   @Test
   void backlogThatAdvancesIsNotResentAlthoughAnotherClassOvertakesIt() {
     List<Sender> backlog = sendBacklog();
-    new Sender("release", WorkClass.RELEASE, 100).isDecided = true;
+    new Sender("release", WorkClass.RELEASE).isDecided = true;
     decideSlowly(backlog);
     assertEquals(List.of(), events);
   }
@@ -89,12 +89,18 @@ class ProposalTrackerTest {
   }
 
   @Test
-  void largeProposalHasALongerTimeout() {
-    new Sender("chunk", WorkClass.REQUEST, 256 << 10).resends = false;
+  void proposerMayExtendItsTimeout() {
+    Sender chunk =
+        new Sender("chunk", WorkClass.REQUEST) {
+          @Override
+          public long getTimeoutNanos() {
+            return 3_500_000_000L;
+          }
+        };
     scheduler.advanceMillis(3000);
     assertEquals(List.of(), events);
     scheduler.advanceMillis(1000);
-    assertEquals(List.of("lost chunk"), events);
+    assertEquals(List.of("lost " + chunk.name), events);
   }
 
   @Test

@@ -26,6 +26,7 @@ public final class ApiCall {
   private final CallMemoryLimiter.Account account;
   private final LargeReplyLimiter largeReplies;
   private final ClientId client;
+  private final Executor eventLoop;
   private volatile boolean hasLargeReply;
   private long heldBytes;
   private long requestBytes;
@@ -35,9 +36,11 @@ public final class ApiCall {
   /** Runs on the event loop of the connection. */
   ApiCall(
       ServiceRequestContext context,
+      Executor eventLoop,
       CallMemoryLimiter.Account account,
       LargeReplyLimiter largeReplies) {
     this.context = context;
+    this.eventLoop = eventLoop;
     this.account = account;
     this.largeReplies = largeReplies;
     connection = account.connection;
@@ -60,7 +63,7 @@ public final class ApiCall {
 
   /** Returns the thread of the connection. Calls on the same thread get the same object. */
   public Executor getEventLoop() {
-    return context.eventLoop().withoutContext();
+    return eventLoop;
   }
 
   public ClientId getClient() {

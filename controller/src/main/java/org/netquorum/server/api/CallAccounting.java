@@ -64,7 +64,8 @@ final class CallAccounting extends SimpleDecoratingHttpService {
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
     CallMemoryLimiter.Account account =
         Objects.requireNonNull(context.log().partial().channel()).attr(ACCOUNT).get();
-    ApiCall call = new ApiCall(context, account, largeReplies);
+    ApiCall call =
+        new ApiCall(context, context.eventLoop().withoutContext(), account, largeReplies);
     if (account.isFull()) {
       NetquorumException refusal =
           new NetquorumException(

@@ -56,8 +56,8 @@ public final class SimulatedApiConnection {
     // The one request context never completes, so the limiter never gets its memory back.
     if (largeReplies == null || largeReplies.getTotalBytes() > LARGE_REPLY_BYTES / 2) {
       largeReplies = new LargeReplyLimiter(LARGE_REPLY_BYTES);
-      var _ = new ApiCall(context, account, largeReplies);
     }
+    var _ = new ApiCall(context, apiThread, account, largeReplies);
     Context.CancellableContext grpcContext = Context.ROOT.withCancellation();
     Context previous = grpcContext.attach();
     LocalCall<Q, R> call;

@@ -1,0 +1,90 @@
+package org.netquorum.reservation.request;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.fairness.ClientId;
+import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.WriteRequest;
+import org.netquorum.reservation.state.DecisionListener;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.runtime.WorkClass;
+
+/** Creates a {@link Write} for each call, and passes it its decisions and the time. */
+public final class WriteDispatcher implements DecisionListener {
+  /** The sum of all controllers' base windows; a cluster installs that many within a timeout. */
+  private static final int CLUSTER_WINDOW_SIZE = 2048;
+
+  private static final int MIN_WINDOW_SIZE = 128;
+  private static final long CHECK_PERIOD_NANOS = 50_000_000L;
+
+  private final WriteContext context;
+  private final ArrivalHistory arrivals;
+  private final Long2ObjectOpenHashMap<Write> writesByKey = new Long2ObjectOpenHashMap<>();
+
+  /** Also holds the writes that are answered, but not yet installed. */
+  private final List<Write> startedWrites = new ArrayList<>();
+
+  private volatile int windowSize = MIN_WINDOW_SIZE;
+
+  /** Call it on the state thread. */
+  public WriteDispatcher(WriteContext context, IntSupplier memberCount) {
+    this.context = context;
+    arrivals = new ArrivalHistory(context.stateThread(), context.state());
+    // Releases relieve an overload, so other writes cannot take their window.
+    context.searches().addWindow(WorkClass.RELEASE, () -> windowSize);
+    context.searches().addWindow(WorkClass.REQUEST, () -> windowSize);
+    context
+        .stateThread()
+        .repeat(
+            CHECK_PERIOD_NANOS,
+            () -> {
+              int shareSize = CLUSTER_WINDOW_SIZE / Math.max(1, memberCount.getAsInt());
+              windowSize = Math.max(MIN_WINDOW_SIZE, shareSize);
+              checkWrites();
+            });
+  }
+
+  /**
+   * Completes {@code reply} on the state thread within 5 seconds; its value is empty only for a
+   * confirmed release. Callable from any thread. Throws {@code OVERLOADED} if {@code client} has
+   * filled its share of the queue.
+   */
+  public void submitWrite(
+      ClientId client, WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
+    new Write(context, this, arrivals, client, request, reply).enqueue();
+  }
+
+  @Override
+  public void onRequestDecided(long requestId, int attempt, long checkedSequence, Outcome outcome) {
+    Write write = writesByKey.get(requestId);
+    if (write != null) {
+      write.onDecided(attempt, checkedSequence, outcome);
+    }
+  }
+
+  /** Returns the latest write of a request, which may have ended a moment ago. */
+  @Nullable Write findWrite(long historyKey) {
+    return writesByKey.get(historyKey);
+  }
+
+  void addWrite(Write write) {
+    writesByKey.put(write.getHistoryKey(), write);
+    startedWrites.add(write);
+  }
+
+  private void checkWrites() {
+    long nowNanos = context.stateThread().getNanos();
+    for (Write write : startedWrites) {
+      write.checkProgress(nowNanos);
+      if (write.isAnswered()) {
+        writesByKey.remove(write.getHistoryKey(), write);
+      }
+    }
+    startedWrites.removeIf(Write::hasEnded);
+  }
+}

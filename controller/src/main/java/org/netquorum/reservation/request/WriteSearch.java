@@ -1,0 +1,76 @@
+package org.netquorum.reservation.request;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.routing.SearchBudget;
+import org.netquorum.runtime.WorkScheduler;
+
+/**
+ * The input of one search for a write. It runs on any thread.
+ *
+ * @param record the reservation that is resized, or null in a reserve
+ * @param usesFreedBandwidth whether a booking counts as free once a notice has reported its end.
+ *     Only a first attempt does so, since the confirmation may be lost.
+ */
+record WriteSearch(
+    LinkBookings bookings,
+    Demand demand,
+    long bandwidthMbps,
+    @Nullable ReservationRecord record,
+    boolean usesFreedBandwidth) {
+  private static final int SHORT_SEARCH_SWITCH_COUNT = 512;
+
+  /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
+  private static final int CONTENDED_CAPACITY_DIVISOR = 50;
+
+  boolean isBasedOn(Inventory inventory) {
+    return bookings.getInventory().getRevision() == inventory.getRevision();
+  }
+
+  List<PathVersion> getHeldPaths() {
+    return record == null ? List.of() : record.paths();
+  }
+
+  /** Returns null if the search visits too many switches. */
+  PathPlanner.@Nullable Plan runShortSearch(WriteContext context) {
+    int[] switchCount = {0};
+    return runSearch(
+        context,
+        () -> {
+          switchCount[0] += SearchBudget.SWITCHES_PER_CHECK;
+          return switchCount[0] > SHORT_SEARCH_SWITCH_COUNT;
+        });
+  }
+
+  /** Returns null if the search takes longer than {@link WorkScheduler#MAX_DELAY_NANOS}. */
+  PathPlanner.@Nullable Plan runLongSearch(WriteContext context) {
+    long deadlineNanos = context.stateThread().getNanos() + WorkScheduler.MAX_DELAY_NANOS;
+    return runSearch(context, () -> context.stateThread().getNanos() > deadlineNanos);
+  }
+
+  private PathPlanner.@Nullable Plan runSearch(WriteContext context, BooleanSupplier isExhausted) {
+    return SearchBudget.runWithinBudget(
+        isExhausted,
+        () ->
+            context
+                .planner()
+                .planPath(
+                    bookings,
+                    demand,
+                    bandwidthMbps,
+                    getHeldPaths(),
+                    usesFreedBandwidth ? context.installs()::getFreedMbps : _ -> 0,
+                    this::getContendedMbps));
+  }
+
+  private long getContendedMbps(int link) {
+    return bookings.getInventory().getCapacityMbps(link) / CONTENDED_CAPACITY_DIVISOR;
+  }
+}

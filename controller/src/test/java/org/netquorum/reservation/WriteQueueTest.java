@@ -1,0 +1,204 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Reason;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.fairness.ClientId;
+import org.netquorum.model.LinkState;
+import org.netquorum.reservation.wire.Request;
+
+/** Which writes occupy the window of the first controller, and what happens to those behind it. */
+class WriteQueueTest {
+  /** More than the window holds. */
+  private static final int BURST_SIZE = 1000;
+
+  private ScriptedCluster cluster =
+      new ScriptedCluster("a b 100000 10", "c d 100000 10", "d e 100000 10");
+  private long lastRequestId;
+
+  WriteQueueTest() {
+    cluster.advanceMillis(100);
+  }
+
+  /** Submits a reserve that waits only for {@code COMMITTED}. */
+  private CompletableFuture<Optional<ReservationView>> submitReserve(
+      String source, String destination) {
+    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    var endpoints = new WriteRequest.Endpoints(source, destination, 10_000, null);
+    long requestId = ++lastRequestId;
+    WriteRequest request =
+        new WriteRequest(
+            Request.Kind.RESERVE,
+            "r" + requestId,
+            requestId,
+            0,
+            1,
+            endpoints,
+            0,
+            0,
+            false,
+            reply::isCancelled);
+    cluster.replicas.getFirst().manager.submitWrite(ClientId.LOCAL, request, reply);
+    return reply;
+  }
+
+  private List<CompletableFuture<Optional<ReservationView>>> submitBurst(
+      String source, String destination) {
+    var replies =
+        IntStream.range(0, BURST_SIZE).mapToObj(_ -> submitReserve(source, destination)).toList();
+    cluster.advanceMillis(50);
+    return replies;
+  }
+
+  private int getQueuedCount() {
+    return cluster.replicas.getFirst().manager.getQueuedWriteCount();
+  }
+
+  private void assertReserveStartsAtOnce(String source, String destination) {
+    var reply = submitReserve(source, destination);
+    cluster.advanceMillis(20);
+    assertTrue(reply.resultNow().isPresent());
+  }
+
+  @Test
+  void committedWritesOccupyTheWindowUntilTheyAreInstalled() {
+    cluster.confirmsIngress = false;
+    var replies = submitBurst("a", "b");
+    cluster.advanceMillis(1500);
+    assertTrue(replies.getFirst().isDone());
+    assertFalse(replies.getLast().isDone());
+    assertEquals(BURST_SIZE - cluster.getBookedMbps(0), getQueuedCount());
+
+    cluster.confirmsIngress = true;
+    replies.forEach(cluster::await);
+  }
+
+  @Test
+  void shedAndCancelledWritesHaveNoEffect() {
+    cluster.confirmsIngress = false;
+    cluster.assertRefused(Reason.OVERLOADED, submitBurst("a", "b").getLast());
+    long startedCount = cluster.getBookedMbps(0);
+    submitReserve("a", "b").cancel(false);
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(5000);
+    assertEquals(startedCount, cluster.getBookedMbps(0));
+    assertEquals(0, getQueuedCount());
+  }
+
+  @Test
+  void writesThatNeverBecomeVisibleOccupyTheWindowOnlyUntilTheyTimeOut() {
+    cluster.visibleLimit = cluster.getState().getLastIndex();
+    var replies = submitBurst("a", "b");
+    assertTrue(cluster.getState().findRecord("r1").isSettled());
+    assertTrue(getQueuedCount() > 0);
+
+    cluster.replicas.getFirst().ready = false;
+    cluster.assertRefused(Reason.NO_QUORUM, replies.getLast());
+    cluster.assertRefused(Reason.OUTCOME_UNKNOWN, replies.getFirst());
+    var later = submitReserve("a", "b");
+    cluster.advanceMillis(1);
+    assertTrue(later.isDone());
+    cluster.assertRefused(Reason.NO_QUORUM, later);
+  }
+
+  @Test
+  void releaseStartsAtOnceWhileReservesFillTheWindowAndTheQueueOfItsClient() {
+    cluster.await(cluster.reserve(1, "old", "a", "b", 1));
+    cluster.confirmsIngress = false;
+    NetquorumException refusal =
+        assertThrows(
+            NetquorumException.class,
+            () -> IntStream.range(0, 20).forEach(_ -> submitBurst("a", "b")));
+    assertEquals(Reason.OVERLOADED, refusal.getReason());
+    cluster.submit(1, Request.Kind.RELEASE, "old", 0, 0, null);
+    cluster.advanceMillis(20);
+    assertNull(cluster.getState().findRecord("old"));
+  }
+
+  @Test
+  void writesWaitThroughAnElection() {
+    cluster.replicas.getFirst().ready = false;
+    var replies =
+        IntStream.range(0, 15).boxed().flatMap(_ -> submitBurst("a", "b").stream()).toList();
+    cluster.replicas.getFirst().ready = true;
+    replies.forEach(cluster::await);
+    assertEquals(replies.size(), cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void writeThatWaitedLongInTheQueueDoesNotOverwriteALaterOne() {
+    cluster.await(cluster.reserve(1, "r", "c", "d", 100));
+    cluster.confirmsIngress = false;
+    submitBurst("a", "b");
+    var queued = cluster.submit(1, Request.Kind.RESIZE, "r", 0, 10, null);
+    cluster.advanceMillis(1200);
+    cluster.resize("r", 900);
+    cluster.advanceMillis(100);
+    cluster.confirmsIngress = true;
+    cluster.assertRefused(Reason.OVERLOADED, queued);
+    assertEquals(900, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "d", "e"})
+  void writesThatWaitForTheRulesOfAnUnreachableSwitchLeaveTheWindow(String switchId) {
+    cluster.confirmsIngress = false;
+    submitBurst("c", "e");
+    cluster.linkStates.unreachableSwitches.add(
+        cluster.getState().getInventory().findSwitch(switchId));
+    cluster.advanceMillis(400);
+    assertReserveStartsAtOnce("a", "b");
+  }
+
+  @Test
+  void writesThatWaitForTheLinksOfAnUnreachableEndpointLeaveTheWindow() {
+    cluster.linkStates.unreachableSwitches.add(cluster.getState().getInventory().findSwitch("e"));
+    cluster.setLinkState(2, LinkState.UNREACHABLE);
+    var blocked = submitBurst("c", "e");
+    assertReserveStartsAtOnce("a", "b");
+    assertFalse(blocked.getFirst().isDone());
+    blocked.forEach(reply -> cluster.assertRefused(Reason.STALE_VIEW, reply));
+  }
+
+  private void createChain() {
+    cluster =
+        new ScriptedCluster(
+            IntStream.range(0, 1200)
+                .mapToObj(index -> "s%d s%d 100000 1".formatted(index, index + 1))
+                .toArray(String[]::new));
+  }
+
+  @Test
+  void waitingLongSearchesTakeNeitherTheThreadsNorTheWindowOfShortOnesAndAreShed() {
+    createChain();
+    cluster.longSearchDelayNanos = 3_000_000_000L;
+    var waiting = submitBurst("s0", "s1200");
+    assertReserveStartsAtOnce("s0", "s1");
+    assertFalse(waiting.getFirst().isDone());
+    waiting.forEach(reply -> cluster.assertRefused(Reason.OVERLOADED, reply));
+  }
+
+  @Test
+  void searchThatRunsTooLongIsRefused() {
+    createChain();
+    cluster.longSearchDelayNanos = 10_000_000;
+    var reply = submitReserve("s0", "s1200");
+    cluster.advanceMillis(1);
+    cluster.linkStates.lookupListener = () -> cluster.pauseMillis(5);
+    assertEquals(
+        "the path search ran for over 2000 ms; retry later",
+        cluster.assertRefused(Reason.OVERLOADED, reply).getMessage());
+  }
+}
