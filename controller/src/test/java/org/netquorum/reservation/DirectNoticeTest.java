@@ -5,19 +5,36 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.WatchReservationsRequest;
 import org.netquorum.fairness.ClientId;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.server.api.ApiServer;
+import org.netquorum.server.watch.ReservationFeed;
 
 /** A direct notice answers a write, and no later reply has a lower (revision, state). */
 class DirectNoticeTest {
@@ -216,6 +233,60 @@ class DirectNoticeTest {
 
     other.getReader().readRecords(() -> getRecord("r"), backup);
     assertEquals(revision, cluster.await(backup).supersededRevision());
+  }
+
+  @Test
+  @Timeout(120)
+  void fullStateOfAWatchHoldsNoOpenNotice() throws Exception {
+    long revision = reserveWithNotice("r");
+    // The watcher has its own thread, whose tasks this thread passes to the simulation.
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    Scheduler stateThread =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, arguments) ->
+                method.getName().equals("execute")
+                    ? tasks.add((Runnable) arguments[0])
+                    : (Object) 0L);
+    ReservationFeed feed =
+        new ReservationFeed(
+            stateThread,
+            cluster.replicas.getLast(),
+            cluster.replicas.getLast().state,
+            other.getNoticeBarrier(),
+            view -> Reservation.newBuilder().setRevision(view.record().revision()).build());
+    var service =
+        new ReservationServiceGrpc.ReservationServiceImplBase() {
+          @Override
+          public void watchReservations(
+              WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
+            feed.startWatch(0, observer);
+          }
+        };
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try (ApiServer server =
+        new ApiServer("127.0.0.1", 0, null, null, List.of(service), registry, () -> true)) {
+      server.start();
+      var fullState =
+          CompletableFuture.supplyAsync(() -> readFirstEvents(server), Thread::startVirtualThread);
+      while (!fullState.isDone()) {
+        Optional.ofNullable(tasks.poll(10, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
+        cluster.advanceMillis(TIMEOUT_MILLIS);
+      }
+      assertTrue(fullState.get().getChanged(0).getRevision() > revision);
+    }
+  }
+
+  private static ReservationEvents readFirstEvents(ApiServer server) {
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress("127.0.0.1", server.getPort()).usePlaintext().build();
+    try {
+      return ReservationServiceGrpc.newBlockingStub(channel)
+          .watchReservations(WatchReservationsRequest.getDefaultInstance())
+          .next();
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   private CompletableFuture<Optional<ReservationView>> startReserve(String id) {
