@@ -3,6 +3,7 @@ package org.netquorum.storage;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,6 +25,7 @@ import org.netquorum.storage.wire.SnapshotRecord;
  */
 final class SnapshotFiles {
   private static final int BUFFER_BYTES = 256 << 10;
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   private final DataDirectory directory;
   private long receivedFileNumber;
@@ -69,7 +71,7 @@ final class SnapshotFiles {
     var checksum = new CRC32C();
     try (var output =
         new BufferedOutputStream(
-            new CheckedOutputStream(Files.newOutputStream(file), checksum), BUFFER_BYTES)) {
+            new CheckedOutputStream(new SyncingOutput(file), checksum), BUFFER_BYTES)) {
       writer.writeTo(output);
     }
     directory.syncNewFile(file);
@@ -100,6 +102,25 @@ final class SnapshotFiles {
     }
     directory.syncNewFile(file);
     return record;
+  }
+
+  /** Syncs as it writes, since the log's fsyncs would wait behind one sync of the whole file. */
+  private static final class SyncingOutput extends FileOutputStream {
+    private long unsyncedBytes;
+
+    SyncingOutput(Path file) throws IOException {
+      super(file.toFile());
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      super.write(bytes, offset, length);
+      unsyncedBytes += length;
+      if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
+        getChannel().force(false);
+        unsyncedBytes = 0;
+      }
+    }
   }
 
   private static InputStream openBuffered(Path file) throws IOException {
