@@ -210,7 +210,8 @@ final class FollowerRole implements Role {
           replica.forwardToAll(memberIds, encoded);
         }
         List<Integer> relayIds = plan.getShareAcks() ? RelayPlanner.getRelayIds(plan) : List.of();
-        route = new RegionRelay.Route(memberIds.size() + 1, memberIds, relayIds);
+        int ackCount = memberIds.size() + (plan.getLeaderRelayId() == localId ? 2 : 1);
+        route = new RegionRelay.Route(ackCount, memberIds, relayIds, 0);
       } else if (group.getMemberIdsList().contains(localId)) {
         ackTargetId = group.getRelayId();
       }

@@ -22,9 +22,10 @@ final class RegionRelay {
    * @param ackCount the acknowledgements, its own included, that complete a batch
    * @param noticeIds the controllers that learn the frontiers from it
    * @param relayIds the other relays that count acknowledgements
+   * @param forwarderId the relay through which the leader reaches {@code relayIds}, or 0
    */
-  record Route(int ackCount, List<Integer> noticeIds, List<Integer> relayIds) {
-    static final Route NONE = new Route(1, List.of(), List.of());
+  record Route(int ackCount, List<Integer> noticeIds, List<Integer> relayIds, int forwarderId) {
+    static final Route NONE = new Route(1, List.of(), List.of(), 0);
   }
 
   private final Replica replica;
@@ -92,13 +93,20 @@ final class RegionRelay {
       sharedMatchIndexes[ack.getControllerId()] = ack.getMatchIndex();
     }
     // Answers to heartbeats concern only the leader.
-    List<Integer> targetIds = new ArrayList<>(advanced ? route.relayIds() : List.of());
+    List<Integer> targetIds = new ArrayList<>();
+    boolean forwarded = route.forwarderId() != 0;
+    if (advanced) {
+      targetIds.addAll(forwarded ? List.of(route.forwarderId()) : route.relayIds());
+    }
     if (leaderId != replica.getLocalId()) {
       targetIds.addFirst(leaderId);
     }
     replica.sendToAll(
         targetIds,
-        replica.createMessage().setAcks(AckBatch.newBuilder().addAllAcks(pendingAcks.values())));
+        replica
+            .createMessage()
+            .setAcks(
+                AckBatch.newBuilder().addAllAcks(pendingAcks.values()).setForRelay(forwarded)));
     pendingAcks.clear();
   }
 

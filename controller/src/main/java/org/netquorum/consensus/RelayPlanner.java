@@ -6,9 +6,13 @@ import java.util.List;
 import java.util.Map;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.RelayPlan;
+import org.netquorum.quorum.QuorumRules;
 
 /** Chooses one relay for each region other than the leader's. */
 final class RelayPlanner {
+  /** With fewer, a relay saves the leader at most one copy. */
+  private static final int MIN_LEADER_REGION_FOLLOWERS = 3;
+
   private final Replica replica;
 
   /** A relay stays while it can, since a change can reorder the messages to its region. */
@@ -28,11 +32,13 @@ final class RelayPlanner {
     if (options.directFanOut() && options.commitNoticesOnly()) {
       return RelayPlan.getDefaultInstance();
     }
+    boolean relaysLeaderRegion = shouldRelayLeaderRegion(peers, leaderRegion);
     long nowNanos = replica.getNanos();
     Map<String, List<Integer>> idsByRegion = new LinkedHashMap<>();
     for (PeerProgress peer : peers) {
       String region = peer.member.region();
-      if (!region.equals(leaderRegion) && peer.canUseRelay(nowNanos, replica.health())) {
+      if ((relaysLeaderRegion || !region.equals(leaderRegion))
+          && peer.canUseRelay(nowNanos, replica.health())) {
         List<Integer> ids = idsByRegion.computeIfAbsent(region, _ -> new ArrayList<>());
         ids.add(previousRelayIds.contains(peer.member.id()) ? 0 : ids.size(), peer.member.id());
       }
@@ -47,8 +53,24 @@ final class RelayPlanner {
               .setRelayId(ids.getFirst())
               .addAllMemberIds(ids.subList(1, ids.size())));
     }
+    if (idsByRegion.containsKey(leaderRegion)) {
+      builder.setLeaderRelayId(idsByRegion.get(leaderRegion).getFirst());
+    }
     RelayPlan plan = builder.build();
     previousRelayIds = getRelayIds(plan);
     return plan;
+  }
+
+  /**
+   * Each copy of a batch costs the leader's thread an encryption and a system call. A relay in its
+   * own region delays no commit if that region is not a majority.
+   */
+  private boolean shouldRelayLeaderRegion(List<PeerProgress> peers, String leaderRegion) {
+    long followerCount =
+        peers.stream().filter(peer -> peer.member.region().equals(leaderRegion)).count();
+    int memberCount = replica.configurations().getNewest().getMemberCount();
+    return !replica.options().commitNoticesOnly()
+        && followerCount >= MIN_LEADER_REGION_FOLLOWERS
+        && followerCount + 1 < QuorumRules.getMajority(memberCount);
   }
 }

@@ -123,12 +123,17 @@ final class Replicator {
     replica.sendToAll(
         plan.getForwardEntries() ? adjacentIds : allIds,
         replica.createMessage().setAppend(append.setPlan(plan)));
-    relay.setRoute(
-        new RegionRelay.Route(
-            adjacentIds.size() - plan.getGroupsCount() + 1,
-            adjacentIds,
-            plan.getShareAcks() ? RelayPlanner.getRelayIds(plan) : List.of()),
-        header.getFrontiers());
+    relay.setRoute(createRoute(plan, adjacentIds), header.getFrontiers());
+  }
+
+  /** Relays that count acknowledgements themselves need no notice from the leader. */
+  private static RegionRelay.Route createRoute(RelayPlan plan, List<Integer> adjacentIds) {
+    List<Integer> relayIds = plan.getShareAcks() ? RelayPlanner.getRelayIds(plan) : List.of();
+    return new RegionRelay.Route(
+        adjacentIds.size() - plan.getGroupsCount() + 1,
+        adjacentIds.stream().filter(id -> !relayIds.contains(id)).toList(),
+        relayIds,
+        plan.getLeaderRelayId());
   }
 
   private void sendCatchUpBatches(PeerProgress peer) {

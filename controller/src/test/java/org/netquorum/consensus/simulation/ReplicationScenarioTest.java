@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.StateClass;
@@ -36,18 +38,20 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void leaderSendsABatchOnlyToItsRegionAndOneRelayOfEachOther() {
+  void leaderSendsABatchToOneRelayPerRegionAndItsAckToItsOwnRelay() {
     Scenario scenario = new Scenario(ClusterSettings.createReference());
     scenario.runFor(1500);
     List<Integer> receiverIds = new ArrayList<>();
     scenario.network.setDropFilter((senderId, receiverId, message) -> {
-      if (senderId == 1 && Scenario.carriesEntries(message)) {
+      if (senderId == 1
+          && (Scenario.carriesEntries(message) || message.hasAcks() || message.hasNotice())) {
         receiverIds.add(receiverId);
       }
       return false;
     });
     scenario.write(1);
-    assertEquals(5 + 7, receiverIds.size());
+    scenario.runFor(100);
+    assertEquals(8 + 1, receiverIds.size());
   }
 
   @Test
@@ -57,8 +61,10 @@ class ReplicationScenarioTest {
     assertTrue(directMillis + 20 < noticeMillis, directMillis + " and " + noticeMillis + " ms");
   }
 
-  @Test
-  void silentRelayIsBypassedBeforeTheFailureDetectorNotices() {
+  /** Group 0 is the leader's region. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void silentRelayIsBypassedBeforeTheFailureDetectorNotices(int groupIndex) {
     Scenario scenario =
         new Scenario(ClusterSettings.createReference().withMaxDetectionMillis(1500));
     scenario.resize(45, 4);
@@ -69,7 +75,7 @@ class ReplicationScenarioTest {
       return false;
     });
     scenario.write(1);
-    scenario.getController(relayIds.getFirst()).pause();
+    scenario.getController(relayIds.get(groupIndex)).pause();
     long gapMillis = scenario.measureWriteGapMillis(1);
     assertTrue(gapMillis < 400, gapMillis + " ms");
   }
