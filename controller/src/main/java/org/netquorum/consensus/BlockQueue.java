@@ -83,9 +83,14 @@ final class BlockQueue {
     return queuedBytes;
   }
 
-  /** Allows the producer {@code freeBytes} of blocks beyond those in the log. */
+  /**
+   * Allows the producer {@code freeBytes} of blocks beyond those in the log. A small change is not
+   * worth a wake-up of the admission thread; a paused producer gets a large one when the log
+   * drains.
+   */
   void grantCredit(long freeBytes) {
-    if (removedBytes + freeBytes != creditBytes) {
+    long minChangeBytes = replica.options().limits().getAdmissionWindowBytes() / 8;
+    if (Math.abs(removedBytes + freeBytes - creditBytes) >= minChangeBytes) {
       creditBytes = removedBytes + freeBytes;
       channel.setCredit(creditBytes);
     }

@@ -31,7 +31,7 @@ public record ConsensusOptions(
    * @param batchBytes entries per message; the windows and queues are multiples of it
    * @param cacheBytes applied entries that stay in memory for followers that lag
    * @param minSnapshotIntervalBytes entries between snapshots, if the snapshot is small
-   * @param keyBucketCount a power of two; keys that share a bucket wait for each other's writes
+   * @param keyBucketCount a power of two; see {@link KeyIndex}
    */
   public record Limits(
       int batchBytes, int cacheBytes, int minSnapshotIntervalBytes, int keyBucketCount) {
@@ -40,6 +40,15 @@ public record ConsensusOptions(
     /** Returns the bound on entries that are sent but unacknowledged, or not yet applied. */
     long getWindowBytes() {
       return 8L * batchBytes;
+    }
+
+    /**
+     * Returns the size of the unapplied entries at which admission pauses. Urgent work waits behind
+     * them, so the default is only about three times what 100,000 writes/s keep in flight over a
+     * WAN.
+     */
+    long getAdmissionWindowBytes() {
+      return 2L * batchBytes;
     }
 
     /** Returns the bound on the waiting proposals of one class. */

@@ -296,19 +296,21 @@ final class LeaderRole implements Role {
   }
 
   private void grantCredit() {
-    blocks.grantCredit(transfer.isLogClosed() ? 0 : getFreeWindowBytes());
+    long windowBytes = replica.options().limits().getAdmissionWindowBytes();
+    blocks.grantCredit(transfer.isLogClosed() ? 0 : windowBytes - getUnsettledBytes());
   }
 
   private boolean canAppendProposals() {
-    return getQueuedBytes() > 0 && !transfer.isLogClosed() && getFreeWindowBytes() > 0;
+    return getQueuedBytes() > 0
+        && !transfer.isLogClosed()
+        && getUnsettledBytes() < replica.options().limits().getWindowBytes();
   }
 
-  /** The window also waits for the local disk, since only durable entries can be evicted. */
-  private long getFreeWindowBytes() {
+  /** Returns the size of the entries that cannot be evicted: the unapplied or unsynced ones. */
+  private long getUnsettledBytes() {
     LocalLog log = replica.log();
     long settledIndex = Math.min(replica.frontiers().getAppliedIndex(), log.getDurableIndex());
-    long windowBytes = replica.options().limits().getWindowBytes();
-    return Math.max(0, windowBytes - log.getCache().getBytesAfter(settledIndex));
+    return log.getCache().getBytesAfter(settledIndex);
   }
 
   private void updateReplicas() {

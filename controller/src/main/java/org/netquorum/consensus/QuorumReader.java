@@ -34,8 +34,6 @@ final class QuorumReader {
   /** A spare that is this much further away than the last of the R nearest would never be first. */
   private static final long SPARE_MARGIN_NANOS = 3 * Timing.MILLISECOND;
 
-  private static final int MAX_PENDING_READS = 100_000;
-
   private record WaitingRead(ReadRound.Read read, int stateClass, Map<Long, Long> indexByTerm) {}
 
   private final Replica replica;
@@ -44,7 +42,6 @@ final class QuorumReader {
   private final List<Pacer> pacers = new ArrayList<>();
   private final Map<Long, ReadRound> roundsByNonce = new LinkedHashMap<>();
   private final List<WaitingRead> waitingReads = new ArrayList<>();
-  private int pendingCount;
 
   QuorumReader(Replica replica, Supplier<BitSet> confirmedIds) {
     this.replica = replica;
@@ -59,11 +56,7 @@ final class QuorumReader {
   }
 
   void read(int stateClass, long key, ReplicatedLog.ReadCallback callback) {
-    if (pendingCount >= MAX_PENDING_READS) {
-      replica.scheduler().execute(() -> callback.onComplete(false));
-      return;
-    }
-    pendingCount++;
+
     queuedReads
         .get(stateClass)
         .add(new ReadRound.Read(key, replica.getNanos() + TIMEOUT_NANOS, callback));
@@ -251,7 +244,7 @@ final class QuorumReader {
   }
 
   private void finishRead(ReadRound.Read read, boolean confirmed) {
-    pendingCount--;
+
     read.callback().onComplete(confirmed);
   }
 }

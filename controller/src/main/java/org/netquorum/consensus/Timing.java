@@ -44,9 +44,10 @@ final class Timing {
 
   /**
    * Returns the minimum time between batches: 3 ms for 48 members. Every batch costs each member an
-   * fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second.
+   * fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second. Below
+   * 1 ms, more batches cost much CPU and save little time.
    */
   static long getBatchIntervalNanos(int memberCount) {
-    return memberCount * 62_500L;
+    return Math.max(MILLISECOND, memberCount * 62_500L);
   }
 }
