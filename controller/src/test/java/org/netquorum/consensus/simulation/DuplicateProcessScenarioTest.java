@@ -80,14 +80,16 @@ class DuplicateProcessScenarioTest {
     Scenario scenario = new Scenario(3);
     replaceBehindPartition(scenario, List.of(3));
     // The next partition lets the process learn of its replacement, which clears its record.
-var replacedStatus = scenario.getController(3).getRecords().getRuntimeRecord().getStatus();
-scenario.network.partition(List.of(1)); long commitIndex = scenario.getStatus(1).commitIndex();
+    var replacedStatus = scenario.getController(3).getRecords().getRuntimeRecord().getStatus();
+    scenario.network.partition(List.of(1));
+    long commitIndex = scenario.getStatus(1).commitIndex();
     var _ = scenario.startWrite(1);
     scenario.runFor(20);
     Ack.Builder ack =
         Ack.newBuilder()
             .setControllerId(3)
-            .setStatus(replacedStatus).setMatchIndex(scenario.getStatus(1).lastIndex());
+            .setStatus(replacedStatus)
+            .setMatchIndex(scenario.getStatus(1).lastIndex());
     scenario.network.deliver(
         2,
         1,

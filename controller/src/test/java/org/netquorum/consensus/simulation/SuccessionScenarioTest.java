@@ -51,9 +51,10 @@ class SuccessionScenarioTest {
   @Test
   void firstCandidateWinsAfterAnEvenSplitWhicheverTimerExpiresFirst() {
     Scenario scenario = createWanScenario(1);
-    for (int split = 0; split < 5; split++) {
+    for (int split = 0; split < 12; split++) {
       scenario.network.partition(SimulatedCluster.listIds(1, 24));
-      scenario.runFor(2000);
+      // Each split ends in another phase of the candidates' timers.
+      scenario.runFor(2000 + 30 * split);
       scenario.network.heal();
       assertEquals(13, scenario.awaitLeader(WAN_ORDER));
       scenario.runFor(200);
