@@ -33,7 +33,7 @@ final class ClientWorkload {
   private static final int MAX_BANDWIDTH_MBPS = 100;
   private static final int FIRST_EGRESS_PORT = 100;
   private static final int CALLS_PER_ID = 60;
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int MAX_RETRY_COUNT = 3;
 
   /** What the clients know of an id, which may be outdated. */
   private static final class IdState {
@@ -54,6 +54,11 @@ final class ClientWorkload {
   private final SimulatedDeployment deployment;
   private final RandomGenerator random;
   private final List<IdState> activeIds = new ArrayList<>();
+  private final int maxRetryCount;
+
+  /** The share of write attempts that get a timeout of at most 2 s. */
+  private final double shortTimeoutProbability;
+
   private int idCount;
   private int reserveCount;
   private int openWriteCount;
@@ -63,6 +68,8 @@ final class ClientWorkload {
   ClientWorkload(SimulatedDeployment deployment) {
     this.deployment = deployment;
     random = deployment.getRandom();
+    maxRetryCount = random.nextBoolean() ? 0 : MAX_RETRY_COUNT;
+    shortTimeoutProbability = random.nextBoolean() ? 0.1 : 0.8;
     for (int count = random.nextInt(2, 24); count > 0; count--) {
       activeIds.add(new IdState(idCount++));
     }
@@ -181,7 +188,7 @@ final class ClientWorkload {
   private <Q extends Message, R extends Message> void startWrite(
       IdState state, MethodDescriptor<Q, R> method, Q request) {
     openWriteCount++;
-    sendAttempt(state, method, request, deployment.getNanos(), random.nextInt(MAX_ATTEMPT_COUNT));
+    sendAttempt(state, method, request, deployment.getNanos(), random.nextInt(maxRetryCount + 1));
   }
 
   private <Q extends Message, R extends Message> void sendAttempt(
@@ -191,8 +198,8 @@ final class ClientWorkload {
       long firstAttemptNanos,
       int remainingRetryCount) {
     ClientCall<Q, R> call = deployment.startCall(drawControllerId(), method, request);
-    if (random.nextInt(8) == 0) {
-      deployment.getEvents().schedule(drawShortDelayNanos(), call::abandon);
+    if (random.nextDouble() < shortTimeoutProbability) {
+      deployment.getEvents().schedule(drawShortDelayNanos() + drawShortDelayNanos(), call::abandon);
     }
     call.addCallback(() -> {
       recordResult(state, call);

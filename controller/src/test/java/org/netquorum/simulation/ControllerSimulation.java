@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.EventQueue;
@@ -71,7 +73,15 @@ public final class ControllerSimulation {
 
   /** Prints every fault, call and switch command to {@code traceOutput}, unless that is null. */
   static Result runSeed(long seed, PrintStream traceOutput) {
-    return new ControllerSimulation(seed, traceOutput).runPhases();
+    ControllerSimulation simulation = new ControllerSimulation(seed, traceOutput);
+    return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+  }
+
+  /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
+  static Result runSeedWithChecker(long seed, String checkerName, FaultInjector.Fault fault) {
+    return new ControllerSimulation(seed, null)
+        .runPhases(
+            List.of(fault), checker -> checker.getClass().getSimpleName().equals(checkerName));
   }
 
   private static DeploymentSettings drawSettings(RandomGenerator random) {
@@ -91,12 +101,13 @@ public final class ControllerSimulation {
         Topologies.drawRingWithChords(random.nextInt(4, 10), random));
   }
 
-  private Result runPhases() {
+  private Result runPhases(
+      List<FaultInjector.Fault> faultKinds, Predicate<DeploymentObserver> isCheckerEnabled) {
     ReservationHistory history = new ReservationHistory();
     NetworkHistory networkHistory = new NetworkHistory(deployment);
-    List.of(
-            history,
-            networkHistory,
+    deployment.addObserver(history);
+    deployment.addObserver(networkHistory);
+    Stream.of(
             new TimelyAnswers(),
             new MonotonicRevisions(history),
             new LinkCapacity(deployment.getDataPlane(), networkHistory),
@@ -107,13 +118,18 @@ public final class ControllerSimulation {
             new TruthfulRefusals(deployment.getDataPlane(), networkHistory),
             new CorrectEgress(deployment.getDataPlane()),
             new InstalledDelivery(deployment.getDataPlane(), history, networkHistory))
+        .filter(isCheckerEnabled)
         .forEach(deployment::addObserver);
     connectSwitches();
     deployment.loadInventory();
     Convergence convergence = new Convergence(deployment, operator);
     convergence.awaitConvergence();
 
-    FaultInjector faults = new FaultInjector(deployment, operator, trace);
+    if (random.nextInt(4) == 0) {
+      operator.pinSmallReadQuorum();
+    }
+
+    FaultInjector faults = new FaultInjector(deployment, operator, faultKinds, trace);
     ClientWorkload workload = new ClientWorkload(deployment);
     repeatDuringFaults(random.nextInt(8, 40), workload::startCalls);
     repeatDuringFaults(random.nextInt(150, 1200), faults::injectFault);
@@ -127,7 +143,7 @@ public final class ControllerSimulation {
     operator.finishChanges();
     convergence.awaitConvergence();
     new ExactAdmission(deployment, operator).probeAdmission();
-    new Durability(deployment, convergence).checkPowerLoss();
+    new Durability(deployment, operator, convergence).checkPowerLoss();
     convergence.releaseReservations();
     new Linearizability().checkHistory(history);
     return new Result(deployment.getTrafficHash(), callCounter.counts);

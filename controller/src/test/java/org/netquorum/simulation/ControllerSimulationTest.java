@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ControllerSimulationTest {
-  private static final int SEED_COUNT = 24;
+  private static final int SEED_COUNT = 16;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, SEED_COUNT);

@@ -18,7 +18,10 @@ import org.netquorum.runtime.WorkerPool;
 final class FaultInjector {
   private static final long MAX_FAULT_MILLIS = 5000;
 
-  private enum Fault {
+  /** For this long after a pause, a controller may refuse a write as possibly delayed. */
+  private static final long PAUSE_BACKLOG_MILLIS = 1100;
+
+  enum Fault {
     KILL_PROCESS,
     POWER_LOSS,
     STOP_ALL,
@@ -32,6 +35,8 @@ final class FaultInjector {
     ONE_WAY_PARTITION,
     PACKET_LOSS,
     MESSAGE_LOSS,
+    LAGGING_REPLICA,
+    DEPOSED_OWNER,
     CONNECTION_RESET,
     CHANGE_MEMBERS,
     CHANGE_QUORUM,
@@ -51,23 +56,32 @@ final class FaultInjector {
   private final ControlNetwork network;
   private final DataPlane dataPlane;
   private final Consumer<String> trace;
-  private final List<Fault> enabledFaults = new ArrayList<>(List.of(Fault.values()));
+  private final List<Fault> enabledFaults;
   private final Set<Integer> rolledBackIds = new TreeSet<>();
 
   FaultInjector(
-      SimulatedDeployment deployment, SimulatedOperator operator, Consumer<String> trace) {
+      SimulatedDeployment deployment,
+      SimulatedOperator operator,
+      List<Fault> enabledFaults,
+      Consumer<String> trace) {
     this.deployment = deployment;
     this.operator = operator;
     this.trace = trace;
     random = deployment.getRandom();
     network = deployment.getNetwork();
     dataPlane = deployment.getDataPlane();
+    this.enabledFaults = enabledFaults;
+  }
+
+  static List<Fault> drawFaultKinds(RandomGenerator random) {
+    List<Fault> enabledFaults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(enabledFaults, random);
     enabledFaults
         .subList(random.nextInt(2, enabledFaults.size() / 2), enabledFaults.size())
         .clear();
     // Restoration should race with every other fault.
     enabledFaults.addAll(Collections.nCopies(random.nextInt(3), Fault.LINK_FAILURE));
+    return enabledFaults;
   }
 
   void injectFault() {
@@ -116,6 +130,14 @@ final class FaultInjector {
               () -> network.setPacketLossProbability(random.nextDouble(0.1)),
               () -> network.setPacketLossProbability(0));
       case MESSAGE_LOSS -> dropMessages(host);
+      case LAGGING_REPLICA ->
+          applyFault(
+              hostFault,
+              () ->
+                  deployment.setDropFilter((_, receiverId, topic, message) ->
+                      receiverId == host.getId() && PeerMessages.carriesEntries(topic, message)),
+              () -> deployment.setDropFilter(null));
+      case DEPOSED_OWNER -> restartSwitchDuringIsolation(host, target);
       case CONNECTION_RESET ->
           applyFault(hostFault, () -> host.getTransport().closeConnections(drawHost().getId()));
       case CHANGE_MEMBERS -> operator.changeMembers();
@@ -142,7 +164,7 @@ final class FaultInjector {
 
   /** Runs the simulation until every fault has ended. */
   void awaitRecoveries() {
-    deployment.getEvents().runFor(MAX_FAULT_MILLIS);
+    deployment.getEvents().runFor(MAX_FAULT_MILLIS + PAUSE_BACKLOG_MILLIS);
   }
 
   private void stopAllHosts() {
@@ -181,6 +203,28 @@ final class FaultInjector {
               () -> host.restoreBackup(random.nextInt(host.getBackupCount())),
               host::startProcess);
     }
+  }
+
+  /**
+   * The switch forgets its generation once it has a new owner, while the old one still reaches it.
+   */
+  private void restartSwitchDuringIsolation(ControllerHost host, SimulatedSwitch target) {
+    applyFault(
+        Fault.DEPOSED_OWNER + " c" + host.getId(),
+        () -> network.isolateControllers(List.of(host.getId())));
+    long restartNanos = random.nextLong(1000, 2000) * EventQueue.MILLISECOND;
+    deployment
+        .getEvents()
+        .schedule(
+            restartNanos,
+            () ->
+                applyFault(
+                    "restart of s" + target.getIndex(),
+                    () -> {
+                      dataPlane.setSwitchPowered(target.getIndex(), false);
+                      dataPlane.setSwitchPowered(target.getIndex(), true);
+                    }));
+    deployment.getEvents().schedule(2 * restartNanos, network::healPartitions);
   }
 
   /** Each switch reaches both sides, or only one of them. */

@@ -121,6 +121,24 @@ public final class SimulatedOperator {
     });
   }
 
+  /**
+   * Pins the read quorum of reservations to 1 or 2, so that entries become visible well after their
+   * commit.
+   */
+  void pinSmallReadQuorum() {
+    int readQuorum = random.nextInt(1, 3);
+    deployment
+        .retryCall(
+            memberIds,
+            QuorumServiceGrpc.getSetQuorumMethod(),
+            SetQuorumRequest.newBuilder()
+                .setClass_(StateClass.RESERVATION.getApiName())
+                .setWriteQuorum(memberIds.size() + 1 - readQuorum)
+                .setReadQuorum(readQuorum)
+                .build())
+        .awaitResponse();
+  }
+
   /** Pins a class to any size, unsafe ones included, or returns it to the policy. */
   void changeQuorum() {
     StateClass stateClass =

@@ -1,6 +1,5 @@
 package org.netquorum.simulation.checker;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.netquorum.api.ReservationServiceGrpc;
@@ -9,27 +8,35 @@ import org.netquorum.api.ResizeRequest;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.simulation.ControllerHost;
 import org.netquorum.simulation.SimulatedDeployment;
+import org.netquorum.simulation.SimulatedOperator;
 
 /**
  * P1: every reservation survives a power loss of all controllers, also one that was just
  * acknowledged.
  */
 public final class Durability {
+  private static final long DISK_DELAY_MILLIS = 300;
+
   private final SimulatedDeployment deployment;
+  private final SimulatedOperator operator;
   private final Convergence convergence;
 
-  public Durability(SimulatedDeployment deployment, Convergence convergence) {
+  public Durability(
+      SimulatedDeployment deployment, SimulatedOperator operator, Convergence convergence) {
     this.deployment = deployment;
+    this.operator = operator;
     this.convergence = convergence;
   }
 
   /** Requires a converged cluster. */
   public void checkPowerLoss() {
     Map<String, Long> expectedMbps = readBandwidths();
+    // With slow disks, a reply that precedes the fsync also precedes the power loss.
+    deployment.getHosts().forEach(host -> host.degradeDisk(DISK_DELAY_MILLIS));
     for (String id : expectedMbps.keySet().stream().limit(1).toList()) {
       deployment
           .retryCall(
-              List.of(deployment.findLeader().orElseThrow().getId()),
+              operator.getMemberIds(),
               ReservationServiceGrpc.getResizeMethod(),
               ResizeRequest.newBuilder()
                   .setId(id)
@@ -41,6 +48,7 @@ public final class Durability {
       expectedMbps.put(id, 1L);
     }
     deployment.getHosts().forEach(ControllerHost::cutPower);
+    deployment.getHosts().forEach(ControllerHost::repairDisk);
     deployment.getHosts().forEach(ControllerHost::startProcess);
     convergence.awaitConvergence();
     Map<String, Long> actualMbps = readBandwidths();

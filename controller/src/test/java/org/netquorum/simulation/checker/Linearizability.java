@@ -16,6 +16,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
@@ -81,13 +83,14 @@ public final class Linearizability {
       for (ReservationHistory.Observation read : history.getReads(id)) {
         steps.add(
             new Step(
-                read.call().getStartTimestamp(),
+                read.startTimestamp(),
                 read.call().getEndTimestamp(),
                 Long.MAX_VALUE,
                 -1,
                 Value.fromReservation(read.reservation())::equals,
                 null));
       }
+      checkCancellations(history.getWrites(id));
       long blockedTimestamp = searchOrder(steps);
       InvariantViolation.check(
           blockedTimestamp == Long.MAX_VALUE,
@@ -199,6 +202,27 @@ public final class Linearizability {
           () -> "the search exceeds " + MAX_CONFIGURATION_COUNT + " configurations");
     }
     return furthestTimestamp;
+  }
+
+  /** A reserve that starts after the release that cancels it has no effect. */
+  private void checkCancellations(List<WriteOperation> writes) {
+    Map<Long, Long> timestampsByRequestId = new HashMap<>();
+    for (WriteOperation write : writes) {
+      if (write.getRequest() instanceof ReleaseRequest release
+          && (write.hasTakenEffect() || write.getLastAttempt().getReason() == Reason.NOT_FOUND)) {
+        timestampsByRequestId.merge(
+            release.getCancelRequestId(), write.getEndTimestamp(), Math::min);
+      }
+    }
+    for (WriteOperation write : writes) {
+      if (write.getRequest() instanceof ReserveRequest reserve && write.hasTakenEffect()) {
+        InvariantViolation.check(
+            write.getStartTimestamp()
+                < timestampsByRequestId.getOrDefault(reserve.getRequestId(), Long.MAX_VALUE),
+            this,
+            () -> "a cancelled reserve took effect: " + write.getLastAttempt());
+      }
+    }
   }
 
   private static Configuration applyStep(List<Step> steps, Configuration current, int index) {

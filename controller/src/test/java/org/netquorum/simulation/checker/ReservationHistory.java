@@ -25,8 +25,17 @@ public final class ReservationHistory implements DeploymentObserver {
   private final Map<Long, WriteOperation> writesByRequestId = new HashMap<>();
   private final Map<String, List<Observation>> readsById = new HashMap<>();
 
-  /** What a call showed of one id; {@code reservation} is null if the id had none. */
-  record Observation(ClientCall<?, ?> call, Reservation reservation) {}
+  /** The pages of the listing that received a page last. A client requests the next one at once. */
+  private List<ClientCall<?, ?>> lastListing = List.of();
+
+  private final Map<ClientCall<?, ?>, List<ClientCall<?, ?>>> listingsByOpenPage = new HashMap<>();
+
+  /**
+   * The value of an id at some time from {@code startTimestamp} to the end of {@code call}.
+   *
+   * @param reservation null if the id had none
+   */
+  record Observation(long startTimestamp, ClientCall<?, ?> call, Reservation reservation) {}
 
   /** Returns the reservations in the response of {@code call}. */
   static List<Reservation> listReturnedReservations(ClientCall<?, ?> call) {
@@ -55,6 +64,9 @@ public final class ReservationHistory implements DeploymentObserver {
       case ReserveRequest request -> addAttempt(request.getId(), request.getRequestId(), call);
       case ResizeRequest request -> addAttempt(request.getId(), request.getRequestId(), call);
       case ReleaseRequest request -> addAttempt(request.getId(), request.getRequestId(), call);
+      case ListReservationsRequest request ->
+          listingsByOpenPage.put(
+              call, request.getPageToken().isEmpty() ? new ArrayList<>() : lastListing);
       default -> {}
     }
   }
@@ -72,20 +84,37 @@ public final class ReservationHistory implements DeploymentObserver {
   public void onCallCompleted(ClientCall<?, ?> call) {
     if (call.getRequest() instanceof GetReservationRequest request
         && (call.isSuccessful() || call.getReason() == Reason.NOT_FOUND)) {
-      getReads(request.getId()).add(new Observation(call, (Reservation) call.getResponse()));
-    } else if (call.getRequest() instanceof ListReservationsRequest request
-        && call.getResponse() instanceof ListReservationsResponse page) {
-      Set<String> absentIds = new HashSet<>(getIds());
-      for (Reservation reservation : page.getReservationsList()) {
-        InvariantViolation.check(
-            absentIds.remove(reservation.getId()),
-            this,
-            () -> "id " + reservation.getId() + " is unknown or listed twice in " + call);
-        getReads(reservation.getId()).add(new Observation(call, reservation));
-      }
-      if (request.getPageToken().isEmpty() && page.getNextPageToken().isEmpty()) {
-        absentIds.forEach(id -> getReads(id).add(new Observation(call, null)));
+      getReads(request.getId())
+          .add(new Observation(call.getStartTimestamp(), call, (Reservation) call.getResponse()));
+    } else if (call.getResponse() instanceof ListReservationsResponse page) {
+      lastListing = listingsByOpenPage.remove(call);
+      lastListing.add(call);
+      page.getReservationsList()
+          .forEach(reservation ->
+              getReads(reservation.getId())
+                  .add(new Observation(call.getStartTimestamp(), call, reservation)));
+      if (page.getNextPageToken().isEmpty()) {
+        recordAbsentIds(lastListing);
       }
     }
+  }
+
+  /** An id that no page holds had no reservation at some time during the listing. */
+  private void recordAbsentIds(List<ClientCall<?, ?>> pages) {
+    Set<String> absentIds = new HashSet<>(getIds());
+    Set<String> listedRevisions = new HashSet<>();
+    for (ClientCall<?, ?> page : pages) {
+      for (Reservation reservation : listReturnedReservations(page)) {
+        InvariantViolation.check(
+            getIds().contains(reservation.getId())
+                && listedRevisions.add(reservation.getId() + " " + reservation.getRevision()),
+            this,
+            () -> "id " + reservation.getId() + " is unknown or listed again in " + page);
+        absentIds.remove(reservation.getId());
+      }
+    }
+    absentIds.forEach(id ->
+        getReads(id)
+            .add(new Observation(pages.getFirst().getStartTimestamp(), pages.getLast(), null)));
   }
 }

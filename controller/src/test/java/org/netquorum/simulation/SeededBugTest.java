@@ -1,0 +1,93 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.consensus.simulation.MutantLoader;
+
+/**
+ * Shows that each checker can fail: a bug is compiled into the controller, and the checker finds
+ * it.
+ */
+class SeededBugTest {
+  private static final int MAX_SEED = 20;
+
+  /** All but the generated protobuf classes. */
+  private static final Pattern RELOADED_CLASSES =
+      Pattern.compile("org\\.netquorum\\.(?!api\\.|.*\\.wire\\.).*");
+
+  @ParameterizedTest(name = "{0}: {2}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          Linearizability ~ LAGGING_REPLICA ~ read without a quorum ~ policy/CountingLog \
+            ~ log.read(stateClass, key, callback); ~ callback.onComplete(true);
+          MonotonicRevisions ~ LINK_FAILURE ~ read past an open notice ~ reservation/installation/NoticeBarrier \
+            ~ if (record.hasOpenNotice()) ~ if (false)
+          LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/IngressEntry \
+            ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
+          SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
+            ~ Math.max(previous.epoch(), epochFloor) + 1 ~ epochFloor + 1
+          BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/ReplyLabel \
+            ~ return ageMillis; ~ return 0;
+          MinorityRefusal ~ PARTITION ~ refuse definitely without a quorum ~ reservation/ReservationLog \
+            ~ Reason.NO_QUORUM ~ Reason.NO_CAPACITY
+          CatchUpFirst ~ ROLL_BACK_DISK ~ report an empty state as current ~ server/status/Readiness \
+            ~ !caughtUp && log.isReady() ~ true
+          TimelyAnswers ~ LINK_FAILURE ~ never answer a failed call ~ server/service/Replies \
+            ~ sendError(observer, failure); ~ ;
+          TruthfulRefusals ~ SWITCH_PAUSE ~ treat a stale link as down ~ routing/LinkFilter \
+            ~ excludedUncertain |= stale; ~ ;
+          CorrectEgress ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/RuleLayout \
+            ~ path.labels()[hop + 1] ~ path.labels()[hop]
+          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/IngressGate \
+            ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
+          Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/CommandWriter \
+            ~ GRACE_PERIOD_NANOS = TimeUnit.SECONDS ~ GRACE_PERIOD_NANOS = TimeUnit.DAYS
+          ExactAdmission ~ LINK_FAILURE ~ leave the last Mbit/s unused ~ reservation/state/LinkBookings \
+            ~ long freeMbps = getFreeMbps(link); ~ long freeMbps = getFreeMbps(link) - 1;
+          Durability ~ LINK_FAILURE ~ omit the fsync ~ consensus/LocalLog \
+            ~ sync(() -> { syncing = false; ~ readEntries(1, 0, 1, _ -> { syncing = false;
+          """)
+  void checkerFindsItsBug(
+      String checkerName,
+      String faultName,
+      String bug,
+      String className,
+      String original,
+      String replacement,
+      @TempDir Path outputDirectory)
+      throws IOException, ReflectiveOperationException {
+    var search =
+        new MutantLoader(RELOADED_CLASSES, className, original, replacement, outputDirectory)
+            .loadClass(getClass().getName())
+            .getDeclaredMethod("findViolation", String.class, String.class);
+    search.setAccessible(true);
+    assertEquals(
+        true,
+        search.invoke(null, checkerName, faultName),
+        "no seed up to " + MAX_SEED + " reveals the bug");
+  }
+
+  /** Runs on the mutated classes. */
+  static boolean findViolation(String checkerName, String faultName) {
+    for (long seed = 1; seed <= MAX_SEED; seed++) {
+      try {
+        ControllerSimulation.runSeedWithChecker(
+            seed, checkerName, FaultInjector.Fault.valueOf(faultName));
+      } catch (AssertionError | RuntimeException failure) {
+        // The bug may first break an assertion of the controller, or another checker.
+        if (String.valueOf(failure.getMessage()).startsWith(checkerName + ": ")) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}
