@@ -56,7 +56,9 @@ final class HashIndex {
 
   /** See {@link BlockPrefetcher}. */
   long prefetchBucket(long hash) {
-    return buckets.get(computeTag(hash) & mask);
+    // A probe sequence often continues into the next cache line.
+    int tag = computeTag(hash);
+    return buckets.get(tag & mask) + buckets.get((tag + 3) & mask);
   }
 
   int getValue(int bucket) {

@@ -28,9 +28,6 @@ final class RecordPages {
 
   private static final int CACHE_LINE_LENGTH = 16;
 
-  /** Covers a record with one path of typical length. */
-  private static final int PREFETCH_LENGTH = 4 * CACHE_LINE_LENGTH;
-
   /** The address of an empty slot; page 0 does not exist. */
   private static final int NO_ADDRESS = 0;
 
@@ -101,11 +98,10 @@ final class RecordPages {
     }
     for (int index = 0; index < slots.size(); index++) {
       int address = getAddress(slots.getInt(index));
-      int[] page = pages[address >> OFFSET_BITS];
-      int end =
-          address == NO_ADDRESS ? 0 : Math.min(PAGE_LENGTH, getOffset(address) + PREFETCH_LENGTH);
-      for (int offset = getOffset(address); offset < end; offset += CACHE_LINE_LENGTH) {
-        sum += page[offset];
+      if (address != NO_ADDRESS) {
+        // Four cache lines cover a record with one path of typical length.
+        int[] page = pages[address >> OFFSET_BITS];
+        sum += page[getOffset(address)] + page[getOffset(address + CACHE_LINE_LENGTH)] + page[getOffset(address + 2 * CACHE_LINE_LENGTH)] + page[getOffset(address + 3 * CACHE_LINE_LENGTH)];
       }
     }
     return sum;
