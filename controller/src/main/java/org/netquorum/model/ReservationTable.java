@@ -4,7 +4,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The committed reservation class in the local replica. Log thread only, unless stated. */
+/** The committed reservation class in the local replica. State thread only, unless stated. */
 public interface ReservationTable {
   /** Callable from any thread. */
   Inventory getInventory();
@@ -35,16 +35,10 @@ public interface ReservationTable {
 
   void addListener(Listener listener);
 
-  /** Called on the log thread, in log order, after the table has changed. */
+  /** Called on the state thread, in log order, after the table has changed. */
   interface Listener {
-    /** Unless overridden, decodes every change. */
-    default void onRecordChanged(RecordChange change) {
-      onRecordChanged(change.decodeBefore(), change.decodeAfter());
-    }
-
-    /** {@code before} is null for a new record and {@code after} is null for a removed one. */
-    default void onRecordChanged(
-        @Nullable ReservationRecord before, @Nullable ReservationRecord after) {}
+    /** Every replica calls it for every change, so it must decode only what it needs. */
+    default void onRecordChanged(RecordChange change) {}
 
     /** Follows the changes of a supersession, even if there are none. */
     default void onRangeSuperseded(int firstSlot, int endSlot) {}

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.netquorum.consensus.simulation.InvariantViolation;
+import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.Request;
@@ -25,7 +26,9 @@ final class TruthfulReplies implements ReservationTable.Listener {
   private final Map<String, Long> acknowledgedIndexes = new TreeMap<>();
 
   @Override
-  public void onRecordChanged(ReservationRecord before, ReservationRecord after) {
+  public void onRecordChanged(RecordChange change) {
+    ReservationRecord before = change.decodeBefore();
+    ReservationRecord after = change.decodeAfter();
     if (before == null) {
       recordEffect(new Write(Request.Kind.RESERVE, after.id(), after.bandwidthMbps()), after);
     } else if (after != null && after.phase() == ReservationRecord.Phase.RELEASED) {

@@ -101,7 +101,11 @@ final class RecordPages {
       if (address != NO_ADDRESS) {
         // Four cache lines cover a record with one path of typical length.
         int[] page = pages[address >> OFFSET_BITS];
-        sum += page[getOffset(address)] + page[getOffset(address + CACHE_LINE_LENGTH)] + page[getOffset(address + 2 * CACHE_LINE_LENGTH)] + page[getOffset(address + 3 * CACHE_LINE_LENGTH)];
+        sum +=
+            page[getOffset(address)]
+                + page[getOffset(address + CACHE_LINE_LENGTH)]
+                + page[getOffset(address + 2 * CACHE_LINE_LENGTH)]
+                + page[getOffset(address + 3 * CACHE_LINE_LENGTH)];
       }
     }
     return sum;
