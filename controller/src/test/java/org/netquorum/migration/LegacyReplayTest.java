@@ -1,6 +1,7 @@
 package org.netquorum.migration;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +13,8 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.migration.wire.LegacyCommand;
+import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.SnapshotHeader;
@@ -28,6 +31,20 @@ class LegacyReplayTest {
   @Test
   void comparisonDetectsAnOmittedCommand() {
     assertThrows(AssertionError.class, () -> replayRecording(/* omittedCommandIndex= */ 100));
+  }
+
+  /** The outcome of a delayed command depends on when the release evicted earlier outcomes. */
+  @Test
+  void historyEvictsOutcomesAtTheCapacityOfTheRelease() {
+    int capacity = 524_288;
+    var machine = new ReservationStateMachine(1);
+    var release = LegacyCommand.Request.newBuilder().setKind(LegacyCommand.Request.Kind.RELEASE);
+    for (int index = 1; index <= capacity + 1; index++) {
+      var command = LegacyCommand.newBuilder().setRequest(release.setRequestId(index)).build();
+      new MigratingStateMachine(machine).apply(index, command.toByteString());
+    }
+    assertNull(machine.getState().findOutcome(1));
+    assertEquals(Outcome.NOT_FOUND, machine.getState().findOutcome(2));
   }
 
   @Test

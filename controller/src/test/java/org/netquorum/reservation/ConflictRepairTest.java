@@ -101,13 +101,7 @@ class ConflictRepairTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void noWriteConflictsOnAFullNetwork(long seed) {
     Random random = new Random(seed);
-    ScriptedCluster cluster =
-        createCluster(
-            IntStream.range(0, 16)
-                .mapToObj(index ->
-                    "s%d s%d 500 %d"
-                        .formatted(index % 8, (index + 1 + index / 8) % 8, 1 + random.nextInt(20)))
-                .toArray(String[]::new));
+    ScriptedCluster cluster = createRandomCluster(random);
     for (int step = 100; step < 5000; step++) {
       int source = random.nextInt(8);
       cluster.reserve(
@@ -127,5 +121,51 @@ class ConflictRepairTest {
     assertEquals(0, cluster.sumCounter(Counter.PATH_CONFLICT));
     assertEquals(0, cluster.sumCounter(Counter.REFUSAL_CONFLICT));
     assertEquals(0, cluster.sumCounter(Counter.RESIZE_CONFLICT));
+  }
+
+  @Test
+  void concurrentReservesGetAsMuchBandwidthAsSequentialOnes() {
+    long sequentialMbps = 0;
+    long concurrentMbps = 0;
+    for (int seed = 0; seed < 3; seed++) {
+      sequentialMbps += sumAcceptedMbps(seed, /* concurrentCount= */ 1);
+      concurrentMbps += sumAcceptedMbps(seed, /* concurrentCount= */ 20);
+    }
+    assertTrue(
+        concurrentMbps >= 0.99 * sequentialMbps,
+        "%d of %d Mbit/s".formatted(concurrentMbps, sequentialMbps));
+  }
+
+  /** Fills the network 40 times with 100 reserves, of which about half fit. */
+  private static long sumAcceptedMbps(long seed, int concurrentCount) {
+    Random random = new Random(seed);
+    ScriptedCluster cluster = createRandomCluster(random);
+    long acceptedMbps = 0;
+    for (int count = 1; count <= 4000; count++) {
+      int source = random.nextInt(8);
+      int destination = (source + 1 + random.nextInt(7)) % 8;
+      cluster.reserve(
+          1 + count % 3, "r" + count, "s" + source, "s" + destination, 1 + random.nextInt(300));
+      cluster.advanceMillis(count % concurrentCount == 0 ? 20 : 0);
+      if (count % 100 == 0) {
+        for (var record : cluster.getState().copyRecords().toList()) {
+          acceptedMbps += record.bandwidthMbps();
+          cluster.release(record.id());
+        }
+        cluster.advanceMillis(50);
+        assertEquals(0, cluster.getState().getSlotLimit());
+      }
+    }
+    assertEquals(concurrentCount > 1, cluster.sumCounter(Counter.REPAIR_PATH) > 0);
+    return acceptedMbps;
+  }
+
+  private static ScriptedCluster createRandomCluster(Random random) {
+    return createCluster(
+        IntStream.range(0, 16)
+            .mapToObj(index ->
+                "s%d s%d 500 %d"
+                    .formatted(index % 8, (index + 1 + index / 8) % 8, 1 + random.nextInt(20)))
+            .toArray(String[]::new));
   }
 }
