@@ -1,5 +1,7 @@
 # Repairing conflicts on the leader
 
+The overlay described here has been replaced; see [admission-thread.md](admission-thread.md).
+
 ## Problem
 
 Over the WAN the commit p99 was twice the p50, and on the mesh 83 of 695,000 writes timed out

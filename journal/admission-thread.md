@@ -1,0 +1,51 @@
+# Deciding once, on the leader's admission thread
+
+## Problem
+
+The log held commands. The leader predicted each one on an overlay ([conflict-repair.md](conflict-repair.md)), hop owners guessed its labels, and every replica decided it.
+A profile of the leader's log thread showed 12% in the prediction and 16% in applying. Searches for the losers of races ran on that thread too, so they had a budget, and a spine failure
+exhausted it. The overlay ignored fences and the request history, so its predictions could be wrong.
+
+## Design
+
+Admission owns a copy of the state, and changes it only by applying its own decisions with the replicas' applier. The applier's assertions thus run on the leader before a decision is logged.
+Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Admission's state | A copy-on-write copy plus the log's tail. Copying 200,000 records takes 0.6 to 1.5 ms, so a transfer need not start it early | An overlay on the state thread's records needs locks, and a second implementation of each index |
+| Where a loser searches | In the pool, on the live bookings. The result is checked like an origin's | On the admission thread, one long search would delay all proposals |
+| How many search at once | Eight, and no new one while a repeated search runs | Without a limit, N losers of one link can all find the same detour, and need N rounds. With only the limit, each winner's successor gets ahead of the other seven again |
+| When the leader gives up | After 50 ms, about the cost of a second commit | A share of the thread's time, which means nothing in a pool |
+| A search result while replication is stalled | It is decided at once | Queueing it again would let it age and lose again |
+| Starvation of a distant retry | The leader defers new writes of the id | Each origin did that, which required all origins to see all attempts |
+
+The leader searches only if the proposal names admission's inventory revision. That proves that the inventory is committed, so the path finders,
+which are cached by revision, are never built for one that may be rolled back.
+
+## Cost
+
+One thread, 120,000 links, 200,000 records, 8 hops, equal numbers of reserves, resizes and releases in batches of 192, each with its confirmation. Parsing, queueing, deciding,
+applying to the copy and encoding took 3.7 to 4.1 us of thread CPU and 1.3 kB of garbage per write, and produced 67 bytes of block. The 32-core machine had a load average of 90.
+Hash lookups and bookings, which miss the cache, lead the profile. That is 40% of one thread at 100,000 writes/s, so the rules still work on decoded records.
+
+In a cluster at 1,800 writes/s, batches have about one element, and waking a thread costs far more than deciding: the admission thread took 66 to 109 us per write on the leader and 19 to 36 us elsewhere.
+In one pair of runs against the preceding commit, a follower's state thread fell from 85 to 60 us per write and its consensus thread from 199 to 132 us. Other runs of one build differed by a factor of two with the machine's load,
+so that pair proves little. The three threads together took 210 to 270 us on a follower at this rate, where the single log thread of 1f497b4 took 110 to 170 us.
+
+## Accepted bandwidth and second commits
+
+`bench admission`, 5 controllers with WAN delays, 800 switches, about 36,000 writes in 20 s, one run each on that overloaded machine. The trace is independent of the outcomes: 800 reserves/s, each released after 1 s plus an
+exponential 6 s, and 70% resized once. Every history passes `check`.
+
+| Shape | `NO_CAPACITY`, of all writes | Against sequential admission | Searches by the leader | Writes with several attempts | 1f497b4: ratio; several attempts |
+|---|---|---|---|---|---|
+| Mesh | 0.03% | 100.05% | 643 | 0 | |
+| Clos, two runs | 1.5% | 99.85%; 100.11% | 906; 822 | 0 | |
+| Rings | 1.4% | 99.81% | 1,579 | 0 | |
+| Mesh | 1.4% | 100.19% | 4,348 | 0 | 99.92%; 23 |
+| Clos | 5.5% | 100.07% | 2,518 | 0 | 99.84%; 0 |
+| Rings | 9.4% | 100.11% | 12,999 | 259 | 98.66%; 156 |
+
+In the last run the leader gave up on 39 proposals for lack of time; the causes of the other repetitions were not recorded. With no searches on the leader, 881 writes of the first trace needed several attempts.
+In virtual time, `ConflictRepairTest` gives 100.06% for 20 concurrent reserves on a network that refuses about half.
