@@ -64,7 +64,30 @@ public final class Linearizability {
   /** {@code finishedSteps} are those that are ordered, or that can no longer take effect. */
   private record Configuration(BitSet finishedSteps, Value value) {}
 
-  public void checkHistory(ReservationHistory history) {
+  /** Prunes a configuration that differs from a visited one only by having used up more optional steps. */
+private static final class VisitedConfigurations {
+ int count;
+ private final BitSet optionalSteps = new BitSet();
+ private final Map<Configuration, List<BitSet>> finishedStepsByRequiredPart = new HashMap<>();
+
+ VisitedConfigurations(List<Step> steps) {
+  IntStream.range(0, steps.size()).filter(index -> steps.get(index).endTimestamp() == Long.MAX_VALUE).forEach(optionalSteps::set);
+ }
+
+ /** Returns whether {@code configuration} must be searched. */
+ boolean addConfiguration(Configuration configuration) {
+  BitSet requiredSteps = (BitSet) configuration.finishedSteps().clone();
+  requiredSteps.andNot(optionalSteps);
+  BitSet openSteps = (BitSet) optionalSteps.clone();
+  openSteps.andNot(configuration.finishedSteps());
+  List<BitSet> alternatives = finishedStepsByRequiredPart.computeIfAbsent(new Configuration(requiredSteps, configuration.value()), _ -> new ArrayList<>());
+  if (!alternatives.stream().allMatch(openSteps::intersects)) { return false; }
+  count++;
+  return alternatives.add(configuration.finishedSteps());
+ }
+}
+
+public void checkHistory(ReservationHistory history) {
     for (String id : history.getIds()) {
       List<Step> steps = new ArrayList<>();
       Map<Long, Value> valuesByRevision = new HashMap<>();
@@ -159,7 +182,7 @@ public final class Linearizability {
    * otherwise the end of the step that no order gets past.
    */
   private long searchOrder(List<Step> steps) {
-    Set<Configuration> visited = new HashSet<>();
+    VisitedConfigurations visited = new VisitedConfigurations(steps);
     ArrayDeque<Configuration> stack =
         new ArrayDeque<>(List.of(new Configuration(new BitSet(), ABSENT)));
     long furthestTimestamp = 0;
@@ -194,10 +217,10 @@ public final class Linearizability {
       enabled.sort(Comparator.comparingLong(index -> -steps.get(index).endTimestamp()));
       enabled.stream()
           .map(index -> applyStep(steps, current, index))
-          .filter(visited::add)
+          .filter(visited::addConfiguration)
           .forEach(stack::push);
       InvariantViolation.check(
-          visited.size() < MAX_CONFIGURATION_COUNT,
+          visited.count < MAX_CONFIGURATION_COUNT,
           this,
           () -> "the search exceeds " + MAX_CONFIGURATION_COUNT + " configurations");
     }
