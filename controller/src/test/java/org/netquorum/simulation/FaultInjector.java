@@ -81,6 +81,8 @@ final class FaultInjector {
         .clear();
     // Restoration should race with every other fault.
     enabledFaults.addAll(Collections.nCopies(random.nextInt(3), Fault.LINK_FAILURE));
+    // One thread that falls behind the others opens the most races.
+    enabledFaults.addAll(Collections.nCopies(random.nextInt(3), Fault.PAUSE_THREAD));
     return enabledFaults;
   }
 

@@ -6,10 +6,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -64,30 +62,39 @@ public final class Linearizability {
   /** {@code finishedSteps} are those that are ordered, or that can no longer take effect. */
   private record Configuration(BitSet finishedSteps, Value value) {}
 
-  /** Prunes a configuration that differs from a visited one only by having used up more optional steps. */
-private static final class VisitedConfigurations {
- int count;
- private final BitSet optionalSteps = new BitSet();
- private final Map<Configuration, List<BitSet>> finishedStepsByRequiredPart = new HashMap<>();
+  /**
+   * Prunes a configuration that differs from a visited one only by having used up more optional
+   * steps.
+   */
+  private static final class VisitedConfigurations {
+    int count;
+    private final BitSet optionalSteps = new BitSet();
+    private final Map<Configuration, List<BitSet>> finishedStepsByRequiredPart = new HashMap<>();
 
- VisitedConfigurations(List<Step> steps) {
-  IntStream.range(0, steps.size()).filter(index -> steps.get(index).endTimestamp() == Long.MAX_VALUE).forEach(optionalSteps::set);
- }
+    VisitedConfigurations(List<Step> steps) {
+      IntStream.range(0, steps.size())
+          .filter(index -> steps.get(index).endTimestamp() == Long.MAX_VALUE)
+          .forEach(optionalSteps::set);
+    }
 
- /** Returns whether {@code configuration} must be searched. */
- boolean addConfiguration(Configuration configuration) {
-  BitSet requiredSteps = (BitSet) configuration.finishedSteps().clone();
-  requiredSteps.andNot(optionalSteps);
-  BitSet openSteps = (BitSet) optionalSteps.clone();
-  openSteps.andNot(configuration.finishedSteps());
-  List<BitSet> alternatives = finishedStepsByRequiredPart.computeIfAbsent(new Configuration(requiredSteps, configuration.value()), _ -> new ArrayList<>());
-  if (!alternatives.stream().allMatch(openSteps::intersects)) { return false; }
-  count++;
-  return alternatives.add(configuration.finishedSteps());
- }
-}
+    /** Returns whether {@code configuration} must be searched. */
+    boolean addConfiguration(Configuration configuration) {
+      BitSet requiredSteps = (BitSet) configuration.finishedSteps().clone();
+      requiredSteps.andNot(optionalSteps);
+      BitSet openSteps = (BitSet) optionalSteps.clone();
+      openSteps.andNot(configuration.finishedSteps());
+      List<BitSet> alternatives =
+          finishedStepsByRequiredPart.computeIfAbsent(
+              new Configuration(requiredSteps, configuration.value()), _ -> new ArrayList<>());
+      if (!alternatives.stream().allMatch(openSteps::intersects)) {
+        return false;
+      }
+      count++;
+      return alternatives.add(configuration.finishedSteps());
+    }
+  }
 
-public void checkHistory(ReservationHistory history) {
+  public void checkHistory(ReservationHistory history) {
     for (String id : history.getIds()) {
       List<Step> steps = new ArrayList<>();
       Map<Long, Value> valuesByRevision = new HashMap<>();
