@@ -100,6 +100,18 @@ final class BlockChannel implements BlockLog {
     });
   }
 
+  /**
+   * Consensus thread: runs {@code callback} on it once the admission thread, if any, has run a
+   * task.
+   */
+  void probeProducer(Runnable callback) {
+    if (producer == null) {
+      callback.run();
+    } else {
+      admissionThread.execute(() -> consensusThread.execute(callback));
+    }
+  }
+
   /** Consensus thread: ends the newest session. */
   void endSession() {
     long session = sessionCount;

@@ -1,7 +1,8 @@
 package org.netquorum.consensus;
 
 /**
- * Thrown on the log thread to end a process that was replaced or is on the wrong side of a fork.
+ * Thrown on the consensus thread to end a process that was replaced or is on the wrong side of a
+ * fork.
  */
 public final class ControllerStoppedException extends RuntimeException {
   private static final long serialVersionUID = 1;

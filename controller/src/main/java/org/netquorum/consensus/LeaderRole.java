@@ -145,9 +145,9 @@ final class LeaderRole implements Role {
   @Override
   public void onTick(boolean timeoutsEnabled) {
     stalls.onTick();
-    if ((stalls.isBehindQuorum(replica.getLocalId()) || stalls.isApplyStalled())
+    if ((stalls.isBehindQuorum(replica.getLocalId()) || stalls.isLocalThreadStalled())
         && !transfer.isActive()) {
-      transfer.replaceStalledLeader(id -> id != replica.getLocalId() && canLead(id));
+      transfer.replaceStalledLeader(this::canLead);
     }
     leases.onTick();
     long nowNanos = replica.getNanos();

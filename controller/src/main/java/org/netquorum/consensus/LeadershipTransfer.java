@@ -77,9 +77,10 @@ final class LeadershipTransfer {
     findSuccessor(readyReplica)
         .ifPresent(targetId -> {
           LOGGER.warn(
-              "Transferring leadership to {}: the local disk has not stored the log beyond index {}",
+              "Transferring leadership to {}: the local disk or a thread is stalled; the log is durable through index {} and applied through {}",
               Member.formatId(targetId),
-              replica.log().getDurableIndex());
+              replica.log().getDurableIndex(),
+              replica.frontiers().getAppliedIndex());
           AdminRequest request = AdminRequest.newBuilder().setTransferTargetId(targetId).build();
           start(new AdminCall(request, _ -> {}), readyReplica);
         });

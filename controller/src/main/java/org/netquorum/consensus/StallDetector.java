@@ -41,6 +41,7 @@ final class StallDetector {
 
   private long appliedIndex;
   private long applyWaitTicks;
+  private long probeWaitTicks;
 
   StallDetector(Replica replica, AckTable acks) {
     this.replica = replica;
@@ -55,11 +56,19 @@ final class StallDetector {
         appliedIndex == frontiers.getAppliedIndex() && appliedIndex < frontiers.getDeliveredIndex();
     applyWaitTicks = waiting ? applyWaitTicks + 1 : 0;
     appliedIndex = frontiers.getAppliedIndex();
+    if (probeWaitTicks++ == 0) {
+      replica.blocks().probeProducer(() -> probeWaitTicks = 0);
+    }
   }
 
-  /** Returns whether the leader's own state thread hangs, which its heartbeats do not reveal. */
-  boolean isApplyStalled() {
-    return applyWaitTicks * Timing.TICK_NANOS >= Timing.STALL_TIMEOUT_NANOS;
+  /**
+   * Returns whether the leader's state or admission thread hangs, which its heartbeats do not
+   * reveal. Admission has the longer timeout, because a successor would have to repeat a slow
+   * decision, such as that of a large inventory.
+   */
+  boolean isLocalThreadStalled() {
+    return applyWaitTicks * Timing.TICK_NANOS >= Timing.STALL_TIMEOUT_NANOS
+        || probeWaitTicks * Timing.TICK_NANOS >= Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 
   /** Returns whether the voter is stalled while a quorum of the others commits without it. */

@@ -100,7 +100,7 @@ final class PeerProcesses {
         .formatted(remoteHost, config.getBindAddress(), config.getPeerPort());
   }
 
-  /** The failure detector observes only one of the two connections, which may come second. */
+  /** The failure detector observes only one of the connections, which may come last. */
   private boolean isAnswering(int peerId, PeerProcess process) {
     return process.connectionCount > 0
         && (alivePeer.test(peerId)

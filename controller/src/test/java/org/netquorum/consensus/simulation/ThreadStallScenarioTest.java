@@ -31,6 +31,14 @@ class ThreadStallScenarioTest {
   }
 
   @Test
+  void leaderWithAHungAdmissionThreadTransfersItsLeadership() {
+    scenario.getController(1).getAdmissionThread().stallFor(60_000 * EventQueue.MILLISECOND);
+    SimulatedController leader = scenario.getController(scenario.awaitLeader(List.of(2, 3)));
+    scenario.waitUntil(leader.getBlockLog()::isWritable);
+    scenario.await(scenario.workload.appendBlock(leader, Scenario.KEY));
+  }
+
+  @Test
   void followerWithAHungStateThreadStillCountsTowardTheWriteQuorum() {
     scenario.resize(3, 1);
     stallStateThread(3, 60_000);
