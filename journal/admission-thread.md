@@ -49,3 +49,14 @@ exponential 6 s, and 70% resized once. Every history passes `check`.
 
 In the last run the leader gave up on 39 proposals for lack of time; the causes of the other repetitions were not recorded. With no searches on the leader, 881 writes of the first trace needed several attempts.
 In virtual time, `ConflictRepairTest` gives 100.06% for 20 concurrent reserves on a network that refuses about half.
+
+## What the reference size showed
+
+A run with 48 controllers on separate machines found two defects that five controllers had not shown.
+
+**One packet per write.** Wrong guess: that a batch per turn of the state thread would be large enough. At 20,000 writes/s each origin has about 400, so nearly every proposal travelled alone, and the leader's admission thread
+was 66% busy. Origins now use the log's batch interval, 3 ms for 48 members, as they did for commands.
+
+**A refusal that never ended.** A refusal that waits for an unconfirmed release was decided again every 10 ms. On a busy link it often found the link free, searched, lost the link, and was deferred again, and only a retry without
+a search checked the deadline. At 60,000 writes/s, 473 requests timed out, and their searches crowded out others: 38,462 were skipped. A search result is now checked against the last scan of the releases and the deadline,
+the intervals between searches double, and repeated attempts search first. Two tests in `AdmissionTest` got no decision in 2 s before this change, and now need one and at most ten searches.

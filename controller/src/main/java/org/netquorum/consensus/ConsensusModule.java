@@ -71,6 +71,11 @@ public final class ConsensusModule implements ReplicatedLog {
     consensusMailbox.execute(() -> core.start(recovery));
   }
 
+  /** Returns the minimum time between two batches of the log. */
+  public long getBatchIntervalNanos() {
+    return Timing.getBatchIntervalNanos(getMembers().size());
+  }
+
   /** Returns the log for the thread {@code admissionThread}. Called once, before {@link #start}. */
   public BlockLog openBlockLog(Scheduler admissionThread) {
     blocks.setAdmissionThread(admissionThread);

@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 import org.netquorum.model.Scheduler;
 
 /** Coalesces requests to run an action: at once when idle, otherwise once per interval. */
-final class Pacer {
+public final class Pacer {
   private final Scheduler scheduler;
   private final LongSupplier intervalNanos;
   private final Runnable action;
@@ -12,7 +12,7 @@ final class Pacer {
   private boolean scheduled;
   private boolean closed;
 
-  Pacer(Scheduler scheduler, LongSupplier intervalNanos, Runnable action) {
+  public Pacer(Scheduler scheduler, LongSupplier intervalNanos, Runnable action) {
     this.scheduler = scheduler;
     this.intervalNanos = intervalNanos;
     this.action = action;
@@ -20,7 +20,7 @@ final class Pacer {
   }
 
   /** Schedules the action, unless it is scheduled; it never runs inside this call. */
-  void requestRun() {
+  public void requestRun() {
     if (scheduled) {
       return;
     }

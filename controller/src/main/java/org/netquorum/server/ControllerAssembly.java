@@ -139,6 +139,7 @@ public final class ControllerAssembly {
         new ProposalExchange(
             config.id(),
             log::getIncarnation,
+            log::getBatchIntervalNanos,
             stateThread,
             admissionThread,
             network.openChannel(admissionThread, PROPOSAL_TOPIC));

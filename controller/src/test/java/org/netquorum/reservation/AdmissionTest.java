@@ -23,6 +23,7 @@ import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Revisions;
@@ -47,6 +48,7 @@ class AdmissionTest {
       new ScriptedLeader(
           scheduler, new MigratingStateMachine(state)::apply, (_, id) -> shedIds.add(id));
   private long searchNanos = 100_000;
+  private Runnable beforeSearch = () -> {};
   private long lastProposalId;
 
   AdmissionTest() {
@@ -56,7 +58,13 @@ class AdmissionTest {
         state,
         new Admission.Routing(
             new LeaderPathSearch(planner, counters),
-            task -> scheduler.schedule(searchNanos, task),
+            task ->
+                scheduler.schedule(
+                    searchNanos,
+                    () -> {
+                      beforeSearch.run();
+                      task.run();
+                    }),
             links));
     state.addDecisionListener(
         new DecisionListener() {
@@ -150,6 +158,55 @@ class AdmissionTest {
     int conflictCount = Collections.frequency(outcomes, Outcome.CONFLICT);
     assertTrue(conflictCount > 4900, conflictCount + " conflicts");
     assertEquals(conflictCount, counters.getCount(Counter.REPAIR_SKIPPED));
+  }
+
+  @Test
+  void requestIsRefusedAlthoughItsLinkIsFreeBeforeEachSearch() {
+    sendRequest(createReserve("first", 100).setCandidates(0, Route.newBuilder().addLinks(2)));
+    raceForFirstLink();
+
+    assertEquals(1, Collections.frequency(outcomes, Outcome.NO_CAPACITY));
+    assertEquals(1, counters.getCount(Counter.REPAIR_REFUSAL));
+  }
+
+  @Test
+  void requestThatAwaitsAReleaseSearchesRarelyAndEndsAtItsDeadline() {
+    sendRequest(createReserve("first", 100).setCandidates(0, Route.newBuilder().addLinks(2)));
+    releaseWithNotice("first");
+    raceForFirstLink();
+
+    assertEquals(1, Collections.frequency(outcomes, Outcome.RELEASE_UNCONFIRMED));
+    long searchCount = counters.getCount(Counter.REPAIR_REFUSAL);
+    assertTrue(searchCount <= 10, searchCount + " searches");
+  }
+
+  /** Sends a refusal. For 2 s, the first link is then free except during the leader's searches. */
+  private void raceForFirstLink() {
+    beforeSearch =
+        () -> {
+          sendRequest(createReserve("competitor", 100));
+          releaseWithNotice("competitor");
+          var confirmation =
+              Revisions.newBuilder().addSlots(1).addRevisions(state.getLastSequence());
+          scheduler.schedule(
+              1_000_000,
+              () ->
+                  sendProposal(
+                      WorkClass.CONFIRMATION,
+                      Proposal.newBuilder().setConfirmations(confirmation)));
+        };
+    beforeSearch.run();
+    sendRequest(
+        createReserve("refused", 100)
+            .clearCandidates()
+            .setRefusal(Refusal.newBuilder().addFullLinks(0).addFullLinks(2)));
+    scheduler.advanceMillis(2000);
+  }
+
+  private void releaseWithNotice(String id) {
+    leader.commitAllEntries();
+    sendRequest(createRequest(Request.Kind.RELEASE, id).setNotifyOrigin(true));
+    leader.commitAllEntries();
   }
 
   @Test

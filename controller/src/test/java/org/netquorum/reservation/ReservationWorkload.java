@@ -87,6 +87,7 @@ final class ReservationWorkload implements Workload {
         new ProposalExchange(
             controller.getId(),
             log::getIncarnation,
+            controller.getLog()::getBatchIntervalNanos,
             thread,
             admissionThread,
             createProposalChannel(controller));

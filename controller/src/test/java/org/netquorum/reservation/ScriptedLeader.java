@@ -51,7 +51,7 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
   }
 
   void startAdmission(ReservationStateMachine state, Admission.Routing routing) {
-    var exchange = new ProposalExchange(/* localId= */ 0, () -> 1, clock, this, this);
+    var exchange = new ProposalExchange(/* localId= */ 0, () -> 1, () -> 0, clock, this, this);
     new Admission(
             this, () -> Instant.EPOCH, this, exchange, new MigratingStateMachine(state), routing)
         .start();

@@ -37,9 +37,9 @@ final class PathSearchQueue {
   private final Executor searchPool;
   private final PathSearch pathSearch;
 
-  /** Requests go first, since a caller waits for each, and restorations come in thousands. */
+  // In order of priority. A caller waits for each request, and restorations come in thousands.
+  private final ArrayDeque<Search<?>> waitingRetries = new ArrayDeque<>();
   private final ArrayDeque<Search<?>> waitingRequests = new ArrayDeque<>();
-
   private final ArrayDeque<Search<?>> waitingRestorations = new ArrayDeque<>();
   private int runningCount;
 
@@ -73,7 +73,9 @@ final class PathSearchQueue {
     }
     pending.searchDeadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
     ArrayDeque<Search<?>> queue =
-        pending.proposal.hasRestore() ? waitingRestorations : waitingRequests;
+        pending.proposal.hasRestore()
+            ? waitingRestorations
+            : pending.proposal.getRequest().getAttempt() > 1 ? waitingRetries : waitingRequests;
     if (queue.size() >= MAX_WAITING_COUNT) {
       pathSearch.recordSkippedSearch();
       return false;
@@ -110,6 +112,7 @@ final class PathSearchQueue {
     } else {
       search.onResult().accept(result);
     }
+    startWaitingSearches(waitingRetries);
     startWaitingSearches(waitingRequests);
     startWaitingSearches(waitingRestorations);
   }

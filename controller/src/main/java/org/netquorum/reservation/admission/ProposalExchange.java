@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.netquorum.consensus.Pacer;
 import org.netquorum.model.PeerChannel;
 import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.admission.PendingProposal.Origin;
@@ -31,6 +32,7 @@ public final class ProposalExchange implements ProposalChannel {
   private final int localId;
 
   // State thread.
+  private final Pacer batchPacer;
   private LongConsumer shedListener = _ -> {};
   private IntConsumer writeCounter = _ -> {};
   private List<Proposal> batch = new ArrayList<>();
@@ -40,10 +42,15 @@ public final class ProposalExchange implements ProposalChannel {
   private BiConsumer<Origin, Proposal> proposalReceiver = (_, _) -> {};
   private final Map<Origin, AdmissionMessage.Builder> shedNotices = new LinkedHashMap<>();
 
-  /** {@code channel} must be bound to {@code admissionThread}. */
+  /**
+   * @param batchIntervalNanos the minimum time between two batches for another controller, whose
+   *     cost is mostly per packet
+   * @param channel must be bound to {@code admissionThread}
+   */
   public ProposalExchange(
       int localId,
       LongSupplier localIncarnation,
+      LongSupplier batchIntervalNanos,
       Scheduler stateThread,
       Scheduler admissionThread,
       PeerChannel channel) {
@@ -52,6 +59,11 @@ public final class ProposalExchange implements ProposalChannel {
     this.stateThread = stateThread;
     this.admissionThread = admissionThread;
     this.channel = channel;
+    batchPacer =
+        new Pacer(
+            stateThread,
+            () -> batchTargetId == localId ? 0 : batchIntervalNanos.getAsLong(),
+            this::flushBatch);
   }
 
   @Override
@@ -60,9 +72,7 @@ public final class ProposalExchange implements ProposalChannel {
       flushBatch();
       batchTargetId = targetId;
     }
-    if (batch.isEmpty()) {
-      stateThread.execute(this::flushBatch);
-    }
+    batchPacer.requestRun();
     batch.add(proposal);
     writeCounter.accept(
         proposal.hasRequest()

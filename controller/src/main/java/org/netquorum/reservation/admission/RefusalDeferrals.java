@@ -32,18 +32,23 @@ final class RefusalDeferrals {
   private static final int MAX_DEFERRED_COUNT = 4096;
   private static final long NO_RELEASE = Long.MAX_VALUE;
 
-  /** The last sequence number and the end of the wait, as of the first refusal of a request. */
-  record Deferral(long lastSequence, long deadlineNanos) {}
+  /** The last sequence number, the number of scans and the time at a request's first refusal. */
+  record Deferral(long lastSequence, long scanCount, long startNanos) {}
+
+  private record Retry(long dueNanos, Runnable task) {}
 
   /** No request waits again for the {@code expired} releases, whose ingress does not answer. */
   private record UnconfirmedReleases(ReleaseIndex recent, ReleaseIndex expired) {}
 
   private final ReplicaState state;
   private final Scheduler scheduler;
-  private List<Runnable> retries = new ArrayList<>();
+  private List<Retry> retries = new ArrayList<>();
 
-  /** Not null only while the deferred requests are being decided again. */
-  private @Nullable UnconfirmedReleases releases;
+  /** The last scan. It has every release that a request from before the scan may still await. */
+  private UnconfirmedReleases releases =
+      new UnconfirmedReleases(new ReleaseIndex(), new ReleaseIndex());
+
+  private long scanCount;
 
   /** A request has waited the whole timeout for the releases up to this sequence number. */
   private long expiredSequence;
@@ -69,30 +74,36 @@ final class RefusalDeferrals {
       return outcome;
     }
     if (pending.deferral == null) {
-      pending.deferral =
-          new Deferral(
-              state.getLastSequence(), scheduler.getNanos() + NoticeBarrier.RELEASE_TIMEOUT_NANOS);
+      pending.deferral = new Deferral(state.getLastSequence(), scanCount, scheduler.getNanos());
     }
     Deferral deferral = pending.deferral;
-    if (releases != null) {
+    long elapsedNanos = scheduler.getNanos() - deferral.startNanos();
+    long remainingNanos = NoticeBarrier.RELEASE_TIMEOUT_NANOS - elapsedNanos;
+    if (scanCount > deferral.scanCount()) {
       if (releases.recent().findRevision(request, heldPaths, outcome) > deferral.lastSequence()) {
         return releases.expired().findRevision(request, heldPaths, outcome) == NO_RELEASE
             ? outcome
             : Outcome.RELEASE_UNCONFIRMED;
       }
-      if (scheduler.getNanos() >= deferral.deadlineNanos()) {
+      if (remainingNanos <= 0) {
         expiredSequence = Math.max(expiredSequence, deferral.lastSequence());
         return Outcome.RELEASE_UNCONFIRMED;
       }
     }
-    if (retries.size() == MAX_DEFERRED_COUNT) {
+    if (retries.size() >= MAX_DEFERRED_COUNT) {
       return Outcome.RELEASE_UNCONFIRMED;
     }
+    // On busy links, each retry may need a search. The intervals between those double.
+    long delayNanos = pending.searchCount == 0 ? 0 : Math.min(elapsedNanos, remainingNanos);
+    addRetry(new Retry(scheduler.getNanos() + delayNanos, retry));
+    return null;
+  }
+
+  private void addRetry(Retry retry) {
     if (retries.isEmpty()) {
       scheduler.schedule(RETRY_PERIOD_NANOS, this::retryRequests);
     }
     retries.add(retry);
-    return null;
   }
 
   /** A test without a scan of the records, which lets most refusals pass at once. */
@@ -119,11 +130,17 @@ final class RefusalDeferrals {
   }
 
   private void retryRequests() {
-    List<Runnable> due = retries;
+    List<Retry> waiting = retries;
     retries = new ArrayList<>();
     releases = scanReleases();
-    due.forEach(Runnable::run);
-    releases = null;
+    scanCount++;
+    for (Retry retry : waiting) {
+      if (retry.dueNanos() <= scheduler.getNanos()) {
+        retry.task().run();
+      } else {
+        addRetry(retry);
+      }
+    }
   }
 
   private UnconfirmedReleases scanReleases() {

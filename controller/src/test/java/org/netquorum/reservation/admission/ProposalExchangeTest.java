@@ -26,7 +26,8 @@ class ProposalExchangeTest implements PeerChannel {
   private final List<PendingProposal> receivedProposals = new ArrayList<>();
   private final List<Long> shedIds = new ArrayList<>();
   private final ProposalExchange exchange =
-      new ProposalExchange(LOCAL_ID, () -> INCARNATION, scheduler, scheduler, this);
+      new ProposalExchange(
+          LOCAL_ID, () -> INCARNATION, () -> 3_000_000, scheduler, scheduler, this);
   private Receiver receiver;
 
   ProposalExchangeTest() {
@@ -60,6 +61,16 @@ class ProposalExchangeTest implements PeerChannel {
       batches.add(message.targetId() + ": " + proposals.stream().map(Proposal::getId).toList());
     }
     assertEquals(List.of("2: [1, 2]", "2: [3]", "3: [4]"), batches);
+  }
+
+  @Test
+  void firstProposalLeavesAtOnceAndLaterOnesShareABatch() throws IOException {
+    for (int id = 1; id <= 3; id++) {
+      exchange.send(2, Proposal.newBuilder().setId(id).build());
+      scheduler.advanceMillis(1);
+      assertEquals(id < 3 ? 1 : 2, sentMessages.size());
+    }
+    assertEquals(2, AdmissionMessage.parseFrom(sentMessages.getLast().bytes()).getProposalsCount());
   }
 
   @Test
