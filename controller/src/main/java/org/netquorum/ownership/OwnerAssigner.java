@@ -9,6 +9,8 @@ import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.ControllerReport;
 import org.netquorum.runtime.PauseDetector;
+import org.netquorum.runtime.ProposalTracker;
+import org.netquorum.runtime.WorkClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +18,8 @@ import org.slf4j.LoggerFactory;
  * Runs on the log's leader: plans owner changes from the controllers' reports and proposes them,
  * one command at a time. It affects liveness only; the state machine orders competing commands.
  */
-final class OwnerAssigner {
+final class OwnerAssigner implements ProposalTracker.Proposer {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerAssigner.class);
-  private static final long PROPOSAL_TIMEOUT_NANOS = 1_000_000_000;
 
   /** After a longer gap between ticks, the queued reports are old and leadership may be lost. */
   private static final long PAUSE_THRESHOLD_NANOS = 1_000_000_000;
@@ -28,8 +29,11 @@ final class OwnerAssigner {
   private final ReportTable reports;
   private final AssignmentPlanner planner;
   private final PauseDetector pauses;
+  private final ProposalTracker tracker;
   private List<ControllerStatus> plannedStatuses = List.of();
-  private long proposalDeadlineNanos;
+
+  /** The id of the outstanding command, or 0. */
+  private long awaitedProposalId;
 
   OwnerAssigner(
       Scheduler scheduler,
@@ -40,6 +44,7 @@ final class OwnerAssigner {
     this.log = log;
     this.reservations = reservations;
     reports = new ReportTable(health);
+    tracker = new ProposalTracker(scheduler);
     planner = new AssignmentPlanner(owners);
     pauses = new PauseDetector(scheduler::getNanos, PAUSE_THRESHOLD_NANOS);
   }
@@ -51,8 +56,18 @@ final class OwnerAssigner {
 
   /** The outstanding command, if any, was applied or can no longer be expected. */
   void clearProposal() {
-    proposalDeadlineNanos = 0;
+    awaitedProposalId = 0;
     plannedStatuses = List.of();
+  }
+
+  @Override
+  public boolean isAwaited(long proposalId) {
+    return proposalId == awaitedProposalId;
+  }
+
+  @Override
+  public void onLost() {
+    clearProposal();
   }
 
   void onTick(long nowNanos) {
@@ -66,7 +81,7 @@ final class OwnerAssigner {
 
   private void proposeChanges(long nowNanos) {
     List<ControllerStatus> statuses = reports.assessMembers(log.getMembers(), nowNanos);
-    if (nowNanos < proposalDeadlineNanos
+    if (awaitedProposalId != 0
         || (statuses.equals(plannedStatuses)
             && !planner.isDue(reservations.getInventory(), nowNanos))) {
       return;
@@ -77,7 +92,7 @@ final class OwnerAssigner {
         && log.propose(
                 StateClass.OWNERSHIP, round.getKeys(), round.encodeCommand(log.getAppliedIndex()))
             == ReplicatedLog.Admission.ACCEPTED) {
-      proposalDeadlineNanos = nowNanos + PROPOSAL_TIMEOUT_NANOS;
+      awaitedProposalId = tracker.trackProposal(WorkClass.OWNERSHIP, this);
       LOGGER.info("Proposed new owners for {} switches", round.getChangeCount());
     }
   }

@@ -2,6 +2,8 @@ package org.netquorum.runtime;
 
 /** The kinds of work that compete for a {@link WorkScheduler}, by descending priority. */
 public enum WorkClass {
+  /** A change of owners. It goes directly to consensus, so no other class delays it. */
+  OWNERSHIP(false),
   /** Reports that switches have installed a revision, which completes writes and frees capacity. */
   CONFIRMATION(false),
   RELEASE(true),
