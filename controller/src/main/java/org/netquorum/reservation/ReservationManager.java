@@ -56,8 +56,9 @@ public final class ReservationManager {
   private static final int SEARCH_BATCH_SIZE = 32;
 
   private static final int READ_BATCH_SIZE = 256;
-  private static final int READ_WINDOW_SIZE = 16_384;
+  private static final int READ_WINDOW_SIZE = 4096;
 
+  private final Scheduler scheduler;
   private final WorkScheduler<Job> searches;
 
   /** Reads of one reservation, and scans. */
@@ -84,6 +85,7 @@ public final class ReservationManager {
       Executor backgroundPool,
       RandomGenerator random) {
     ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler);
+    this.scheduler = scheduler;
     searches =
         new WorkScheduler<>(
             scheduler,
@@ -132,7 +134,8 @@ public final class ReservationManager {
                 stateLimit,
                 installs,
                 counters),
-            () -> replicatedLog.getMembers().size());
+            () -> replicatedLog.getMembers().size(),
+            random);
     reader = new ReservationReader(log, state, barrier);
     inventoryLoader =
         new InventoryLoader(log, state, barrier, stateLimit, scheduler, backgroundPool, random);
@@ -191,7 +194,9 @@ public final class ReservationManager {
 
     @Override
     public void run() {
-      reply.whenComplete((_, failure) -> stateJobs.endWork(WorkClass.REQUEST, failure == null));
+      long startNanos = scheduler.getNanos();
+      reply.whenComplete(
+          (_, failure) -> stateJobs.endWork(WorkClass.REQUEST, startNanos, failure == null));
       reader.getReservation(id, reply);
     }
 

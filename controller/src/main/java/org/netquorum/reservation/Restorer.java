@@ -34,8 +34,11 @@ import org.netquorum.runtime.WorkScheduler;
 final class Restorer implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
-  /** The sum of all controllers' base windows: one round trip restores the paths of a spine. */
-  private static final int CLUSTER_WINDOW_SIZE = 24_576;
+  /**
+   * The sum of all controllers' base windows. A burst of them restores the paths of a spine at
+   * once.
+   */
+  private static final int CLUSTER_WINDOW_SIZE = 4096;
 
   /** Keeps an unreachable switch from occupying the window. */
   private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
@@ -62,8 +65,8 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
   private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
       new Int2ObjectOpenHashMap<>();
 
-  /** Then until their new path is installed, or until this deadline. Oldest first. */
-  private final Int2LongLinkedOpenHashMap installDeadlinesBySlot = new Int2LongLinkedOpenHashMap();
+  /** Then until their new path is installed, with the time of the proposal. */
+  private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
 
   private final RestorationWaits waits = new RestorationWaits();
 
@@ -209,6 +212,7 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
 
   /** One proposal, whose changes the leader decides separately. */
   private final class ProposedBatch implements ProposalTracker.Proposer {
+    final long proposalNanos = scheduler.getNanos();
     final Int2LongOpenHashMap undecidedRevisionsBySlot = new Int2LongOpenHashMap();
 
     @Override
@@ -221,7 +225,7 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
     public void onLost() {
       for (int slot : undecidedRevisionsBySlot.keySet().toIntArray()) {
         proposalsBySlot.remove(slot);
-        window.recordEnd(scheduler.getNanos(), /* isCompleted= */ false);
+        window.recordEnd(proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
         ReservationRecord record = state.getRecord(slot);
         if (record != null && pathHealth.needsPath(record)) {
           addAffected(record);
@@ -296,12 +300,12 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
     boolean isMarkedDown = outcome == Outcome.APPLIED && !isMoved;
     if (record != null && !isMarkedDown && pathHealth.needsPath(record)) {
       // The change lost a race, or its new path has failed already.
-      window.recordEnd(scheduler.getNanos(), /* isCompleted= */ false);
+      window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
       addAffected(record);
     } else if (isMoved) {
-      installDeadlinesBySlot.putAndMoveToLast(slot, scheduler.getNanos() + INSTALL_TIMEOUT_NANOS);
+      installationsBySlot.putAndMoveToLast(slot, batch.proposalNanos);
     } else {
-      window.recordEnd(scheduler.getNanos(), /* isCompleted= */ isMarkedDown);
+      window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ isMarkedDown);
       requestBatches();
     }
   }
@@ -309,16 +313,16 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
   @Override
   public void onRecordChanged(RecordChange change) {
     EncodedRecord after = change.getAfter();
-    if (!installDeadlinesBySlot.isEmpty() && (after == null || after.isSettled())) {
+    if (!installationsBySlot.isEmpty() && (after == null || after.isSettled())) {
       endInstallation(change.getSlot(), /* isCompleted= */ true);
       requestBatches();
     }
   }
 
   private void expireInstallations() {
-    while (!installDeadlinesBySlot.isEmpty()) {
-      int slot = installDeadlinesBySlot.firstIntKey();
-      if (scheduler.getNanos() < installDeadlinesBySlot.get(slot)) {
+    while (!installationsBySlot.isEmpty()) {
+      int slot = installationsBySlot.firstIntKey();
+      if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS) {
         return;
       }
       endInstallation(slot, /* isCompleted= */ false);
@@ -326,9 +330,8 @@ final class Restorer implements DecisionListener, ReservationTable.Listener, Fai
   }
 
   private void endInstallation(int slot, boolean isCompleted) {
-    if (installDeadlinesBySlot.containsKey(slot)) {
-      installDeadlinesBySlot.remove(slot);
-      window.recordEnd(scheduler.getNanos(), isCompleted);
+    if (installationsBySlot.containsKey(slot)) {
+      window.recordEnd(installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted);
     }
   }
 }

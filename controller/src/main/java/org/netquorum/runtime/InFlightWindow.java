@@ -8,28 +8,36 @@ import java.util.function.IntSupplier;
  * where priorities apply (journal/work-scheduler.md). Not thread-safe.
  *
  * <p>The window is a base size plus the completions of the last {@link #TARGET_LATENCY_NANOS}. By
- * Little's law, it therefore admits any steady rate whose mean latency is below that target, and it
- * doubles per round trip in a burst. At a higher latency L, the rate is the base size divided by (L
- * - target), so classes share a bottleneck in proportion to their base sizes.
+ * Little's law, that keeps a bottleneck busy at a latency just above the target, and classes share
+ * it in proportion to their base sizes. Unless most recent items were late, the window is {@link
+ * #BURST_FACTOR} times as large. A burst then starts at once, and a minority of slow items, such as
+ * those for one busy switch, does not delay the others.
  */
 public final class InFlightWindow {
   public static final long TARGET_LATENCY_NANOS = WorkScheduler.MAX_DELAY_NANOS / 4;
 
+  private static final long LATE_NANOS = TARGET_LATENCY_NANOS * 4 / 5;
+  private static final int BURST_FACTOR = 6;
   private static final int BUCKET_COUNT = 16;
   private static final long BUCKET_NANOS = TARGET_LATENCY_NANOS / BUCKET_COUNT;
 
   /**
-   * A time without any completion counts as this many buckets at most. An election or a pause says
-   * nothing about the capacity, and its backlog needs the previous window.
+   * A time in which items are in flight but none ends counts as this many buckets at most. An
+   * election or a pause says nothing about the capacity, and its backlog needs the previous window.
    */
   private static final int MAX_GAP_BUCKET_COUNT = BUCKET_COUNT / 4;
 
   private final IntSupplier baseSize;
   private final int[] completionCounts = new int[BUCKET_COUNT];
+
+  /** The late items minus the items that completed in time. */
+  private final int[] lateSurpluses = new int[BUCKET_COUNT];
+
   private long currentBucket;
   private int position;
   private int gapBucketCount;
   private int recentCompletionCount;
+  private int recentLateSurplus;
   private int inFlightCount;
 
   public InFlightWindow(IntSupplier baseSize) {
@@ -38,8 +46,9 @@ public final class InFlightWindow {
 
   /** Returns how many more items may start; negative if the window has shrunk. */
   public int getFreeCount(long nowNanos) {
-    expireCompletions(nowNanos);
-    return baseSize.getAsInt() + recentCompletionCount - inFlightCount;
+    expireBuckets(nowNanos);
+    int factor = recentLateSurplus > 0 ? 1 : BURST_FACTOR;
+    return factor * (baseSize.getAsInt() + recentCompletionCount) - inFlightCount;
   }
 
   public void recordStart() {
@@ -47,26 +56,31 @@ public final class InFlightWindow {
   }
 
   /** {@code isCompleted} is false for work that was given up, which proves no capacity. */
-  public void recordEnd(long nowNanos, boolean isCompleted) {
+  public void recordEnd(long startNanos, long nowNanos, boolean isCompleted) {
     if (inFlightCount == 0) {
       throw new IllegalStateException("recordEnd has no matching recordStart");
     }
+    expireBuckets(nowNanos);
     inFlightCount--;
-    if (isCompleted) {
-      expireCompletions(nowNanos);
-      gapBucketCount = 0;
-      completionCounts[position]++;
-      recentCompletionCount++;
-    }
+    gapBucketCount = 0;
+    int completionCount = isCompleted ? 1 : 0;
+    completionCounts[position] += completionCount;
+    recentCompletionCount += completionCount;
+    int lateSurplus = nowNanos - startNanos > LATE_NANOS ? 1 : -completionCount;
+    lateSurpluses[position] += lateSurplus;
+    recentLateSurplus += lateSurplus;
   }
 
-  private void expireCompletions(long nowNanos) {
+  private void expireBuckets(long nowNanos) {
     long bucket = Math.floorDiv(nowNanos, BUCKET_NANOS);
-    for (; currentBucket < bucket && gapBucketCount < MAX_GAP_BUCKET_COUNT; currentBucket++) {
+    int gapLimit = inFlightCount == 0 ? BUCKET_COUNT : MAX_GAP_BUCKET_COUNT;
+    for (; currentBucket < bucket && gapBucketCount < gapLimit; currentBucket++) {
       gapBucketCount++;
       position = (position + 1) % BUCKET_COUNT;
       recentCompletionCount -= completionCounts[position];
       completionCounts[position] = 0;
+      recentLateSurplus -= lateSurpluses[position];
+      lateSurpluses[position] = 0;
     }
     currentBucket = bucket;
   }

@@ -107,11 +107,11 @@ public final class WorkScheduler<T> {
   }
 
   /** See {@link InFlightWindow#recordEnd}. */
-  public void endWork(WorkClass workClass, boolean isCompleted) {
+  public void endWork(WorkClass workClass, long startNanos, boolean isCompleted) {
     long nowNanos = timer.getNanos();
     boolean startsWorker;
     synchronized (this) {
-      Objects.requireNonNull(windows.get(workClass)).recordEnd(nowNanos, isCompleted);
+      Objects.requireNonNull(windows.get(workClass)).recordEnd(startNanos, nowNanos, isCompleted);
       startsWorker = tryAddWorker(nowNanos);
     }
     startWorkerIf(startsWorker);

@@ -31,13 +31,17 @@ class RestorationPacingTest {
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(100);
-    assertEquals(24_576, cluster.getBookedMbps(1));
+    // Three controllers, each with six times its base window of 1,366.
+    assertEquals(24_588, cluster.getBookedMbps(1));
     cluster.reserve(1, "new", "a", "b", 1);
     cluster.advanceMillis(20);
-    assertEquals(24_577, cluster.getBookedMbps(1));
+    assertEquals(24_589, cluster.getBookedMbps(1));
     cluster.advanceMillis(1500);
-    assertEquals(24_577, cluster.getBookedMbps(1));
+    assertEquals(24_589, cluster.getBookedMbps(1));
     cluster.advanceMillis(1000);
+    // Late restorations have reduced the windows to their base size.
+    assertEquals(24_589 + 3 * 1366, cluster.getBookedMbps(1));
+    cluster.advanceMillis(2000);
     assertEquals(30_001, cluster.getBookedMbps(1));
   }
 

@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -40,7 +41,7 @@ class RetryScenariosTest {
   }
 
   @Test
-  void refusalOfAnEarlierAttemptAnswersARetryThatHasNotStarted() {
+  void retryThatHasNotStartedGetsTheRefusalOfAnEarlierAttempt() {
     var endpoints =
         new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8));
     cluster.await(cluster.submit(2, Request.Kind.RESERVE, "first", 0, 1, endpoints));
@@ -52,6 +53,8 @@ class RetryScenariosTest {
     replica.ready = false;
     var retry = cluster.submit(1, Request.Kind.RESERVE, "r", 11, 1, endpoints);
     cluster.commit(cluster.withheldProposals.getFirst());
+    replica.ready = true;
+    replica.withholdsProposals = false;
 
     assertTrue(
         cluster.assertRefused(Reason.ALREADY_EXISTS, retry).getMessage().contains("\"first\""));
@@ -173,5 +176,21 @@ class RetryScenariosTest {
       cluster.advanceMillis(100);
     }
     assertEquals(16, cluster.getState().findRecord("r").paths().size());
+  }
+
+  @Test
+  void retryIsNotAnsweredByTheDecisionOfAnEarlierCall() {
+    var endpoints = new WriteRequest.Endpoints("a", "b", 1000, null);
+    cluster.replicas.getFirst().withholdsProposals = true;
+    cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, endpoints).cancel(false);
+    var retry = cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, endpoints);
+
+    // A lagging origin cannot tell whether these writes were answered before the retry arrived.
+    cluster.commit(cluster.withheldProposals.getFirst());
+    cluster.advanceMillis(100);
+    cluster.await(cluster.resize("r", 200));
+    assertFalse(retry.isDone());
+    cluster.commit(cluster.withheldProposals.getLast());
+    assertEquals(200, cluster.await(retry).orElseThrow().record().bandwidthMbps());
   }
 }

@@ -22,7 +22,7 @@ import org.netquorum.reservation.wire.Request;
 /** Which writes occupy the window of the first controller, and what happens to those behind it. */
 class WriteQueueTest {
   /** More than the window holds. */
-  private static final int BURST_SIZE = 1000;
+  private static final int BURST_SIZE = 5000;
 
   private ScriptedCluster cluster =
       new ScriptedCluster("a b 100000 10", "c d 100000 10", "d e 100000 10");
@@ -131,7 +131,8 @@ class WriteQueueTest {
   void writesWaitThroughAnElection() {
     cluster.replicas.getFirst().ready = false;
     var replies =
-        IntStream.range(0, 15).boxed().flatMap(_ -> submitBurst("a", "b").stream()).toList();
+        IntStream.range(0, 3).boxed().flatMap(_ -> submitBurst("a", "b").stream()).toList();
+    cluster.advanceMillis(700);
     cluster.replicas.getFirst().ready = true;
     replies.forEach(cluster::await);
     assertEquals(replies.size(), cluster.getBookedMbps(0));

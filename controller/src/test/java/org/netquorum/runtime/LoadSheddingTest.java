@@ -71,6 +71,28 @@ class LoadSheddingTest {
   }
 
   @Test
+  void minorityOfSlowCallsDelaysNoOthers() {
+    baseLatencyMillis = 100;
+    for (int step = 0; step < 1000; step++) {
+      long startNanos = timer.getNanos();
+      for (int count = 0; count < 10; count++) {
+        assertTrue(
+            scheduler.trySubmit(
+                WorkClass.REQUEST,
+                ClientId.LOCAL,
+                () ->
+                    timer.schedule(
+                        4_000_000_000L,
+                        () ->
+                            scheduler.endWork(
+                                WorkClass.REQUEST, startNanos, /* isCompleted= */ true))));
+      }
+      runLoad(2000, STEP_MILLIS);
+    }
+    assertEquals(100, maxLatencyMillis);
+  }
+
+  @Test
   void burstsAreNotShed() {
     baseLatencyMillis = 100;
     for (int burst = 0; burst < 3; burst++) {
@@ -105,7 +127,7 @@ class LoadSheddingTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 10})
   void overloadKeepsTheGoodputAndBoundsTheLatencyAndEndsAtOnce(int overloadFactor) {
-    runLoad(overloadFactor * capacityPerSecond, 10_000);
+    runLoad(overloadFactor * capacityPerSecond, 15_000);
     completedCount = 0;
     maxLatencyMillis = 0;
     runLoad(overloadFactor * capacityPerSecond, 10_000);
@@ -136,8 +158,9 @@ class LoadSheddingTest {
     runLoad(500, 2000);
     capacityPerSecond = 0;
     runLoad(500, 10_000);
-    assertTrue(serverQueue.size() <= 400, "in flight: " + serverQueue.size());
-    assertTrue(shedCount > 4000, "shedCount " + shedCount);
+    // Six times the base size and the completions of 500 ms.
+    assertTrue(serverQueue.size() <= 6 * (128 + 250), "in flight: " + serverQueue.size());
+    assertTrue(shedCount > 2500, "shedCount " + shedCount);
 
     capacityPerSecond = 4000;
     runLoad(500, 1000);
@@ -159,7 +182,10 @@ class LoadSheddingTest {
       nowMillis += STEP_MILLIS;
       for (int count = 0; count < capacityPerSecond / 100 && hasDueCall(); count++) {
         Call call = serverQueue.remove();
-        scheduler.endWork(WorkClass.REQUEST, /* isCompleted= */ true);
+        scheduler.endWork(
+            WorkClass.REQUEST,
+            timer.getNanos() - (nowMillis - call.startMillis) * 1_000_000,
+            /* isCompleted= */ true);
         completedCount++;
         lightCompletedCount += call.client.equals(LIGHT_CLIENT) ? 1 : 0;
         maxLatencyMillis = Math.max(maxLatencyMillis, nowMillis - call.arrivalMillis);

@@ -128,6 +128,6 @@ class WorkSchedulerTest implements WorkScheduler.Handler<String> {
   @Test
   void endWithoutAStartIsRejected() {
     scheduler.addWindow(WorkClass.REQUEST, () -> 1);
-    assertThrows(IllegalStateException.class, () -> scheduler.endWork(WorkClass.REQUEST, true));
+    assertThrows(IllegalStateException.class, () -> scheduler.endWork(WorkClass.REQUEST, 0, true));
   }
 }

@@ -46,8 +46,7 @@ import org.netquorum.runtime.WorkClass;
  *             WAITING <-- SEARCHING ----------+
  * }</pre>
  *
- * <p>An error or the timeout leads from every phase to {@code ANSWERED}. The decision of an earlier
- * call with the same request leads from {@code WAITING} and {@code SEARCHING} to {@code DECIDED}.
+ * <p>An error or the timeout leads from every phase to {@code ANSWERED}.
  *
  * <p>An API thread creates the write, and a search thread runs its {@link SearchJob}s. Everything
  * else happens on the state thread. A reserve is searched as it leaves the queue, so it normally
@@ -102,6 +101,8 @@ final class Write implements ProposalTracker.Proposer {
 
   /** Whether the write counts in the {@link InFlightWindow} of {@link #workClass}. */
   private boolean occupiesWindow;
+
+  private long windowEntryNanos;
 
   /** A sequence number that was applied while the caller still waited. */
   private long checkedSequence;
@@ -233,13 +234,12 @@ final class Write implements ProposalTracker.Proposer {
 
   private void startWrite(SearchJob firstJob) {
     occupiesWindow = true;
+    windowEntryNanos = context.stateThread().getNanos();
     Write earlier = dispatcher.findWrite(historyKey);
     if (earlier != null && !earlier.reply.isDone()) {
       failWrite(WriteErrors.createInProgressError(request));
       return;
     }
-    // Attempt numbers continue, so that a result for the earlier call is not taken for this one's.
-    attemptCount = earlier == null ? 0 : earlier.attemptCount;
     dispatcher.addWrite(this);
     if (log.isOverloaded()) {
       failWrite(ReservationLog.createOverloadError());
@@ -469,7 +469,7 @@ final class Write implements ProposalTracker.Proposer {
             .setKind(request.kind())
             .setId(request.id())
             .setRequestId(historyKey)
-            .setAttempt(++attemptCount)
+            .setAttempt(dispatcher.allocateAttemptId())
             .setCheckedIndex(checkedSequence)
             .setFirstAttemptIndex(firstAttemptSequence)
             .setExpectedRevision(request.expectedRevision())
@@ -539,8 +539,10 @@ final class Write implements ProposalTracker.Proposer {
     }
     phase = Phase.PROPOSED;
     proposal = attempt.build();
+    attemptCount++;
     if (!occupiesWindow) {
       occupiesWindow = true;
+      windowEntryNanos = context.stateThread().getNanos();
       context.searches().resumeWork(workClass);
     }
     sendProposal();
@@ -579,20 +581,25 @@ final class Write implements ProposalTracker.Proposer {
     failWrite(WriteErrors.createShedError("the leader"));
   }
 
-  /** Call it while the decision is applied. The attempt may be that of an earlier call. */
-  void onDecided(int attempt, long attemptCheckedSequence, Outcome outcome) {
-    if (phase == Phase.DECIDED || phase == Phase.ANSWERED) {
+  /**
+   * Call it while the decision is applied. Only the decision of the current attempt counts. That of
+   * an earlier call with the same request may be older than a reply that preceded this call.
+   */
+  void onDecided(int attemptId, long attemptCheckedSequence, Outcome outcome) {
+    Request attempt = proposal;
+    if (phase != Phase.PROPOSED
+        || attempt == null
+        || attemptId != attempt.getAttempt()
+        || attemptCheckedSequence != checkedSequence) {
       return;
     }
+    proposal = null;
     if (outcome.isFinal()) {
       phase = Phase.DECIDED;
-      proposal = null;
-      context.counters().recordDecidedWrite(Math.max(1, attemptCount));
+      context.counters().recordDecidedWrite(attemptCount);
       prepareReply(outcome);
-    } else if (phase == Phase.PROPOSED
-        && attempt == attemptCount
-        && attemptCheckedSequence == checkedSequence) {
-      handleRejection(Objects.requireNonNull(proposal), outcome);
+    } else {
+      handleRejection(attempt, outcome);
     }
   }
 
@@ -747,7 +754,7 @@ final class Write implements ProposalTracker.Proposer {
   private void leaveWindow(boolean isCompleted) {
     if (occupiesWindow) {
       occupiesWindow = false;
-      context.searches().endWork(workClass, isCompleted);
+      context.searches().endWork(workClass, windowEntryNanos, isCompleted);
     }
   }
 

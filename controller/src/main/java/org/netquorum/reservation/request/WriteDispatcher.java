@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.fairness.ClientId;
 import org.netquorum.reservation.ReservationView;
@@ -30,10 +31,12 @@ public final class WriteDispatcher implements DecisionListener {
   private final List<Write> startedWrites = new ArrayList<>();
 
   private volatile int windowSize = MIN_WINDOW_SIZE;
+  private int lastAttemptId;
 
   /** Call it on the state thread. */
-  public WriteDispatcher(WriteContext context, IntSupplier memberCount) {
+  public WriteDispatcher(WriteContext context, IntSupplier memberCount, RandomGenerator random) {
     this.context = context;
+    lastAttemptId = random.nextInt();
     arrivals = new ArrivalHistory(context.stateThread(), context.state());
     // Releases relieve an overload, so other writes cannot take their window.
     context.searches().addWindow(WorkClass.RELEASE, () -> windowSize);
@@ -70,6 +73,11 @@ public final class WriteDispatcher implements DecisionListener {
   /** Returns the latest write of a request, which may have ended a moment ago. */
   @Nullable Write findWrite(long historyKey) {
     return writesByKey.get(historyKey);
+  }
+
+  /** The ids begin at a random number, which tells them from those of an earlier process. */
+  int allocateAttemptId() {
+    return ++lastAttemptId & Integer.MAX_VALUE;
   }
 
   void addWrite(Write write) {
