@@ -125,6 +125,20 @@ public sealed class EncodedRecord permits RecordBuffer {
     return getLong(MODIFIED_INDEX);
   }
 
+  /** See {@link ReservationRecord#hasOpenNotice}. */
+  public final boolean hasOpenNotice() {
+    return getPhase() == Phase.ACTIVE && getNoticeRevision() == getRevision();
+  }
+
+  /**
+   * Returns whether the confirmation of the current revision frees a path or lowers its booking.
+   */
+  public final boolean hasRetiringBandwidth() {
+    return getPhase() == Phase.ACTIVE
+        ? getPathCount() > 1 || getBookedMbps(getFirstPath()) > getBandwidthMbps()
+        : getPathCount() > 0;
+  }
+
   public final boolean isSettled() {
     return getRetiredRevision() == getRevision();
   }

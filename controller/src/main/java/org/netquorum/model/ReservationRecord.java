@@ -79,15 +79,6 @@ public record ReservationRecord(
     return phase == Phase.ACTIVE && noticeRevision == revision;
   }
 
-  /**
-   * Returns whether the confirmation of the current revision frees a path or lowers its booking.
-   */
-  public boolean hasRetiringBandwidth() {
-    return phase == Phase.ACTIVE
-        ? paths.size() > 1 || paths.getLast().bookedMbps() > bandwidthMbps
-        : !paths.isEmpty();
-  }
-
   public boolean isSettled() {
     return retiredRevision == revision;
   }

@@ -175,7 +175,7 @@ public final class InventoryLoader implements DecisionListener {
     log.read(
         ReplicatedLog.ALL_KEYS,
         base,
-        () -> barrier.awaitReleases(_ -> true, () -> base.complete(state.getInventory())));
+        () -> barrier.awaitAllReleases(() -> base.complete(state.getInventory())));
     base.thenApplyAsync(load.computeChange, backgroundPool)
         .whenCompleteAsync(
             (change, failure) -> {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
@@ -114,14 +113,26 @@ public final class ReservationReader {
    * Replies with the result of {@code query}, which runs on the state thread and may throw a {@link
    * NetquorumException}.
    *
-   * @param links the directed links whose bookings {@code query} reads; tested on the state thread
+   * @param selectLinks returns the directed links whose bookings {@code query} reads
    */
   public <T> void readBookings(
-      IntPredicate links, Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+      Function<Inventory, int[]> selectLinks,
+      Function<LinkBookings, T> query,
+      CompletableFuture<T> reply) {
     log.read(
         ReplicatedLog.ALL_KEYS,
         reply,
-        () -> barrier.awaitReleases(links, () -> sendResult(query, reply)));
+        () ->
+            barrier.awaitReleases(
+                selectLinks.apply(state.getInventory()), () -> sendResult(query, reply)));
+  }
+
+  /** Like {@link #readBookings}, for a {@code query} that reads the bookings of all links. */
+  public <T> void readAllBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () -> barrier.awaitAllReleases(() -> sendResult(query, reply)));
   }
 
   /** Like {@link #readBookings}, for a {@code query} that reads all records and bookings. */
@@ -134,7 +145,7 @@ public final class ReservationReader {
                 0,
                 Integer.MAX_VALUE,
                 reply::isDone,
-                () -> barrier.awaitReleases(_ -> true, () -> sendResult(_ -> query.get(), reply))));
+                () -> barrier.awaitAllReleases(() -> sendResult(_ -> query.get(), reply))));
   }
 
   private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {

@@ -189,7 +189,7 @@ class UnconfirmedReleaseTest {
         .manager
         .getReader()
         .readBookings(
-            link -> link == directedLink, bookings -> bookings.getBookedMbps(directedLink), reply);
+            _ -> new int[] {directedLink}, bookings -> bookings.getBookedMbps(directedLink), reply);
     cluster.advanceMillis(20);
     return reply;
   }

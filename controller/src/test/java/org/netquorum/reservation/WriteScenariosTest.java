@@ -148,8 +148,7 @@ class WriteScenariosTest {
     var write = cluster.reserve(2, "r", "a", "b", 100);
     CompletableFuture<Integer> read = new CompletableFuture<>();
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
-    reader.readBookings(
-        _ -> true, bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
+    reader.readAllBookings(bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
     cluster.advanceMillis(100);
     assertEquals(List.of(false, false), List.of(write.isDone(), read.isDone()));
 

@@ -29,7 +29,7 @@ class SeededBugTest {
           Linearizability ~ LAGGING_REPLICA ~ read without a quorum ~ policy/CountingLog \
             ~ log.read(stateClass, key, callback); ~ callback.onComplete(true);
           MonotonicRevisions ~ LINK_FAILURE ~ read past an open notice ~ reservation/installation/NoticeBarrier \
-            ~ if (record.hasOpenNotice()) ~ if (false)
+            ~ EncodedRecord::hasOpenNotice ~ _ -> false
           LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/IngressEntry \
             ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \

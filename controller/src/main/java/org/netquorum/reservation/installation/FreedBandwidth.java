@@ -2,7 +2,6 @@ package org.netquorum.reservation.installation;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 
 /**
@@ -23,7 +22,7 @@ final class FreedBandwidth {
 
   /** Counts what the confirmation of {@code record}'s revision frees on its newest path. */
   void addRecord(ReservationRecord record, int directedLinkCount) {
-    if (record.hasRetiringBandwidth() && records.putIfAbsent(record.slot(), record) == null) {
+    if (computeFreedMbps(record) > 0 && records.putIfAbsent(record.slot(), record) == null) {
       if (mbpsByLink.length < directedLinkCount) {
         mbpsByLink = Arrays.copyOf(mbpsByLink, directedLinkCount);
       }
@@ -43,11 +42,15 @@ final class FreedBandwidth {
   }
 
   private void updateLinks(ReservationRecord record, int sign) {
-    PathVersion path = record.paths().getLast();
-    long keptMbps = record.getCurrentPath() == null ? 0 : record.bandwidthMbps();
+    int changeMbps = sign * computeFreedMbps(record);
     int[] values = mbpsByLink;
-    for (int link : path.links()) {
-      values[link] += sign * (int) (path.bookedMbps() - keptMbps);
+    for (int link : record.paths().getLast().links()) {
+      values[link] += changeMbps;
     }
+  }
+
+  private static int computeFreedMbps(ReservationRecord record) {
+    long keptMbps = record.getCurrentPath() == null ? 0 : record.bandwidthMbps();
+    return record.paths().isEmpty() ? 0 : (int) (record.paths().getLast().bookedMbps() - keptMbps);
   }
 }

@@ -2,6 +2,8 @@ package org.netquorum.reservation.installation;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
@@ -12,12 +14,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Scheduler;
+import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
@@ -54,8 +59,8 @@ public final class NoticeBarrier implements ReservationTable.Listener {
   /** The readers of one range share one proposal per timeout. */
   private final Set<SlotRange> proposedRanges = new HashSet<>();
 
-  /** By slot: the notice revision for which a call has already waited the whole release timeout. */
-  private final Int2LongOpenHashMap expiredReleases = new Int2LongOpenHashMap();
+  /** A call has waited the whole timeout for the releases up to this sequence number. */
+  private long expiredSequence;
 
   public NoticeBarrier(
       ReservationStateMachine state, Scheduler scheduler, SupersessionProposer proposer) {
@@ -134,28 +139,40 @@ public final class NoticeBarrier implements ReservationTable.Listener {
    * have reported as free, or after {@link #RELEASE_TIMEOUT_NANOS}. An ingress that never confirms
    * delays only the calls that start before the first such timeout.
    */
-  public void awaitReleases(IntPredicate links, Runnable action) {
-    awaitReleases(0, state.getSlotLimit(), links, action);
-  }
-
-  /** Like {@link #awaitReleases(IntPredicate, Runnable)}, for the records of a range of slots. */
-  void awaitReleases(int firstSlot, int endSlot, IntPredicate links, Runnable action) {
-    ReleaseWait wait = new ReleaseWait(action);
-    for (int slot = state.findNextNoticeSlot(firstSlot);
-        slot >= 0 && slot < endSlot;
-        slot = state.findNextNoticeSlot(slot + 1)) {
-      if (state.usesAny(slot, _ -> false, links)) {
-        ReservationRecord record = Objects.requireNonNull(state.getRecord(slot));
-        if (record.hasRetiringBandwidth() && expiredReleases.get(slot) != record.noticeRevision()) {
-          wait.addRecord(record);
-        }
+  public void awaitReleases(int[] links, Runnable action) {
+    LinkBookings bookings = state.getBookings();
+    IntSet retiringLinks = new IntOpenHashSet();
+    for (int link : links) {
+      if (bookings.getBookedMbps(link) > bookings.getReservedMbps(link)) {
+        retiringLinks.add(link);
       }
     }
+    if (retiringLinks.isEmpty()) {
+      action.run();
+    } else {
+      awaitReleases(0, state.getSlotLimit(), retiringLinks::contains, action);
+    }
+  }
+
+  /** Like {@link #awaitReleases(int[], Runnable)}, for the records of a range of slots. */
+  void awaitReleases(int firstSlot, int endSlot, IntPredicate links, Runnable action) {
+    ReleaseWait wait = new ReleaseWait(action);
+    wait.addRecords(
+        new SlotRange(firstSlot, endSlot),
+        record ->
+            record.hasRetiringBandwidth()
+                && record.getNoticeRevision() > expiredSequence
+                && record.usesAny(_ -> false, links));
     if (wait.isComplete()) {
       action.run();
     } else {
       scheduler.schedule(RELEASE_TIMEOUT_NANOS, wait::expireWait);
     }
+  }
+
+  /** Like {@link #awaitReleases(int[], Runnable)}, for all links. */
+  public void awaitAllReleases(Runnable action) {
+    awaitReleases(0, state.getSlotLimit(), _ -> true, action);
   }
 
   private void proposeSupersession(SlotRange range) {
@@ -167,9 +184,6 @@ public final class NoticeBarrier implements ReservationTable.Listener {
 
   @Override
   public void onRecordChanged(RecordChange change) {
-    if (!expiredReleases.isEmpty() && change.getAfter() == null) {
-      expiredReleases.remove(change.getSlot());
-    }
     if (!waitsBySlot.isEmpty()) {
       updateWaits(change.getSlot());
     }
@@ -218,9 +232,17 @@ public final class NoticeBarrier implements ReservationTable.Listener {
       return revisions.isEmpty();
     }
 
-    final void addRecord(ReservationRecord record) {
-      revisions.put(record.slot(), record.noticeRevision());
-      waitsBySlot.computeIfAbsent(record.slot(), _ -> new LinkedHashSet<>(1)).add(this);
+    /** Thousands of records have a notice under load, so this scan decodes none of them. */
+    final void addRecords(SlotRange range, Predicate<EncodedRecord> isAwaited) {
+      for (int slot = state.findNextNoticeSlot(range.firstSlot());
+          slot >= 0 && slot < range.endSlot();
+          slot = state.findNextNoticeSlot(slot + 1)) {
+        EncodedRecord record = Objects.requireNonNull(state.getState().viewRecord(slot));
+        if (isAwaited.test(record)) {
+          revisions.put(slot, record.getNoticeRevision());
+          waitsBySlot.computeIfAbsent(slot, _ -> new LinkedHashSet<>(1)).add(this);
+        }
+      }
     }
 
     final void updateRecord(int slot, @Nullable ReservationRecord current) {
@@ -254,14 +276,7 @@ public final class NoticeBarrier implements ReservationTable.Listener {
 
     StateWait(SlotRange range, Runnable action) {
       super(action);
-      for (int slot = state.findNextNoticeSlot(range.firstSlot());
-          slot >= 0 && slot < range.endSlot();
-          slot = state.findNextNoticeSlot(slot + 1)) {
-        ReservationRecord record = Objects.requireNonNull(state.getRecord(slot));
-        if (record.hasOpenNotice()) {
-          addRecord(record);
-        }
-      }
+      addRecords(range, EncodedRecord::hasOpenNotice);
     }
 
     @Override
@@ -281,6 +296,8 @@ public final class NoticeBarrier implements ReservationTable.Listener {
 
   /** Waits until each record is settled or removed; only that lowers the booking of a path. */
   private final class ReleaseWait extends Wait {
+    private final long startSequence = state.getLastSequence();
+
     ReleaseWait(Runnable action) {
       super(action);
     }
@@ -292,7 +309,7 @@ public final class NoticeBarrier implements ReservationTable.Listener {
 
     void expireWait() {
       if (!isComplete()) {
-        expiredReleases.putAll(revisions);
+        expiredSequence = Math.max(expiredSequence, startSequence);
         cancelWait();
         action.run();
       }

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.InventoryServiceGrpc;
@@ -92,7 +91,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
                 .startLargeReply(
                     ELEMENT_BYTES * elementCount,
                     () ->
-                        readBookings(_ -> false, LinkBookings::getInventory)
+                        readBookings(_ -> IntArrays.EMPTY_ARRAY, LinkBookings::getInventory)
                             .thenApplyAsync(
                                 InventoryGrpcService::encodeInventory, backgroundPool)));
   }
@@ -113,24 +112,33 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           return request.getSwitch().isEmpty()
               ? ApiCall.getCurrent()
                   .startLargeReply(
-                      replyBytes,
-                      () ->
-                          readBookings(_ -> true, LinkBookings::copy)
-                              .thenApplyAsync(encode, backgroundPool))
-              : readBookings(link -> hasEndAt(link, request.getSwitch()), encode);
+                      replyBytes, () -> copyBookings().thenApplyAsync(encode, backgroundPool))
+              : readBookings(
+                  inventory -> findLinksOfSwitch(inventory, request.getSwitch()), encode);
         });
   }
 
   private <T> CompletableFuture<T> readBookings(
-      IntPredicate links, Function<LinkBookings, T> query) {
+      Function<Inventory, int[]> selectLinks, Function<LinkBookings, T> query) {
     return Replies.submit(
-        logThread, reply -> manager.getReader().readBookings(links, query, reply));
+        logThread, reply -> manager.getReader().readBookings(selectLinks, query, reply));
   }
 
-  private boolean hasEndAt(int link, String switchId) {
-    Inventory inventory = manager.getReader().getLocalInventory();
+  private CompletableFuture<LinkBookings> copyBookings() {
+    return Replies.submit(
+        logThread, reply -> manager.getReader().readAllBookings(LinkBookings::copy, reply));
+  }
+
+  /** Returns no link for an unknown {@code switchId}, which {@link #selectLinks} then reports. */
+  private static int[] findLinksOfSwitch(Inventory inventory, String switchId) {
     int switchIndex = inventory.findSwitch(switchId);
-    return inventory.getSource(link) == switchIndex || inventory.getTarget(link) == switchIndex;
+    return switchIndex < 0
+        ? IntArrays.EMPTY_ARRAY
+        : addReverseLinks(inventory.getAllOutgoingLinks(switchIndex));
+  }
+
+  private static int[] addReverseLinks(int[] links) {
+    return Arrays.stream(links).flatMap(link -> IntStream.of(link, link ^ 1)).toArray();
   }
 
   private static int[] selectLinks(LinkBookings bookings, ListLinksRequest request) {
@@ -138,9 +146,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     int[] links =
         request.getSwitch().isEmpty() && request.getPort() == 0
             ? IntStream.range(0, inventory.getDirectedLinkCount()).toArray()
-            : Arrays.stream(findOutgoingLinks(inventory, request))
-                .flatMap(link -> IntStream.of(link, link ^ 1))
-                .toArray();
+            : addReverseLinks(findOutgoingLinks(inventory, request));
     if (request.getFullest()) {
       int[] sortKeys = new int[links.length];
       Arrays.setAll(
