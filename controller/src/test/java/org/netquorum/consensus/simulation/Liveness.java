@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.netquorum.consensus.ConsensusInspector;
 import org.netquorum.model.StateClass;
 
 /** Once faults end, every member becomes ready and serves reads and writes, without an operator. */
@@ -77,7 +78,7 @@ final class Liveness {
             .map(SimulatedController::getLog)
             .allMatch(log ->
                 log.getMembers().size() == members.size()
-                    && log.getAppliedIndex() == log.getAdministration().getStatus().lastIndex());
+                    && log.getAppliedIndex() == ConsensusInspector.getStatus(log).lastIndex());
   }
 
   private static String describeControllers(SimulatedCluster cluster) {
