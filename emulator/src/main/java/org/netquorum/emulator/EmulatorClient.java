@@ -4,6 +4,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +44,8 @@ import org.netquorum.model.Inventory;
 public final class EmulatorClient implements AutoCloseable {
   /** Bounds the time for which one call occupies the event loop of the switches. */
   private static final int MAX_TRACE_BATCH_SIZE = 10_000;
+
+  private static final int CONCURRENT_DUMP_COUNT = 16;
 
   /** Lets a storm request reach all processes before the storm begins. */
   private static final long STORM_START_DELAY_MICROS = 50_000;
@@ -267,18 +270,29 @@ public final class EmulatorClient implements AutoCloseable {
 
   /** Passes the tables of every switch. Each switch is read atomically, the network is not. */
   public void dumpTables(Consumer<SwitchTables> consumer) {
-    for (int index = 0; index < channels.getEmulatorCount(); index++) {
-      DumpPage page = DumpPage.getDefaultInstance();
-      do {
-        DumpRequest request = DumpRequest.newBuilder().setOffset(page.getNextOffset()).build();
-        page =
-            channels
-                .<DumpPage>callEmulator(
-                    index, (stub, observer) -> stub.dumpTables(request, observer))
-                .join();
+    // Several emulators are read at a time, so that their round trips overlap.
+    for (int start = 0; start < channels.getEmulatorCount(); start += CONCURRENT_DUMP_COUNT) {
+      ArrayDeque<PendingDump> dumps = new ArrayDeque<>();
+      IntStream.range(start, Math.min(start + CONCURRENT_DUMP_COUNT, channels.getEmulatorCount()))
+          .forEach(index -> dumps.add(requestDump(index, 0)));
+      for (PendingDump dump; (dump = dumps.poll()) != null; ) {
+        DumpPage page = dump.page().join();
+        if (page.getNextOffset() != 0) {
+          dumps.add(requestDump(dump.emulatorIndex(), page.getNextOffset()));
+        }
         page.getSwitchesList().forEach(consumer);
-      } while (page.getNextOffset() != 0);
+      }
     }
+  }
+
+  private record PendingDump(int emulatorIndex, CompletableFuture<DumpPage> page) {}
+
+  private PendingDump requestDump(int emulatorIndex, int offset) {
+    DumpRequest request = DumpRequest.newBuilder().setOffset(offset).build();
+    return new PendingDump(
+        emulatorIndex,
+        channels.callEmulator(
+            emulatorIndex, (stub, observer) -> stub.dumpTables(request, observer)));
   }
 
   /** Returns a cursor at the start of the log. */
