@@ -45,14 +45,18 @@ final class LeaderRole implements Role {
   private long lastBroadcastNanos;
 
   LeaderRole(
-      Replica replica, Transitions transitions, SnapshotManager snapshots, int toleratedRollbacks) {
+      Replica replica,
+      Transitions transitions,
+      SnapshotManager snapshots,
+      int toleratedRollbacks,
+      boolean isSuccessor) {
     this.replica = replica;
     this.transitions = transitions;
     this.toleratedRollbacks = toleratedRollbacks;
     electedNanos = replica.getNanos();
     acks = new AckTable(replica);
     relay = new RegionRelay(replica, replica.getLocalId(), replica.log()::getLastIndex);
-    replicator = new Replicator(replica, snapshots, relay);
+    replicator = new Replicator(replica, snapshots, relay, new RelayPlanner(replica, isSuccessor));
     leases = new LeaseGrantor(replica, acks);
     resizer = new QuorumResizer(replica, leases, this::appendConfiguration);
     membership =

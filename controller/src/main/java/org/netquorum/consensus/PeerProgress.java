@@ -49,8 +49,8 @@ final class PeerProgress {
 
   /**
    * Returns the index after which entries count as in flight. Unless it rejects an append, a
-   * follower is assumed to hold the earlier log, so a new leader uses the relays from its first
-   * batch.
+   * follower is assumed to hold the earlier log, so it gets the shared batches from the first one
+   * on.
    */
   long getWindowStartIndex() {
     return Math.max(matchIndex, startIndex);
@@ -62,6 +62,10 @@ final class PeerProgress {
 
   boolean isReachable(long nowNanos, PeerHealth health) {
     return health.isAlive(member.id()) && nowNanos - lastHeardNanos < UNREACHABLE_NANOS;
+  }
+
+  boolean hasAnswered() {
+    return incarnation != 0;
   }
 
   boolean isHeartbeatDue(long nowNanos) {

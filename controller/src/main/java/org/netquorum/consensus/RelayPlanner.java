@@ -14,12 +14,18 @@ final class RelayPlanner {
   private static final int MIN_LEADER_REGION_FOLLOWERS = 3;
 
   private final Replica replica;
+  private final boolean isSuccessor;
 
   /** A relay stays while it can, since a change can reorder the messages to its region. */
   private List<Integer> previousRelayIds = List.of();
 
-  RelayPlanner(Replica replica) {
+  /**
+   * After a transfer, {@code isSuccessor} lets the first batch use relays. After a failure, a
+   * follower must answer first, since it may have failed too.
+   */
+  RelayPlanner(Replica replica, boolean isSuccessor) {
     this.replica = replica;
+    this.isSuccessor = isSuccessor;
   }
 
   static List<Integer> getRelayIds(RelayPlan plan) {
@@ -38,7 +44,8 @@ final class RelayPlanner {
     for (PeerProgress peer : peers) {
       String region = peer.member.region();
       if ((relaysLeaderRegion || !region.equals(leaderRegion))
-          && peer.canUseRelay(nowNanos, replica.health())) {
+          && peer.canUseRelay(nowNanos, replica.health())
+          && (isSuccessor || peer.hasAnswered())) {
         List<Integer> ids = idsByRegion.computeIfAbsent(region, _ -> new ArrayList<>());
         ids.add(previousRelayIds.contains(peer.member.id()) ? 0 : ids.size(), peer.member.id());
       }

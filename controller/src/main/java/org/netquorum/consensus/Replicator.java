@@ -30,11 +30,11 @@ final class Replicator {
   private long broadcastIndex;
   private boolean closed;
 
-  Replicator(Replica replica, SnapshotManager snapshots, RegionRelay relay) {
+  Replicator(Replica replica, SnapshotManager snapshots, RegionRelay relay, RelayPlanner planner) {
     this.replica = replica;
     this.snapshots = snapshots;
     this.relay = relay;
-    planner = new RelayPlanner(replica);
+    this.planner = planner;
     broadcastIndex = replica.log().getLastIndex();
   }
 

@@ -96,7 +96,8 @@ final class RoleManager implements Role.Transitions {
 
   @Override
   public void becomeLeader(int toleratedRollbacks) {
-    LeaderRole leader = new LeaderRole(replica, this, snapshots, toleratedRollbacks);
+    boolean isSuccessor = router.getTargetId() == replica.getLocalId();
+    LeaderRole leader = new LeaderRole(replica, this, snapshots, toleratedRollbacks, isSuccessor);
     setRole(leader);
     leader.start();
   }

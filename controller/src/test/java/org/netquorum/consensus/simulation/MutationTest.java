@@ -56,7 +56,7 @@ class MutationTest {
           ~ ThreadStallScenarioTest.followerStopsStoringEntriesAtTheApplyLagBoundAndThenCatchesUp ~ unbounded
           elect without waiting for a preferred candidate ~ CandidateRole \
           ~ countPreferredPeers() == 0 ~ true \
-          ~ SuccessionScenarioTest.firstCandidateWinsAfterAnEvenSplitWhicheverTimerExpiresFirst ~ expected: <13>
+          ~ SuccessionScenarioTest.firstCandidateWinsAlthoughItTimesOutLast ~ expected: <5>
           leave a preferred candidate without the last entries ~ RoleManager \
           ~ open && preferred ~ false \
           ~ SuccessionScenarioTest.firstCandidateGetsTheEntriesThatItMissedFromItsVoters ~ expected: <5>

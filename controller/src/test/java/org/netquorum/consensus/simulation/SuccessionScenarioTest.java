@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,20 @@ class SuccessionScenarioTest {
   }
 
   @Test
+  void firstCandidateWinsAlthoughItTimesOutLast() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Scenario scenario = new Scenario(ClusterSettings.create(5), seed);
+      setCandidateOrder(scenario, List.of(5));
+      scenario.runTraffic(1, 1, 20);
+      scenario.network.setDropFilter(
+          (_, receiverId, message) -> message.hasAppend() && receiverId < 4);
+      scenario.runTraffic(1, 1, 25);
+      scenario.getController(1).crash();
+      assertEquals(5, scenario.awaitLeader(List.of(2, 3, 4, 5)));
+    }
+  }
+
+  @Test
   void firstCandidateGetsTheEntriesThatItMissedFromItsVoters() {
     Scenario scenario = new Scenario(5);
     setCandidateOrder(scenario, List.of(5));
@@ -81,6 +98,30 @@ class SuccessionScenarioTest {
         (_, receiverId, message) -> receiverId == 5 && message.hasVoteReply());
     scenario.getController(1).crash();
     scenario.write(scenario.awaitLeader(List.of(2, 3, 4)));
+  }
+
+  @Test
+  void noWriteIsLostWhenOrdersDisagreeAndLeadersDieWithPartlySentEntries() {
+    Scenario scenario = new Scenario(5);
+    Random random = new Random(1);
+    List<Integer> ids = new ArrayList<>(SimulatedCluster.listIds(1, 5));
+    int[] tailCount = {0};
+    for (int round = 0; round < 30; round++) {
+      for (SimulatedController controller : scenario.cluster.getControllers()) {
+        Collections.shuffle(ids, random);
+        controller.getAdministration().setCandidateOrder(List.copyOf(ids));
+      }
+      int leaderId = scenario.awaitLeader(ids);
+      scenario.network.setDropFilter((_, _, message) -> {
+        tailCount[0] += message.getVoteReply().hasTail() ? 1 : 0;
+        return Scenario.carriesEntries(message) && random.nextInt(3) == 0;
+      });
+      scenario.runTraffic(leaderId, ids.getFirst(), 50);
+      scenario.getController(leaderId).crash();
+      scenario.awaitLeader(ids);
+      scenario.assertRecovers();
+    }
+    assertTrue(tailCount[0] > 0, "no voter passed entries to a candidate");
   }
 
   @Test
