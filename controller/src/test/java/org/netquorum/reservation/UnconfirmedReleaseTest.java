@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.model.Demand;
@@ -80,16 +81,18 @@ class UnconfirmedReleaseTest {
     assertRefusedWithoutWaiting(Reason.NO_CAPACITY, cluster.reserve(1, "new", "a", "b", 501));
   }
 
-  @Test
-  void refusalDoesNotWaitForAReleaseThatFollowedIt() {
-    Request.Builder reserve = createDirectReserve("small");
+  @ParameterizedTest
+  @EnumSource(names = {"RELEASE", "RESIZE"})
+  void refusalDoesNotWaitForAReleaseOrShrinkThatFollowedIt(Request.Kind kind) {
+    Request.Builder reserve = createDirectReserve("small").setBandwidthMbps(100);
     shrinkWithNotice(0);
-    var reply = cluster.reserve(1, "new", "a", "b", 1000);
+    var reply = cluster.reserve(1, "new", "a", "b", 950);
     cluster.advanceMillis(20);
     cluster.commit(reserve);
     cluster.commit(
         Request.newBuilder()
-            .setKind(Request.Kind.RELEASE)
+            .setKind(kind)
+            .setBandwidthMbps(1)
             .setId("small")
             .setCheckedIndex(cluster.getState().getLastSequence())
             .setNotifyOrigin(true));

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +23,12 @@ import org.netquorum.reservation.wire.Request;
  * that may fit without that booking is therefore deferred until the confirmation arrives. If none
  * arrives in time, the request gets a retryable error instead of the refusal.
  *
- * <p>A request waits only for releases that were decided before its first refusal. Later ones are
+ * <p>A request waits only for releases that the first scan after its refusal finds. Later ones are
  * concurrent with it, and waiting for them too could last for ever.
  */
 final class RefusalDeferrals {
   /** All deferred requests share one scan of the unconfirmed records per period. */
-  private static final long RETRY_PERIOD_NANOS = NoticeBarrier.RELEASE_TIMEOUT_NANOS / 100;
+  private static final long RETRY_PERIOD_NANOS = NoticeBarrier.RELEASE_TIMEOUT_NANOS / 50;
 
   private static final int MAX_DEFERRED_COUNT = 4096;
   private static final long NO_RELEASE = Long.MAX_VALUE;
@@ -49,6 +50,12 @@ final class RefusalDeferrals {
       new UnconfirmedReleases(new ReleaseIndex(), new ReleaseIndex());
 
   private long scanCount;
+
+  /**
+   * By {@code createdIndex}: the index of the scan since which a record has had retiring bandwidth.
+   * Its revision cannot tell that, since later writes may have followed an unconfirmed shrink.
+   */
+  private Long2LongOpenHashMap firstScans = new Long2LongOpenHashMap();
 
   /** A request has waited the whole timeout for the releases up to this sequence number. */
   private long expiredSequence;
@@ -80,8 +87,8 @@ final class RefusalDeferrals {
     long elapsedNanos = scheduler.getNanos() - deferral.startNanos();
     long remainingNanos = NoticeBarrier.RELEASE_TIMEOUT_NANOS - elapsedNanos;
     if (scanCount > deferral.scanCount()) {
-      if (releases.recent().findRevision(request, heldPaths, outcome) > deferral.lastSequence()) {
-        return releases.expired().findRevision(request, heldPaths, outcome) == NO_RELEASE
+      if (releases.recent().findFirstScan(request, heldPaths, outcome) > deferral.scanCount()) {
+        return releases.expired().findFirstScan(request, heldPaths, outcome) == NO_RELEASE
             ? outcome
             : Outcome.RELEASE_UNCONFIRMED;
       }
@@ -146,58 +153,59 @@ final class RefusalDeferrals {
   private UnconfirmedReleases scanReleases() {
     ReleaseIndex recent = new ReleaseIndex();
     ReleaseIndex expired = new ReleaseIndex();
+    recent.scansByLink.ensureCapacity(releases.recent().scansByLink.size());
+    Long2LongOpenHashMap previousScans = firstScans;
+    firstScans = new Long2LongOpenHashMap(previousScans.size());
     for (int slot = state.findNextNoticeSlot(0);
         slot >= 0;
         slot = state.findNextNoticeSlot(slot + 1)) {
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
-      (record.getNoticeRevision() <= expiredSequence ? expired : recent).addRecord(record);
+      if (record.hasRetiringBandwidth() || record.getPhase() == Phase.RELEASED) {
+        long firstScan = previousScans.getOrDefault(record.getCreatedIndex(), scanCount);
+        firstScans.put(record.getCreatedIndex(), firstScan);
+        (record.getNoticeRevision() <= expiredSequence ? expired : recent)
+            .addRecord(record, firstScan);
+      }
     }
     return new UnconfirmedReleases(recent, expired);
   }
 
-  /** For each resource, the oldest revision whose notice may have reported a part of it as free. */
+  /** For each resource, the first scan that found one of its unconfirmed releases. */
   private final class ReleaseIndex {
-    private final Int2LongOpenHashMap revisionsByLink = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap scansByLink = new Int2LongOpenHashMap();
 
     /** A released record holds a slot, and a binding label of its source switch. */
-    private final Int2LongOpenHashMap revisionsBySource = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap scansBySource = new Int2LongOpenHashMap();
 
-    private long oldestReleaseRevision = NO_RELEASE;
+    private long slotScan = NO_RELEASE;
 
-    void addRecord(EncodedRecord record) {
-      long revision = record.getNoticeRevision();
+    void addRecord(EncodedRecord record, long firstScan) {
       if (record.getPhase() == Phase.RELEASED) {
-        oldestReleaseRevision = Math.min(oldestReleaseRevision, revision);
-        revisionsBySource.mergeLong(record.getSource(), revision, Math::min);
-      }
-      int pathCount = record.getPathCount();
-      if (pathCount > 1
-          || (pathCount == 1
-              && record.getBookedMbps(record.getFirstPath()) > record.getBandwidthMbps())) {
-        // Any unconfirmed revision may be the move or shrink, and may have had its own notice.
-        revision = Math.max(record.getCreatedIndex(), record.getRetiredRevision()) + 1;
-      } else if (record.getPhase() == Phase.ACTIVE) {
-        return;
+        slotScan = Math.min(slotScan, firstScan);
+        scansBySource.mergeLong(record.getSource(), firstScan, Math::min);
       }
       int path = record.getFirstPath();
-      for (int pathIndex = 0; pathIndex < pathCount; pathIndex++) {
+      for (int pathIndex = 0; pathIndex < record.getPathCount(); pathIndex++) {
         for (int hop = 0; hop < record.getHopCount(path); hop++) {
-          revisionsByLink.mergeLong(record.getLink(path, hop), revision, Math::min);
+          scansByLink.mergeLong(record.getLink(path, hop), firstScan, Math::min);
         }
         path = record.getNextPath(path);
       }
     }
 
-    /** Returns the oldest revision on which {@code refusal} may depend, or {@code NO_RELEASE}. */
-    long findRevision(Request request, List<PathVersion> heldPaths, Outcome refusal) {
+    /**
+     * Returns the first scan that found a release on which {@code refusal} may depend, or {@code
+     * NO_RELEASE}.
+     */
+    long findFirstScan(Request request, List<PathVersion> heldPaths, Outcome refusal) {
       if (refusal == Outcome.STATE_FULL) {
-        return oldestReleaseRevision;
+        return slotScan;
       }
       if (refusal == Outcome.LABELS_EXHAUSTED) {
-        return revisionsBySource.getOrDefault(request.getDemand().getSource(), NO_RELEASE);
+        return scansBySource.getOrDefault(request.getDemand().getSource(), NO_RELEASE);
       }
       return findRetiringLinks(request, heldPaths)
-          .mapToLong(link -> revisionsByLink.getOrDefault(link, NO_RELEASE))
+          .mapToLong(link -> scansByLink.getOrDefault(link, NO_RELEASE))
           .min()
           .orElse(NO_RELEASE);
     }
