@@ -69,6 +69,7 @@ void main(String[] arguments) throws IOException {
   finder = PathFinders.create(state.getInventory());
   long indexMillis = (System.nanoTime() - indexStartNanos) / 1_000_000;
   long networkHeapMib = measureHeapMib();
+  leaderState = state.copyState();
   IntStream.range(0, reservationCount).forEach(this::addReservation);
 
   for (int round = 0; round < ROUND_COUNT; round++) {
@@ -114,7 +115,6 @@ void loadInventory(int switchCount, Shape shape) {
     writer.endDecision();
     applyBlocks();
   }
-  leaderState = state.copyState();
 }
 
 int drawSwitch() {

@@ -68,3 +68,19 @@ reservations fill the hot links of 800 switches (one run each, on an overloaded 
 |---|---|
 | Keeps both candidates | 0.5 to 42% |
 | Removes a first candidate that loses | 0 to 6% |
+
+## Reading decisions instead of predicting
+
+Since the log holds [decisions](decision-format.md), an appended block names each path and its labels. `EarlyRuleFeed` reads them, so within a term nothing is
+mispredicted, and restored paths are installed early too. The latency gain was not measured by itself, because it arrived together with the decisions.
+Reading appended blocks is 2.6% of the state thread's samples with 5 controllers.
+
+The comparison of content, term and epoch stays, because the leader of another term can use a sequence number again. Two things changed.
+
+| Hazard | Rule |
+|---|---|
+| A sequence number no longer implies a log index. The block of term 3 is truncated, and term 4 commits an equal decision of term 2 at a *later* index. The ingress accepts the confirmation of term 3, since it has applied no higher term | An early rule ends when its sequence number is applied, not its index |
+| One decision can create several paths | A confirmation also names the slot |
+
+`PredictionTest` is now `EarlyRuleTest`. It fails if a rule ends one sequence number early, does not end with a higher term, or takes a match in use,
+and if the ingress ignores the term.
