@@ -24,7 +24,7 @@ Only the chosen options were built.
 - At the reference size, all switches were reconciled 27 to 36 s after the start, and the preload ended after 40 to 57 s. All load generators reported the same origin, to the millisecond.
 - One load generator offered 35,000 writes/s with a schedule lag p99 of 1 ms, on 2.2 cores, of which its dispatcher took 0.5. Eight therefore suffice for 200,000. The cluster of that test, 5 controllers, refused 40% of them.
 - `check` took about 30 s for 5.9 million calls on 8 cores.
-- The final audit and the upload took 50 s. The audit read the tables of 64 emulators in turn, with one round trip per page; it now reads 16 at a time.
+- The final audit and the upload took 50 s. The audit read the tables of 64 emulators in turn, with one round trip per page. With 16 at a time they took 27 s, for a quarter fewer reservations.
 
 ## Wrong guesses
 

@@ -235,3 +235,30 @@ rule limit; failovers and restarts; the ladder; the partition; reads beside a co
   region did not occur in section 11. A first evaluation, from six of the eight `policy` reports, gave reads 6.6 times faster instead of 6.0. Its 18 restarts, six at a time at 8,000 requests/s, took 4.5 to 11.7 s.
 - The mesh had no timeout in 812,000 requests, and only 16 of 625,728 calm writes needed a second attempt. Its restoration is the slowest: the leader skipped 10,653 repairs for lack of search budget, 8,281 restorations
   conflicted and 8,242 were outdated, on JVMs that were one minute old. The larger window probably adds to those conflicts; I did not measure the mesh with the smaller one.
+
+## 13. The write path of decisions, step by step
+
+From here on, each run is one execution of [`benchmarks/reference-cluster`](reference-benchmark.md) on new machines: 48 controllers with 8 cores, 64 emulators on 16 hosts,
+TLS, and packets of up to 60,000 bytes. Cells are the p50/p99 of the worst region. The phases of this section lasted 6 to 15 s, and each history passed `check`. Many commits lie between the columns, so
+they do not isolate one change.
+
+| | Before decisions (909b8ac) | Decisions (41a9d33 with 9642501 and a31b629) | Paced proposals (f8d7b9c) |
+|---|---|---|---|
+| 700 writes/s: commit; installed | 71/107; 135/210 | 67/79; 88/125 | |
+| 20,000 | 91/416; 178/561 | 86/296; 113/378 | 74/100; 101/147 |
+| 40,000 | 294/1,993; 592/2,517 | 104/286; 137/319 | 84/141; 115/193 |
+| Highest goodput | 33,400 | 76,900 | 91,000 |
+| Goodput in overload | | 38,600 of 150,000 | 77,900 of 200,000 |
+| Write gap: leader killed; drained | 1,479; 422 | 305; 114 | |
+| Restored after a spine failure | 662/1,020 | 526/849 | |
+
+- The first column is worse than section 12. The hypervisor withheld 3.1 to 4.2 of the 8 cores of one controller in Dallas. That gave Dallas its commit p99 (the other regions had 90 to 136), and
+  presumably every region's installed p99 of about 400, since paths from everywhere cross that controller's switches. Its calm phase also inherited the backlog of the warm-up. The report now shows the stolen
+  time, and short phases separate the rates. A controller in Seattle won the election after the kill, and 60,539 requests failed.
+- The second run started 9 machines per region and left out the one with the most stolen time. The first and third used every machine.
+- With decisions, an origin sent its proposals after every turn of its state thread. At 20,000 writes/s the leader's host spent 2.5 cores outside the controller and retransmitted 81 segments/s, and the commit p50 in
+  its own region was 72. With proposals paced like the log's batches (2e24b23), those were 2.1 cores, 0.2 segments/s and 56.
+- Requests for nearly full links starved below the ceiling: 31 failed at 40,000 writes/s and 473 at 60,000. After 2e24b23, 3 failed at 40,000 and 113 at 70,000. The leader's repair searches then expired
+  although its search threads were 5% busy; each result waits for a turn of the admission thread.
+- Link reads are 1% of the requests, but each scanned all open notices: 22% of a follower's state thread at 60,000 writes/s. The first fix (e8618cf) left 24% at 100,000 and 44% at 200,000, mostly in `BitSet.nextSetBit`.
+- In the third run, two single-threaded processes of the test network were each about 90% busy on the leader's host from 20,000 writes/s on.
