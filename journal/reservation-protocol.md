@@ -41,6 +41,7 @@ a read of an unsettled record waits for the logged retirement: up to 2 s, or 250
 The notice was built, and removed after the audit: when a partition hid both controllers that knew it, reads said
 `COMMITTED` after `INSTALLED` even with a 2 s wait ([promise-audit.md](promise-audit.md)). Every reply now waits for the
 logged retirement, and no read waits. The commit before "Reply INSTALLED only on the logged retirement" has the notice.
+It later returned with supersession; see [direct-notices.md](direct-notices.md).
 
 Releases and shrinks always had to wait for the retirement. Otherwise a client that releases and then reserves the same
 capacity is refused, or gets a longer path, because of its own lingering booking.

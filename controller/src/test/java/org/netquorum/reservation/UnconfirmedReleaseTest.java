@@ -84,11 +84,16 @@ class UnconfirmedReleaseTest {
   @ParameterizedTest
   @EnumSource(names = {"RELEASE", "RESIZE"})
   void refusalDoesNotWaitForAReleaseOrShrinkThatFollowedIt(Request.Kind kind) {
-    Request.Builder reserve = createDirectReserve("small").setBandwidthMbps(100);
+    cluster.commit(createDirectReserve("small"));
     shrinkWithNotice(0);
     var reply = cluster.reserve(1, "new", "a", "b", 950);
     cluster.advanceMillis(20);
-    cluster.commit(reserve);
+    cluster.commit(
+        Request.newBuilder()
+            .setKind(Request.Kind.RESIZE)
+            .setBandwidthMbps(100)
+            .setId("small")
+            .setCheckedIndex(cluster.getState().getLastSequence()));
     cluster.commit(
         Request.newBuilder()
             .setKind(kind)
@@ -164,11 +169,12 @@ class UnconfirmedReleaseTest {
 
   /** Shrinks the reservation, or releases it if {@code remainingMbps} is 0. */
   private void shrinkWithNotice(long remainingMbps) {
+    long bookedMbps = cluster.getBookedMbps(0);
     var reply = remainingMbps == 0 ? cluster.release("old") : cluster.resize("old", remainingMbps);
     cluster.advanceMillis(20);
     origin.getNoticeListener().onNotice(slot, getRevision());
     assertTrue(cluster.await(reply).orElseThrow().installed());
-    assertEquals(900, cluster.getBookedMbps(0));
+    assertEquals(bookedMbps, cluster.getBookedMbps(0));
   }
 
   private Request.Builder createDirectReserve(String id) {
