@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Link;
 import org.netquorum.bench.Operation;
 import org.netquorum.history.NetworkIndex;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.routing.PathFinder;

@@ -1,6 +1,6 @@
 package org.netquorum.bench;
 
-import static org.netquorum.validation.Ranges.requireRange;
+import static org.netquorum.config.Ranges.requireRange;
 
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -16,9 +16,9 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("org.netquorum");
   private static final String[] CORE =
-      getPackages("consensus", "quorum", "routing", "model", "fairness");
+      getPackages("consensus", "quorum", "routing", "model", "inventory", "runtime");
   private static final String[] PROTOCOLS =
-      getPackages("reservation", "ownership", "view", "policy", "southbound");
+      getPackages("reservation", "ownership", "view", "policy", "southbound", "migration");
 
   private static String[] getPackages(String... names) {
     return Arrays.stream(names).map(name -> "org.netquorum." + name + "..").toArray(String[]::new);

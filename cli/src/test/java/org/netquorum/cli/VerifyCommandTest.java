@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.consensus.ClusterBootstrap;
+import org.netquorum.consensus.election.ClusterBootstrap;
 import org.netquorum.model.Member;
 import org.netquorum.storage.FileLogStorage;
 

@@ -4,18 +4,19 @@ import com.google.protobuf.ByteString;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.model.StateClass;
 
 /**
- * Connects the admission thread to the leader's {@link BlockQueue}.
+ * Connects the admission thread to the leader's {@code BlockQueue}.
  *
  * <p>A session lasts from a start of the producer to its end. The start travels through the state
  * thread, which copies the state, while the end and the credit travel directly and can overtake it.
  */
-final class BlockChannel implements BlockLog {
+public final class BlockChannel implements BlockLog {
   /** A block on its way to the consensus thread. */
-  record Block(long term, long predecessorId, Command command) {}
+  public record Block(long term, long predecessorId, Command command) {}
 
   /** A block id is the session number followed by this many bits that count its blocks. */
   private static final int BLOCK_COUNT_BITS = 40;
@@ -47,7 +48,7 @@ final class BlockChannel implements BlockLog {
     blockReceiver = receiver;
   }
 
-  static long getSession(long blockId) {
+  public static long getSession(long blockId) {
     return blockId >>> BLOCK_COUNT_BITS;
   }
 
@@ -76,12 +77,12 @@ final class BlockChannel implements BlockLog {
   }
 
   /** Consensus thread: begins a session, and returns the predecessor id of its first block. */
-  long beginSession() {
+  public long beginSession() {
     return ++sessionCount << BLOCK_COUNT_BITS;
   }
 
   /** State thread: copies the state and starts the producer, unless the session ends first. */
-  void startProducer(Leadership leadership) {
+  public void startProducer(Leadership leadership) {
     Producer<?> current = producer;
     if (current != null) {
       startWithStateCopy(current, leadership);
@@ -89,7 +90,7 @@ final class BlockChannel implements BlockLog {
   }
 
   /** Consensus thread: the log is writable until the session has appended {@code totalBytes}. */
-  void setCredit(long totalBytes) {
+  public void setCredit(long totalBytes) {
     admissionThread.execute(() -> {
       boolean wasWritable = isWritable();
       creditBytes = totalBytes;
@@ -104,7 +105,7 @@ final class BlockChannel implements BlockLog {
    * Consensus thread: runs {@code callback} on it once the admission thread, if any, has run a
    * task.
    */
-  void probeProducer(Runnable callback) {
+  public void probeProducer(Runnable callback) {
     if (producer == null) {
       callback.run();
     } else {
@@ -113,7 +114,7 @@ final class BlockChannel implements BlockLog {
   }
 
   /** Consensus thread: ends the newest session. */
-  void endSession() {
+  public void endSession() {
     long session = sessionCount;
     admissionThread.execute(() -> {
       endedSession = session;

@@ -8,6 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.configuration.ConfigurationHistory;
+import org.netquorum.consensus.election.CandidateCatchUp;
+import org.netquorum.consensus.election.Confirmation;
+import org.netquorum.consensus.log.LocalLog;
+import org.netquorum.consensus.log.Vote;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.consensus.wire.VoteReply;
@@ -23,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * A controller without a leader. It waits for its turn, asks for pre-votes, and only with a quorum
  * of those starts a term and asks for votes.
  *
- * <p>The first live controller of the {@link CandidateOrder} should win, whichever timer expires
+ * <p>The first live controller of the {@code CandidateOrder} should win, whichever timer expires
  * first. So the pre-vote of any other prompts it to start its own, and the other delays its
  * election. That delay is bounded, so a preferred controller that cannot win blocks nobody.
  */

@@ -5,12 +5,16 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
+import org.netquorum.consensus.configuration.AdministrationFacade;
+import org.netquorum.consensus.log.HostRecords;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * The replicated log of one controller, as its state thread uses it. The protocol runs in {@link

@@ -31,14 +31,14 @@ public record ConsensusOptions(
    * @param batchBytes entries per message; the windows and queues are multiples of it
    * @param cacheBytes applied entries that stay in memory for followers that lag
    * @param minSnapshotIntervalBytes entries between snapshots, if the snapshot is small
-   * @param keyBucketCount a power of two; see {@link KeyIndex}
+   * @param keyBucketCount a power of two; see {@code KeyIndex}
    */
   public record Limits(
       int batchBytes, int cacheBytes, int minSnapshotIntervalBytes, int keyBucketCount) {
     public static final Limits DEFAULT = new Limits(1 << 20, 24 << 20, 32 << 20, 1 << 16);
 
     /** Returns the bound on entries that are sent but unacknowledged, or not yet applied. */
-    long getWindowBytes() {
+    public long getWindowBytes() {
       return 8L * batchBytes;
     }
 
@@ -47,16 +47,16 @@ public record ConsensusOptions(
      * them, so the default is only about three times what 100,000 writes/s keep in flight over a
      * WAN.
      */
-    long getAdmissionWindowBytes() {
+    public long getAdmissionWindowBytes() {
       return 2L * batchBytes;
     }
 
     /** Returns the bound on the waiting proposals of one class. */
-    long getQueueBytes() {
+    public long getQueueBytes() {
       return 8L * batchBytes;
     }
 
-    int getChunkBytes() {
+    public int getChunkBytes() {
       return 2 * batchBytes;
     }
   }

@@ -4,6 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.netquorum.consensus.log.LocalLog;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.replication.AckTable;
+import org.netquorum.consensus.replication.ProposalQueue;
+import org.netquorum.consensus.replication.RegionRelay;
+import org.netquorum.consensus.replication.RelayPlanner;
+import org.netquorum.consensus.snapshot.SnapshotReceiver;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.AckBatch;
 import org.netquorum.consensus.wire.Append;
@@ -16,6 +23,7 @@ import org.netquorum.consensus.wire.Proposals;
 import org.netquorum.consensus.wire.Rejection;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.RelayPlan;
+import org.netquorum.runtime.Pacer;
 
 /** A controller that follows a leader, and is its region's relay when the leader says so. */
 final class FollowerRole implements Role {

@@ -5,6 +5,24 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.configuration.AdminCall;
+import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.configuration.MembershipChanger;
+import org.netquorum.consensus.configuration.QuorumResizer;
+import org.netquorum.consensus.election.Confirmation;
+import org.netquorum.consensus.election.LeadershipTransfer;
+import org.netquorum.consensus.log.LocalLog;
+import org.netquorum.consensus.log.LogPositions;
+import org.netquorum.consensus.read.LeaseGrantor;
+import org.netquorum.consensus.replication.AckTable;
+import org.netquorum.consensus.replication.BlockQueue;
+import org.netquorum.consensus.replication.PeerProgress;
+import org.netquorum.consensus.replication.ProposalQueue;
+import org.netquorum.consensus.replication.RegionRelay;
+import org.netquorum.consensus.replication.RelayPlanner;
+import org.netquorum.consensus.replication.Replicator;
+import org.netquorum.consensus.replication.StallDetector;
+import org.netquorum.consensus.snapshot.SnapshotManager;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.Command;
@@ -17,11 +35,12 @@ import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.quorum.Participation;
 import org.netquorum.quorum.QuorumRules;
+import org.netquorum.runtime.Pacer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The leader of a term: it orders proposals in paced batches and counts acknowledgements. */
-final class LeaderRole implements Role {
+public final class LeaderRole implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRole.class);
 
   private final Replica replica;
@@ -84,7 +103,7 @@ final class LeaderRole implements Role {
     batchPacer.requestRun();
   }
 
-  void administer(AdminCall call) {
+  public void administer(AdminCall call) {
     if (call.request().hasTransferTargetId()) {
       transfer.start(call, this::canLead);
     } else if (membership.isActive()) {

@@ -9,6 +9,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog.Listener;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
 

@@ -12,7 +12,7 @@ import org.netquorum.model.Member;
  * @param visibleIndexes per strong class
  * @param quorums per class
  */
-record LogView(
+public record LogView(
     int leaderId,
     int proposalTargetId,
     boolean ready,

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * from a process that shares its history and was not replaced, and exchanges the announcements.
  * Time is counted in ticks, so that a pause of this process makes no peer look silent.
  */
-final class PeerRegistry {
+public final class PeerRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerRegistry.class);
 
   /** A replaced process exits at once, so the status reports it for another minute. */
@@ -115,34 +115,34 @@ final class PeerRegistry {
   }
 
   /** Returns whether the controller is this one, or sent a message recently and has its history. */
-  boolean isAgreeing(int id) {
+  public boolean isAgreeing(int id) {
     return id == replica.getLocalId() || (isReachable(id) && !forkedIds.get(id));
   }
 
-  boolean isReachable(int id) {
+  public boolean isReachable(int id) {
     return tickCount < peers[id].reachableUntilTick;
   }
 
-  ReplicaStatus getStatus(int id) {
+  public ReplicaStatus getStatus(int id) {
     return id == replica.getLocalId() ? replica.confirmation().getStatus() : peers[id].status;
   }
 
   /** Returns the last announcement of the peer's current process, or the default instance. */
-  Announcement getAnnouncement(int id) {
+  public Announcement getAnnouncement(int id) {
     return peers[id].announcement;
   }
 
-  List<Integer> listForkedIds() {
+  public List<Integer> listForkedIds() {
     return forkedIds.stream().boxed().toList();
   }
 
   /** Returns the forked controllers that this controller or an agreeing peer has found. */
-  List<Integer> collectForkedIds() {
+  public List<Integer> collectForkedIds() {
     return mergeAnnouncedIds(listForkedIds(), Announcement::getForkedIdsList);
   }
 
   /** Returns the duplicated members that this controller or an agreeing peer has found. */
-  List<Integer> collectDuplicateIds() {
+  public List<Integer> collectDuplicateIds() {
     return mergeAnnouncedIds(listDuplicateIds(), Announcement::getDuplicateIdsList);
   }
 

@@ -2,16 +2,28 @@ package org.netquorum.consensus;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.configuration.ConfigurationHistory;
+import org.netquorum.consensus.configuration.IncarnationTable;
+import org.netquorum.consensus.configuration.MembershipFloor;
+import org.netquorum.consensus.election.CandidateOrder;
+import org.netquorum.consensus.election.Confirmation;
+import org.netquorum.consensus.log.HostRecords;
+import org.netquorum.consensus.log.LocalLog;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.read.KeyIndex;
+import org.netquorum.consensus.read.ReadLease;
+import org.netquorum.consensus.replication.Frontiers;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.Origin;
 import org.netquorum.consensus.wire.PeerMessage;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 
 /** The state and services of one boot that outlive roles and terms. */
-record Replica(
+public record Replica(
     ConsensusOptions options,
     Scheduler scheduler,
     StateChannel state,
@@ -63,25 +75,25 @@ record Replica(
         new BlockChannel(scheduler));
   }
 
-  int getLocalId() {
+  public int getLocalId() {
     return options.localId();
   }
 
-  long getNanos() {
+  public long getNanos() {
     return scheduler.getNanos();
   }
 
   /** Returns the minimum time between batches. */
-  long getBatchIntervalNanos() {
+  public long getBatchIntervalNanos() {
     return Timing.getBatchIntervalNanos(configurations.getNewest().getMemberCount());
   }
 
-  Configuration getDeliveredConfiguration() {
+  public Configuration getDeliveredConfiguration() {
     return configurations.getAt(frontiers.getDeliveredIndex());
   }
 
   /** Returns whether an entry of the current term is committed. */
-  boolean hasCommittedInTerm() {
+  public boolean hasCommittedInTerm() {
     return log.getTermAt(frontiers.getCommitIndex()) == log.getCurrentTerm();
   }
 
@@ -96,7 +108,7 @@ record Replica(
   }
 
   /** Returns whether the local log has the newest membership that is known to be committed. */
-  boolean containsFloor() {
+  public boolean containsFloor() {
     return log.containsEntry(floor.getPosition());
   }
 
@@ -104,7 +116,7 @@ record Replica(
    * Returns whether a candidate, this controller included, whose log ends at {@code lastEntry} may
    * get a vote. An unconfirmed boot first lets its peers announce a newer membership.
    */
-  boolean canVoteFor(LogPosition lastEntry) {
+  public boolean canVoteFor(LogPosition lastEntry) {
     return floor.isReachedBy(lastEntry)
         && (confirmation.isConfirmed() || !confirmation.isDiscovering());
   }
@@ -120,12 +132,12 @@ record Replica(
         || (committed.getTerm() == local.getTerm() && committed.getTermId() != local.getTermId());
   }
 
-  boolean contradictsFloor() {
+  public boolean contradictsFloor() {
     return contradictsHistory(floor.getPosition());
   }
 
   /** Starts a message of the current term. */
-  PeerMessage.Builder createMessage() {
+  public PeerMessage.Builder createMessage() {
     return PeerMessage.newBuilder().setTerm(log.getCurrentTerm());
   }
 
@@ -146,12 +158,12 @@ record Replica(
         .setConfirmationIndex(confirmation.isConfirmed() ? 0 : confirmation.getEntryIndex());
   }
 
-  void send(int controllerId, PeerMessage.Builder message) {
+  public void send(int controllerId, PeerMessage.Builder message) {
     channel.send(controllerId, encodeMessage(message));
   }
 
   /** Serializes {@code message} once and sends it to each id except the local one. */
-  void sendToAll(List<Integer> controllerIds, PeerMessage.Builder message) {
+  public void sendToAll(List<Integer> controllerIds, PeerMessage.Builder message) {
     if (!controllerIds.isEmpty()) {
       forwardToAll(controllerIds, encodeMessage(message));
     }

@@ -16,7 +16,7 @@ import org.netquorum.consensus.wire.PeerMessage;
  * leader    -> candidate   without a quorum, or once removed from the members
  * </pre>
  */
-sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
+public sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   /** Returns the leader's id, or 0. */
   int getLeaderId();
 
@@ -31,7 +31,7 @@ sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
   /** Returns the confirmed controllers, as far as this role knows. */
   BitSet getConfirmedIds();
 
-  /** Returns the voters that the leader's {@link StallDetector} reports. */
+  /** Returns the voters that the leader's {@code StallDetector} reports. */
   default BitSet getStalledIds() {
     return new BitSet();
   }

@@ -3,6 +3,13 @@ package org.netquorum.consensus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.netquorum.consensus.election.CandidateCatchUp;
+import org.netquorum.consensus.log.LocalLog;
+import org.netquorum.consensus.log.LogPositions;
+import org.netquorum.consensus.log.Vote;
+import org.netquorum.consensus.replication.ProposalRouter;
+import org.netquorum.consensus.snapshot.SnapshotManager;
+import org.netquorum.consensus.snapshot.SnapshotReceiver;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.LogPosition;
@@ -15,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Holds the current role, moves between terms, and answers vote requests. */
-final class RoleManager implements Role.Transitions {
+public final class RoleManager implements Role.Transitions {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleManager.class);
 
   private final Replica replica;
@@ -48,7 +55,7 @@ final class RoleManager implements Role.Transitions {
     return router;
   }
 
-  Role getRole() {
+  public Role getRole() {
     return role;
   }
 

@@ -3,6 +3,8 @@ package org.netquorum.consensus;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /**
  * The consensus thread's only access to the state thread.
@@ -11,7 +13,7 @@ import java.util.function.Consumer;
  * that entry is applied, and the consensus thread need not wait for the state thread to complete a
  * read, to take a snapshot or to start a producer at the delivered index.
  */
-final class StateChannel implements Executor {
+public final class StateChannel implements Executor {
   private final Executor consensusThread;
   private final Executor stateThread;
   private final LogApplier applier;
@@ -24,7 +26,7 @@ final class StateChannel implements Executor {
   }
 
   /** Only {@link StateMachine#readSnapshot} may be called outside the state thread. */
-  List<StateMachine> getMachines() {
+  public List<StateMachine> getMachines() {
     return applier.getMachines();
   }
 
@@ -33,11 +35,11 @@ final class StateChannel implements Executor {
     stateThread.execute(task);
   }
 
-  void deliverEntry(LogEntry entry) {
+  public void deliverEntry(LogEntry entry) {
     execute(() -> applier.applyEntry(entry));
   }
 
-  void deliverSnapshot(SnapshotInfo snapshot, List<Runnable> restorers) {
+  public void deliverSnapshot(SnapshotInfo snapshot, List<Runnable> restorers) {
     execute(() -> applier.restoreSnapshot(snapshot, restorers));
   }
 
@@ -50,7 +52,7 @@ final class StateChannel implements Executor {
   }
 
   /** Passes the state at the delivered index to {@code callback}, on the consensus thread. */
-  void captureSnapshots(Consumer<List<StateMachine.Snapshot>> callback) {
+  public void captureSnapshots(Consumer<List<StateMachine.Snapshot>> callback) {
     execute(() -> {
       var snapshots = getMachines().stream().map(StateMachine::captureSnapshot).toList();
       consensusThread.execute(() -> callback.accept(snapshots));
@@ -58,7 +60,7 @@ final class StateChannel implements Executor {
   }
 
   /** Runs {@code callback} on the consensus thread once all that was sent so far is processed. */
-  void runWhenProcessed(Runnable callback) {
+  public void runWhenProcessed(Runnable callback) {
     execute(() -> consensusThread.execute(callback));
   }
 }

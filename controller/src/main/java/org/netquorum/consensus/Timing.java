@@ -1,15 +1,15 @@
 package org.netquorum.consensus;
 
 /** The protocol's durations. Only the two lease durations matter for safety. */
-final class Timing {
-  static final long MILLISECOND = 1_000_000;
-  static final long TICK_NANOS = 50 * MILLISECOND;
+public final class Timing {
+  public static final long MILLISECOND = 1_000_000;
+  public static final long TICK_NANOS = 50 * MILLISECOND;
 
   /** Just under two ticks, so that an idle leader broadcasts on every second tick. */
-  static final long HEARTBEAT_NANOS = 90 * MILLISECOND;
+  public static final long HEARTBEAT_NANOS = 90 * MILLISECOND;
 
   /** A heartbeat interval, a 200 ms pause of the leader and the bypass of a relay fit in it. */
-  static final long ELECTION_TIMEOUT_NANOS = 500 * MILLISECOND;
+  public static final long ELECTION_TIMEOUT_NANOS = 500 * MILLISECOND;
 
   /** Replaces the election timeout while the failure detector reports the leader as dead. */
   static final long DEAD_LEADER_TIMEOUT_NANOS = 150 * MILLISECOND;
@@ -18,19 +18,19 @@ final class Timing {
   static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
 
   /** A voter that has not stored an entry this long after its commit is stalled. */
-  static final long STALL_TIMEOUT_NANOS = 1000 * MILLISECOND;
+  public static final long STALL_TIMEOUT_NANOS = 1000 * MILLISECOND;
 
   /** The same for an entry that no quorum has stored; the write has timed out by then. */
-  static final long SHARED_STALL_TIMEOUT_NANOS = 5 * STALL_TIMEOUT_NANOS;
+  public static final long SHARED_STALL_TIMEOUT_NANOS = 5 * STALL_TIMEOUT_NANOS;
 
-  static final long LEASE_NANOS = 590 * MILLISECOND;
+  public static final long LEASE_NANOS = 590 * MILLISECOND;
 
   /**
    * How long the leader assumes that a lease lasts: 10% longer, for a difference in clock rates,
    * plus the tick in progress. It counts ticks because its clock follows forward steps of the wall
    * clock, which is safe for a holder but would end the leader's wait early.
    */
-  static final long LEASE_TICKS = Math.ceilDiv(LEASE_NANOS * 11 / 10, TICK_NANOS) + 1;
+  public static final long LEASE_TICKS = Math.ceilDiv(LEASE_NANOS * 11 / 10, TICK_NANOS) + 1;
 
   /** The interval between announcements to one peer. */
   static final long ANNOUNCEMENT_TICKS = ELECTION_TIMEOUT_NANOS / TICK_NANOS;
@@ -38,7 +38,7 @@ final class Timing {
   /**
    * Within this time a running peer has redialed, which takes up to 1.25 s, and announced itself.
    */
-  static final long DISCOVERY_TICKS = 4 * ANNOUNCEMENT_TICKS;
+  public static final long DISCOVERY_TICKS = 4 * ANNOUNCEMENT_TICKS;
 
   private Timing() {}
 

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.replication.ProposalQueue;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.ChunkRequest;
@@ -20,7 +24,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 
 /** Parses peer messages and entry payloads, and refuses those that could corrupt state. */
-final class WireCodec {
+public final class WireCodec {
   private WireCodec() {}
 
   /** The result shares memory with {@code bytes}. */
@@ -75,7 +79,7 @@ final class WireCodec {
     return payloads;
   }
 
-  static EntryPayload parseStoredPayload(LogEntry entry) {
+  public static EntryPayload parseStoredPayload(LogEntry entry) {
     try {
       return parsePayload(entry.payload());
     } catch (IOException exception) {
@@ -92,7 +96,7 @@ final class WireCodec {
     return command.build();
   }
 
-  static SnapshotRecord encodeSnapshot(SnapshotInfo snapshot) {
+  public static SnapshotRecord encodeSnapshot(SnapshotInfo snapshot) {
     return SnapshotRecord.newBuilder()
         .setIndex(snapshot.index())
         .setTerm(snapshot.term())
@@ -101,12 +105,12 @@ final class WireCodec {
         .build();
   }
 
-  static SnapshotInfo decodeSnapshot(SnapshotRecord snapshot) {
+  public static SnapshotInfo decodeSnapshot(SnapshotRecord snapshot) {
     return new SnapshotInfo(
         snapshot.getIndex(), snapshot.getTerm(), snapshot.getSizeBytes(), snapshot.getChecksum());
   }
 
-  static EntryPayload parsePayload(ByteString bytes) throws IOException {
+  public static EntryPayload parsePayload(ByteString bytes) throws IOException {
     require(bytes.size() <= LogEntry.MAX_PAYLOAD_BYTES, "payload size", bytes.size());
     EntryPayload payload = EntryPayload.parseFrom(openAliased(bytes));
     if (payload.hasCommand()) {

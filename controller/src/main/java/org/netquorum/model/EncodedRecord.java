@@ -26,7 +26,7 @@ public sealed class EncodedRecord permits RecordBuffer {
   static final int BINDING_LABEL = 5;
   static final int BANDWIDTH = 6;
   static final int NOTICE_ORIGIN = 7;
-  static final int CREATED_INDEX = 8;
+  static final int CREATED_REVISION = 8;
   static final int MAX_DELAY = 10;
   static final int REVISION = 12;
   static final int RETIRED_REVISION = 14;
@@ -105,8 +105,8 @@ public sealed class EncodedRecord permits RecordBuffer {
     return data[offset + NOTICE_ORIGIN];
   }
 
-  public final long getCreatedIndex() {
-    return getLong(CREATED_INDEX);
+  public final long getCreatedRevision() {
+    return getLong(CREATED_REVISION);
   }
 
   public final long getRevision() {
@@ -145,7 +145,7 @@ public sealed class EncodedRecord permits RecordBuffer {
 
   /** Returns whether {@code revision} is within the unconfirmed revisions of this record. */
   public final boolean canConfirm(long revision) {
-    return revision >= getCreatedIndex()
+    return revision >= getCreatedRevision()
         && revision > getRetiredRevision()
         && revision <= getRevision();
   }
@@ -289,7 +289,7 @@ public sealed class EncodedRecord permits RecordBuffer {
     return new ReservationRecord(
         decodeId(),
         getSlot(),
-        getCreatedIndex(),
+        getCreatedRevision(),
         decodeDemand(),
         getBindingLabel(),
         getPhase(),

@@ -24,7 +24,7 @@ public final class RecordBuffer extends EncodedRecord {
     Demand demand = record.demand();
     startRecord(
         record.slot(),
-        record.createdIndex(),
+        record.createdRevision(),
         demand.source(),
         demand.destination(),
         demand.maxDelayMicros(),
@@ -49,7 +49,7 @@ public final class RecordBuffer extends EncodedRecord {
   /** Replaces the content by an {@code ACTIVE} record whose other fields are 0. */
   public void startRecord(
       int slot,
-      long createdIndex,
+      long createdRevision,
       int source,
       int destination,
       long maxDelayMicros,
@@ -60,7 +60,7 @@ public final class RecordBuffer extends EncodedRecord {
     data[DESTINATION] = destination;
     data[SLOT] = slot;
     data[BINDING_LABEL] = bindingLabel;
-    RecordCodec.writeLong(data, CREATED_INDEX, createdIndex);
+    RecordCodec.writeLong(data, CREATED_REVISION, createdRevision);
     RecordCodec.writeLong(data, MAX_DELAY, maxDelayMicros);
     setPhase(Phase.ACTIVE);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and {@code bandwidthMbps} only.
  *
  * @param slot a dense index, equal on all replicas and reused after the record is removed
- * @param createdIndex the sequence number of the decision that created the record
+ * @param createdRevision the sequence number of the decision that created the record
  * @param bindingLabel unique among the records of the source switch; selects traffic without a
  *     match
  * @param revision the sequence number of the last change that the ingress must reflect
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record ReservationRecord(
     String id,
     int slot,
-    long createdIndex,
+    long createdRevision,
     Demand demand,
     int bindingLabel,
     Phase phase,

@@ -3,6 +3,7 @@ package org.netquorum.model;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 
 /** The committed reservation class in the local replica. State thread only, unless stated. */
 public interface ReservationTable {

@@ -2,7 +2,7 @@ package org.netquorum.ownership;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.ControllerStatus.State;
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;

@@ -1,14 +1,14 @@
 package org.netquorum.ownership;
 
 import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.Scheduler;
 
 /** Linearizable reads of a switch's owner, on the log thread. */
 public final class OwnerReader {
@@ -52,8 +52,7 @@ public final class OwnerReader {
           reply,
           () ->
               reply.completeExceptionally(
-                  new NetquorumException(
-                      Reason.NOT_FOUND, "no switch has id \"" + switchId + "\"")));
+                  new ApiException(Reason.NOT_FOUND, "no switch has id \"" + switchId + "\"")));
       return;
     }
     readKey(
@@ -99,6 +98,6 @@ public final class OwnerReader {
 
   private static void refuse(CompletableFuture<Owner> reply, String quorumKind) {
     reply.completeExceptionally(
-        new NetquorumException(Reason.NO_QUORUM, "no " + quorumKind + " quorum answered in time"));
+        new ApiException(Reason.NO_QUORUM, "no " + quorumKind + " quorum answered in time"));
   }
 }

@@ -8,11 +8,11 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.wire.ControllerReport;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * This controller's part in assigning owners, on the log thread. It reports its switch connections

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.ownership.ControllerStatus.State;
 import org.netquorum.ownership.wire.ControllerReport;
+import org.netquorum.runtime.PeerHealth;
 
 /** The leader's copy of the newest report of each controller, and its assessment of them. */
 final class ReportTable {

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.netquorum.model.Member;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.Measurements.RegionReport;
 import org.netquorum.policy.wire.DemandReport;
+import org.netquorum.runtime.Scheduler;
 
 /** Keeps a window of the controllers' reports at the leader, and sums them by region. */
 final class DemandCollector {

@@ -5,10 +5,10 @@ import java.util.DoubleSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.wire.DemandReport;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Reports this controller's demand and its round-trip times to the leader. Until it has known a

@@ -1,9 +1,9 @@
 package org.netquorum.reservation;
 
 import java.nio.charset.StandardCharsets;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** Checks of request fields. Each throws {@code INVALID_ARGUMENT} with the field and its value. */
 public final class Arguments {
@@ -14,8 +14,8 @@ public final class Arguments {
 
   private Arguments() {}
 
-  public static NetquorumException createError(String message) {
-    return new NetquorumException(Reason.INVALID_ARGUMENT, message);
+  public static ApiException createError(String message) {
+    return new ApiException(Reason.INVALID_ARGUMENT, message);
   }
 
   public static long checkRange(String field, long value, long minimum, long maximum) {
@@ -49,8 +49,7 @@ public final class Arguments {
   public static int resolveSwitch(Inventory inventory, String id) {
     int switchIndex = inventory.findSwitch(id);
     if (switchIndex < 0) {
-      throw new NetquorumException(
-          Reason.NOT_FOUND, "switch \"" + id + "\" is not in the inventory");
+      throw new ApiException(Reason.NOT_FOUND, "switch \"" + id + "\" is not in the inventory");
     }
     return switchIndex;
   }
@@ -61,7 +60,7 @@ public final class Arguments {
   public static int resolveLink(Inventory inventory, String switchId, int port) {
     int link = inventory.findLink(resolveSwitch(inventory, switchId), port);
     if (link < 0) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.NOT_FOUND,
           "port %s of switch \"%s\" has no link in the inventory"
               .formatted(Integer.toUnsignedString(port), switchId));

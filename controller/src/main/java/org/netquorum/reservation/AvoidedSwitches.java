@@ -3,23 +3,23 @@ package org.netquorum.reservation;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchStateTable;
 
 /** The switches on which a new path cannot be expected to install. Callable from any thread. */
-final class AvoidedSwitches {
+public final class AvoidedSwitches {
   private record Version(long changeCount, int switchCount, BitSet switches) {}
 
   private final SwitchStateTable switchStates;
   private volatile Version cached = new Version(-1, 0, new BitSet());
 
-  AvoidedSwitches(SwitchStateTable switchStates) {
+  public AvoidedSwitches(SwitchStateTable switchStates) {
     this.switchStates = switchStates;
   }
 
   /** Returns their indexes, which the caller must not modify. */
-  BitSet getSwitches(Inventory inventory) {
+  public BitSet getSwitches(Inventory inventory) {
     Version version = cached;
     long changeCount = switchStates.getConditionChangeCount();
     if (version.changeCount() != changeCount
@@ -42,7 +42,7 @@ final class AvoidedSwitches {
    * Returns a test of whether a directed link enters such a switch. It exempts {@code destination},
    * which no path can avoid.
    */
-  IntPredicate createLinkTest(Inventory inventory, int destination) {
+  public IntPredicate createLinkTest(Inventory inventory, int destination) {
     BitSet switches = getSwitches(inventory);
     return link ->
         !switches.isEmpty()

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.HeapReport;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Learns the smallest heap among the members. A heap changes only with a restart, so each process

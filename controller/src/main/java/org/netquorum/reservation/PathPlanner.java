@@ -8,8 +8,8 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
@@ -42,7 +42,7 @@ public final class PathPlanner {
    * {@code excludedUncertain} is that of the first search, or true if it failed in a view that was
    * not current.
    */
-  record RestorationSearch(List<Route> candidates, boolean excludedUncertain) {}
+  public record RestorationSearch(List<Route> candidates, boolean excludedUncertain) {}
 
   /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
   public static final int MAX_REFUSAL_LINKS = 1024;
@@ -113,7 +113,7 @@ public final class PathPlanner {
    * path is fresh, they may cross links whose last report is late: such a path can at worst be
    * broken too, and is then restored in turn.
    */
-  RestorationSearch planRestoration(
+  public RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
     boolean wasCurrent = linkStates.isCurrent();
     RestorationSearch fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
@@ -126,7 +126,8 @@ public final class PathPlanner {
   }
 
   /** Returns whether a fresh view might show a path for a {@code record} whose search failed. */
-  boolean mayHavePath(LinkBookings bookings, ReservationRecord record, RestorationSearch failure) {
+  public boolean mayHavePath(
+      LinkBookings bookings, ReservationRecord record, RestorationSearch failure) {
 
     return !linkStates.isCurrent()
         || (failure.excludedUncertain()

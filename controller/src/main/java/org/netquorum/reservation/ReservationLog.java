@@ -3,15 +3,15 @@ package org.netquorum.reservation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ProposalTracker;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
 
 /**
@@ -58,14 +58,14 @@ public final class ReservationLog {
         });
   }
 
-  public static NetquorumException createNoQuorumError() {
-    return new NetquorumException(
+  public static ApiException createNoQuorumError() {
+    return new ApiException(
         Reason.NO_QUORUM,
         "this controller has no quorum; \"netquorum status\" names the controllers awaited");
   }
 
-  public static NetquorumException createOverloadError() {
-    return new NetquorumException(
+  public static ApiException createOverloadError() {
+    return new ApiException(
         Reason.OVERLOADED, MAX_HELD_REPLIES + " replies already wait for a quorum");
   }
 
@@ -81,7 +81,7 @@ public final class ReservationLog {
     return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS;
   }
 
-  List<String> getMemberRegions() {
+  public List<String> getMemberRegions() {
     return log.getMembers().stream().map(Member::region).toList();
   }
 
@@ -161,7 +161,7 @@ public final class ReservationLog {
   }
 
   /** For removals, which decide which switch an ownership read finds for an id. */
-  void runWhenVisibleInBothClasses(long index, Runnable action) {
+  public void runWhenVisibleInBothClasses(long index, Runnable action) {
     runWhenVisible(index, () -> log.runWhenVisible(StateClass.OWNERSHIP, index, action));
   }
 }

@@ -6,29 +6,36 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.fairness.ClientId;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.InstallListener;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.NoticeListener;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.installation.RetirementProposer;
+import org.netquorum.reservation.inventory.InventoryLoader;
+import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteContext;
 import org.netquorum.reservation.request.WriteDispatcher;
+import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.restoration.FailureScanner;
+import org.netquorum.reservation.restoration.PathHealth;
+import org.netquorum.reservation.restoration.Restorer;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.routing.PathFinder;
+import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.Job;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
 import org.netquorum.runtime.WorkScheduler;
 
@@ -206,8 +213,8 @@ public final class ReservationManager {
     }
   }
 
-  private static NetquorumException createReadRefusal() {
-    return new NetquorumException(
+  private static ApiException createReadRefusal() {
+    return new ApiException(
         Reason.OVERLOADED, "too many reads wait at this controller; retry later");
   }
 

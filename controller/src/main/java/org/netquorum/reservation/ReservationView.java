@@ -1,6 +1,6 @@
 package org.netquorum.reservation;
 
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
 
 /**

@@ -3,9 +3,9 @@ package org.netquorum.reservation;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.StateSize;
@@ -61,8 +61,8 @@ public final class StateLimit {
         : Optional.of(describeReservations());
   }
 
-  public NetquorumException createReserveRefusal() {
-    return new NetquorumException(
+  public ApiException createReserveRefusal() {
+    return new ApiException(
         Reason.NO_CAPACITY, "no memory for another reservation: " + describeReservations());
   }
 
@@ -70,14 +70,14 @@ public final class StateLimit {
    * Returns {@code NO_CAPACITY} if {@code change} adds switches or links to {@code base} that do
    * not fit.
    */
-  @Nullable NetquorumException findInventoryRefusal(Inventory base, InventoryChange change) {
+  public @Nullable ApiException findInventoryRefusal(Inventory base, InventoryChange change) {
     int baseLinkCount = base.getDirectedLinkCount() / 2;
     int switchCount =
         change.getSwitchIndexesList().stream().reduce(base.getSwitchCount() - 1, Math::max) + 1;
     int linkCount = change.getLinkIndexesList().stream().reduce(baseLinkCount - 1, Math::max) + 1;
     if ((switchCount > base.getSwitchCount() || linkCount > baseLinkCount)
         && computeFreeBytes(switchCount, linkCount) < 0) {
-      return new NetquorumException(
+      return new ApiException(
           Reason.NO_CAPACITY,
           "%d switches and %d links beside %d reservations exceed the limit for %s"
               .formatted(

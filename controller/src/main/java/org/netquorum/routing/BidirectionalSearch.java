@@ -1,6 +1,6 @@
 package org.netquorum.routing;
 
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * The shortest path search of one thread. From both ends it first climbs the contracted switches,

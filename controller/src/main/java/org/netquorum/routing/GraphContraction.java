@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * Builds a {@link SearchGraph} by contracting switches of low degree: each pair of a switch's

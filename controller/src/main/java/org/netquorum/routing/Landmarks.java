@@ -2,7 +2,7 @@ package org.netquorum.routing;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * Lower bounds on the delay between two switches, from the triangle inequality on their delays to a

@@ -2,7 +2,7 @@ package org.netquorum.routing;
 
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** Creates path finders. All of them return paths of the same, minimum delay. */
 public final class PathFinders {

@@ -1,7 +1,7 @@
 package org.netquorum.routing;
 
 import java.util.Arrays;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * An inventory after {@link GraphContraction}.

@@ -1,6 +1,6 @@
 package org.netquorum.routing;
 
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * Search weights: the delay in the high bits and the hop count in the low bits. Every link then has

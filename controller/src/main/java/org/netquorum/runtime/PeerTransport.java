@@ -3,9 +3,6 @@ package org.netquorum.runtime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 
 /** The connections of one controller to the others. Callable from any thread. */
 public interface PeerTransport {

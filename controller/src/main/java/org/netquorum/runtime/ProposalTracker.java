@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.netquorum.model.Scheduler;
 
 /**
  * Decides when a proposal that was sent to the leader counts as lost. Confined to one thread.

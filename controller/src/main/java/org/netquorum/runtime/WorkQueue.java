@@ -4,9 +4,6 @@ import static org.netquorum.runtime.WorkScheduler.MAX_DELAY_NANOS;
 
 import java.util.List;
 import java.util.Objects;
-import org.netquorum.fairness.ClientId;
-import org.netquorum.fairness.ClientQuota;
-import org.netquorum.fairness.FairQueue;
 
 /**
  * The waiting items of one {@link WorkClass}. Clients take turns, so only the items of the busiest

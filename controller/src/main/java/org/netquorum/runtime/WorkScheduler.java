@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
-import org.netquorum.fairness.ClientId;
-import org.netquorum.model.Scheduler;
 
 /**
  * Passes items to a thread or a pool in batches, by the priority of their {@link WorkClass}

@@ -6,11 +6,11 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ConsensusOptions;
-import org.netquorum.consensus.HostRecords;
-import org.netquorum.consensus.LogStorage;
-import org.netquorum.model.Scheduler;
+import org.netquorum.consensus.log.HostRecords;
+import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.PeerTransport;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkerPool;
 import org.netquorum.token.TokenStore;
 

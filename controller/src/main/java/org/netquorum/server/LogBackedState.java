@@ -3,10 +3,10 @@ package org.netquorum.server;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.view.ReplicatedState;
 
 /** Gives the view the inventory and the epochs, and verifies them by linearizable reads. */

@@ -2,7 +2,7 @@ package org.netquorum.server;
 
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.routing.PathFinder;
 import org.netquorum.routing.PathFinders;

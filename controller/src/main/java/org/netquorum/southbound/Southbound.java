@@ -16,14 +16,23 @@ import org.netquorum.model.InstallListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.NoticeListener;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
+import org.netquorum.southbound.confirmation.HopExchange;
+import org.netquorum.southbound.confirmation.IngressGate;
 import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
+import org.netquorum.southbound.rules.EarlyRuleFeed;
+import org.netquorum.southbound.rules.RuleFeed;
+import org.netquorum.southbound.rules.SwitchSelection;
+import org.netquorum.southbound.session.DuplicateDetector;
+import org.netquorum.southbound.session.FencingReads;
+import org.netquorum.southbound.session.OwnedSwitches;
+import org.netquorum.southbound.session.SessionRegistry;
 
 /** The entry point of the data plane. */
 public final class Southbound {

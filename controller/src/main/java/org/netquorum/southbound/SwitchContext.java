@@ -2,14 +2,18 @@ package org.netquorum.southbound;
 
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.InstallListener;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.MeterBurst;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.confirmation.HopExchange;
+import org.netquorum.southbound.confirmation.IngressGate;
+import org.netquorum.southbound.session.DuplicateDetector;
+import org.netquorum.southbound.session.FencingReads;
 
 /** The collaborators that all switches share, each callable on the switch thread. */
-record SwitchContext(
+public record SwitchContext(
     Scheduler scheduler,
     Supplier<Inventory> inventory,
     IntSupplier firstMeterId,

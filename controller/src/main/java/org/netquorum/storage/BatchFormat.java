@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.consensus.LogEntry;
+import org.netquorum.consensus.log.LogEntry;
 
 /**
  * The unit of writing in a segment: one write and one fsync.

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.netquorum.consensus.LogStorage;
+import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.model.Member;
 
 /**

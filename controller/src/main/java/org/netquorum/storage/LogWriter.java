@@ -9,7 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import org.netquorum.consensus.LogEntry;
+import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.storage.wire.Manifest;
 import org.netquorum.storage.wire.SegmentRecord;
 import org.slf4j.Logger;

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.netquorum.consensus.LogEntry;
+import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.storage.wire.SegmentRecord;
 
 /** One log file and the positions of its durable batches. */

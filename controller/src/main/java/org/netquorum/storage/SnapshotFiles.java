@@ -14,9 +14,9 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.consensus.LogStorage;
-import org.netquorum.consensus.SnapshotInfo;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.storage.wire.SnapshotRecord;
 
 /**

@@ -7,10 +7,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenRecord;
 
@@ -103,7 +103,7 @@ public final class TokenManager {
             Boolean::logicalAnd)
         .thenAccept(confirmed -> {
           if (!confirmed) {
-            throw new NetquorumException(Reason.NO_QUORUM, "no read quorum answered in time");
+            throw new ApiException(Reason.NO_QUORUM, "no read quorum answered in time");
           }
         });
   }
@@ -117,7 +117,7 @@ public final class TokenManager {
           if (changes.remove(change)) {
             change.result.completeExceptionally(
                 change.command == null
-                    ? new NetquorumException(Reason.OVERLOADED, "other token changes took too long")
+                    ? new ApiException(Reason.OVERLOADED, "other token changes took too long")
                     : createUnknownOutcome());
             proposeFirstChange();
           }
@@ -134,7 +134,7 @@ public final class TokenManager {
             change.planner.apply(table).toBuilder().setCommandId(random.nextLong()).build();
         change.command = command;
         proposeUntilResolved(command);
-      } catch (NetquorumException refusal) {
+      } catch (ApiException refusal) {
         changes.removeFirst();
         // A refusal reveals the table, as a read does.
         waitUntilVisible(table, Reason.NO_QUORUM)
@@ -170,8 +170,8 @@ public final class TokenManager {
     scheduler.execute(this::proposeFirstChange);
   }
 
-  private static NetquorumException createUnknownOutcome() {
-    return new NetquorumException(
+  private static ApiException createUnknownOutcome() {
+    return new ApiException(
         Reason.OUTCOME_UNKNOWN,
         "the change may have taken effect; \"netquorum token list\" shows the tokens");
   }
@@ -180,7 +180,7 @@ public final class TokenManager {
     return waitUntil(() -> log.isVisible(table.getState().getIndex()), TIMEOUT_NANOS)
         .thenApply(visible -> {
           if (!visible) {
-            throw new NetquorumException(timeoutReason, "no write quorum answered in time");
+            throw new ApiException(timeoutReason, "no write quorum answered in time");
           }
           return table;
         });

@@ -11,12 +11,12 @@ import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenMessage;
 import org.netquorum.token.wire.TokenMessage.Query;
@@ -122,13 +122,13 @@ public final class TokenReplica implements TokenSource {
     boolean tooOld = needsQuorum && !isCurrent();
     TokenTable table = verifiedTable;
     if (table == null) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.NO_QUORUM,
           "no quorum: %s accepts no token after its start until a majority has reported the revocations; %s"
               .formatted(Member.formatId(localId), unverifiedCause));
     }
     if (tooOld) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.NO_QUORUM,
           Member.formatId(localId)
               + " has no leader or is catching up; \"netquorum status\" names the cause");

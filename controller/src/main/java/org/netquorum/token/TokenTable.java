@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.wire.TokenCommand;
@@ -94,14 +94,14 @@ public final class TokenTable {
     return tokensByHash.get(hash);
   }
 
-  /** Returns the command that adds {@code token}, or throws {@link NetquorumException}. */
+  /** Returns the command that adds {@code token}, or throws {@link ApiException}. */
   TokenCommand planCreation(TokenRecord token) {
     if (tokensByName.containsKey(token.getName())) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.ALREADY_EXISTS, "a token with name \"" + token.getName() + "\" already exists");
     }
     if (state.getTokensCount() >= TokenFile.MAX_TOKEN_COUNT) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "the cluster has reached its limit of %d tokens; revoke one first"
               .formatted(TokenFile.MAX_TOKEN_COUNT));
@@ -109,17 +109,17 @@ public final class TokenTable {
     return createCommand().addAddedTokens(token).build();
   }
 
-  /** Returns the command that removes a token, or throws {@link NetquorumException}. */
+  /** Returns the command that removes a token, or throws {@link ApiException}. */
   TokenCommand planRevocation(String name) {
     TokenRecord token = tokensByName.get(name);
     if (token == null) {
       // The message omits the name, which might be a secret entered by mistake.
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.NOT_FOUND, "no token has that name; \"netquorum token list\" shows the names");
     }
     if (isOperator(token)
         && state.getTokensList().stream().filter(TokenTable::isOperator).count() == 1) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "name \"" + name + "\" is the last operator token; create another one first");
     }

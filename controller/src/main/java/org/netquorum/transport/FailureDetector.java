@@ -6,10 +6,10 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.runtime.PauseDetector;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.transport.wire.Heartbeat;
 
 /**

@@ -3,7 +3,7 @@ package org.netquorum.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * The bounded send queue of one connection. A frame is a 32-bit payload length, a topic byte and

@@ -16,7 +16,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
+import org.netquorum.runtime.PeerChannel;
 import org.netquorum.transport.PeerProcesses.PeerProcess;
 import org.netquorum.transport.wire.Hello;
 

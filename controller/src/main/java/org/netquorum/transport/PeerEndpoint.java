@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
+import org.netquorum.runtime.PeerChannel;
 import org.netquorum.transport.wire.Hello;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -14,10 +14,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.transport.wire.Hello;
 
 /**

@@ -8,20 +8,40 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.QuorumSize;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchStateTable;
-import org.netquorum.view.TopologyReader.RetryMode;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.view.feed.FeedExchange;
+import org.netquorum.view.feed.FeedPublisher;
+import org.netquorum.view.feed.FeedStore;
+import org.netquorum.view.feed.QuorumReader;
+import org.netquorum.view.feed.QuorumWriter;
+import org.netquorum.view.load.LoadPoller;
+import org.netquorum.view.load.LoadReader;
+import org.netquorum.view.load.LoadReplica;
+import org.netquorum.view.load.LoadSnapshot;
+import org.netquorum.view.read.ReadAdmission;
+import org.netquorum.view.read.ReadWaiters;
+import org.netquorum.view.read.SessionGate;
+import org.netquorum.view.read.SessionToken;
+import org.netquorum.view.read.StateVerifier;
+import org.netquorum.view.read.ViewRead;
+import org.netquorum.view.topology.LinkEvaluator;
+import org.netquorum.view.topology.SwitchTable;
+import org.netquorum.view.topology.TopologyReader;
+import org.netquorum.view.topology.TopologyReader.RetryMode;
+import org.netquorum.view.topology.TopologySnapshot;
+import org.netquorum.view.topology.TopologyTable;
 import org.netquorum.view.wire.LoadReply;
 import org.netquorum.view.wire.LoadRequest;
 import org.netquorum.view.wire.ViewMessage;
@@ -37,7 +57,7 @@ public final class NetworkView implements WeakQuorums {
   /** The first change is sent at once, and later ones at most this often. */
   private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
 
-  static final int MAX_PENDING_READS = 1024;
+  public static final int MAX_PENDING_READS = 1024;
   private static final int MAX_PROBE_EXTENSION_MILLIS = 140;
 
   private final Scheduler scheduler;
@@ -186,12 +206,12 @@ public final class NetworkView implements WeakQuorums {
     SessionToken token;
     try {
       token = SessionToken.parse(request.getSessionToken(), state.getClusterId());
-    } catch (NetquorumException failure) {
+    } catch (ApiException failure) {
       return CompletableFuture.failedFuture(failure);
     }
     if (!readPermits.tryAcquire()) {
       return CompletableFuture.failedFuture(
-          new NetquorumException(
+          new ApiException(
               Reason.OVERLOADED, MAX_PENDING_READS + " view reads are already in progress"));
     }
     CompletableFuture<T> result = new CompletableFuture<>();

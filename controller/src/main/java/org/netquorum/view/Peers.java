@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.view.wire.ViewMessage;
 
 /** The other controllers: membership, distance, and the timestamps that each message echoes. */
-final class Peers {
+public final class Peers {
   private final Member localMember;
   private final long localStream;
   private final Supplier<List<Member>> memberSupplier;
@@ -47,32 +47,32 @@ final class Peers {
   }
 
   /** Returns the controller of a stream, which identifies one process of that controller. */
-  static int getControllerId(long stream) {
+  public static int getControllerId(long stream) {
     return (int) (stream & 0xff);
   }
 
-  long getLocalStream() {
+  public long getLocalStream() {
     return localStream;
   }
 
-  int getLocalId() {
+  public int getLocalId() {
     return localMember.id();
   }
 
-  String getLocalRegion() {
+  public String getLocalRegion() {
     return localMember.region();
   }
 
-  boolean isInLocalRegion(int controllerId) {
+  public boolean isInLocalRegion(int controllerId) {
     return localMember.region().equals(regions[controllerId]);
   }
 
-  int getMemberCount() {
+  public int getMemberCount() {
     return members.size();
   }
 
   /** Returns each region's controllers in descending order of id. */
-  Map<String, List<Integer>> getIdsByRegion() {
+  public Map<String, List<Integer>> getIdsByRegion() {
     return idsByRegion;
   }
 
@@ -91,20 +91,20 @@ final class Peers {
   }
 
   /** Accepts the id of any stream, also one that is not a member. */
-  boolean isAlive(int controllerId) {
+  public boolean isAlive(int controllerId) {
     return regions[controllerId] != null && health.isAlive(controllerId);
   }
 
-  long getRoundTripTicks(int controllerId) {
+  public long getRoundTripTicks(int controllerId) {
     return Math.ceilDiv(health.getRoundTripNanos(controllerId), ViewClock.TICK_NANOS);
   }
 
-  long getReceivedTick(int controllerId) {
+  public long getReceivedTick(int controllerId) {
     return receivedTicks[controllerId];
   }
 
   /** Returns up to {@code count} live controllers other than this one, nearest first. */
-  List<Integer> findNearestPeers(int count) {
+  public List<Integer> findNearestPeers(int count) {
     return count <= 0
         ? List.of()
         : selectNearest(
@@ -112,7 +112,7 @@ final class Peers {
   }
 
   /** Returns up to {@code count} live controllers of {@code candidateIds}, nearest first. */
-  List<Integer> selectNearest(List<Integer> candidateIds, int count) {
+  public List<Integer> selectNearest(List<Integer> candidateIds, int count) {
     record Distance(int id, long roundTripNanos) {}
     // Another thread updates the round-trip times, so they are copied before the sort.
     return candidateIds.stream()
@@ -128,7 +128,7 @@ final class Peers {
    * Returns the {@code count} controllers that hold the load of {@code ownerId}: the owner, its
    * region, then the others, each in cyclic order of id. Every controller computes the same list.
    */
-  List<Integer> getLoadReplicas(int ownerId, int count) {
+  public List<Integer> getLoadReplicas(int ownerId, int count) {
     return members.stream()
         .sorted(
             Comparator.comparing((Member member) -> !member.region().equals(regions[ownerId]))
@@ -142,14 +142,14 @@ final class Peers {
    * Returns the time at which to measure the ages of feeds for a peer. The peer counts them from
    * its echoed timestamp, so the time since the receipt of that timestamp would count twice.
    */
-  long getAgeReferenceNanos(int controllerId) {
+  public long getAgeReferenceNanos(int controllerId) {
     // Measured first, so that a pause between the two clocks increases the ages.
     long heldNanos = clock.getMinimumElapsedNanos(receivedMonotonicNanos[controllerId]);
     return clock.getNanos() - heldNanos;
   }
 
   /** Sends {@code message}, whose ages must have been measured in the current task. */
-  void send(int controllerId, ViewMessage.Builder message) {
+  public void send(int controllerId, ViewMessage.Builder message) {
     message
         .setStream(localStream)
         .setSentNanos(clock.getNanos())

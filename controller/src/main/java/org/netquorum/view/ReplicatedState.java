@@ -1,6 +1,6 @@
 package org.netquorum.view;
 
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** The local replica of the log's state, as the view uses it. Callable from any thread. */
 public interface ReplicatedState {

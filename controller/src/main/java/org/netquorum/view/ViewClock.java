@@ -1,25 +1,25 @@
 package org.netquorum.view;
 
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Local time with bounded errors: {@link #getNanos} may step forward, so its differences are upper
  * bounds of elapsed time; timers never fire early, so differences of {@link #getTick} are lower
  * bounds.
  */
-final class ViewClock {
-  static final long MILLISECOND_NANOS = 1_000_000;
-  static final long TICK_NANOS = 16 * MILLISECOND_NANOS;
-  static final long MAX_AGE_NANOS = 500 * MILLISECOND_NANOS;
+public final class ViewClock {
+  public static final long MILLISECOND_NANOS = 1_000_000;
+  public static final long TICK_NANOS = 16 * MILLISECOND_NANOS;
+  public static final long MAX_AGE_NANOS = 500 * MILLISECOND_NANOS;
 
   /** A tick difference that proves that more than {@link #MAX_AGE_NANOS} has elapsed. */
-  static final long MAX_AGE_TICKS = MAX_AGE_NANOS / TICK_NANOS + 2;
+  public static final long MAX_AGE_TICKS = MAX_AGE_NANOS / TICK_NANOS + 2;
 
   /** The age at which a value becomes stale, so that reading it has time to complete. */
-  static final long STALE_AGE_NANOS = 475 * MILLISECOND_NANOS;
+  public static final long STALE_AGE_NANOS = 475 * MILLISECOND_NANOS;
 
   /** A time or tick before all others, whose differences do not overflow. */
-  static final long NEVER = Long.MIN_VALUE / 4;
+  public static final long NEVER = Long.MIN_VALUE / 4;
 
   /** Ages are increased by 1 part in this many, for clocks that run slow. */
   private static final long DRIFT_DIVISOR = 200;
@@ -31,25 +31,25 @@ final class ViewClock {
     this.scheduler = scheduler;
   }
 
-  long getNanos() {
+  public long getNanos() {
     return scheduler.getNanos();
   }
 
-  long getMonotonicNanos() {
+  public long getMonotonicNanos() {
     return scheduler.getMonotonicNanos();
   }
 
   /** Returns a time that, even after {@link #addDrift}, is no more than has really elapsed. */
-  long getMinimumElapsedNanos(long earlierMonotonicNanos) {
+  public long getMinimumElapsedNanos(long earlierMonotonicNanos) {
     long elapsedNanos = getMonotonicNanos() - earlierMonotonicNanos;
     return elapsedNanos - 3 * (elapsedNanos / DRIFT_DIVISOR);
   }
 
-  long getTick() {
+  public long getTick() {
     return tick;
   }
 
-  long getTicksSince(long earlierTick) {
+  public long getTicksSince(long earlierTick) {
     return tick - earlierTick;
   }
 
@@ -58,7 +58,7 @@ final class ViewClock {
   }
 
   /** Returns the age label of a value vouched for at {@code vouchedNanos}. Any thread. */
-  long getAgeNanos(long vouchedNanos) {
+  public long getAgeNanos(long vouchedNanos) {
     return addDrift(getNanos() - vouchedNanos);
   }
 
@@ -67,7 +67,7 @@ final class ViewClock {
     return elapsedNanos + elapsedNanos / DRIFT_DIVISOR;
   }
 
-  boolean isFresh(long vouchedNanos) {
+  public boolean isFresh(long vouchedNanos) {
     return getAgeNanos(vouchedNanos) <= STALE_AGE_NANOS;
   }
 
@@ -75,7 +75,7 @@ final class ViewClock {
    * Returns the age to put in a peer message, rounded up. It saturates at 35 minutes, which is
    * stale for every receiver: a clock step or a pause can produce any age.
    */
-  static int encodeAgeMicros(long nowNanos, long vouchedNanos) {
+  public static int encodeAgeMicros(long nowNanos, long vouchedNanos) {
     return Math.clamp(Math.ceilDiv(nowNanos - vouchedNanos, 1000), 0, Integer.MAX_VALUE);
   }
 
@@ -84,7 +84,7 @@ final class ViewClock {
    * peer measured that age after it received the local timestamp {@code echoNanos}, so no two
    * clocks are compared.
    */
-  static long decodeVouchedNanos(long echoNanos, int ageMicros) {
+  public static long decodeVouchedNanos(long echoNanos, int ageMicros) {
     return echoNanos == NEVER ? NEVER : echoNanos - 1000 * Integer.toUnsignedLong(ageMicros);
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.transport.EventLoopScheduler;
 
 class MailboxTest {

@@ -1,5 +1,7 @@
 package org.netquorum.model;
 
+import org.netquorum.runtime.Scheduler;
+
 /** A scheduler whose time advances only when a test says so. */
 public final class ManualScheduler implements Scheduler {
   private final EventQueue events = new EventQueue();

@@ -10,7 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 
 /** The plans for 30,000 switches and 48 controllers in 8 regions, with one round per second. */

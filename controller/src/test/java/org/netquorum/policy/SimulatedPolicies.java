@@ -14,12 +14,12 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.QuorumSize;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.SimulatedLog.State;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.view.SimulatedNetwork;
 import org.netquorum.view.WeakQuorums;
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.Reason;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 
 /** Writes that arrive or commit after their caller has stopped waiting. */

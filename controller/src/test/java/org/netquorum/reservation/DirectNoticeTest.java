@@ -28,11 +28,13 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.WatchReservationsRequest;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.request.ReservationReader;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.server.watch.ReservationFeed;
 

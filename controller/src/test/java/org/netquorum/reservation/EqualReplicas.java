@@ -40,7 +40,7 @@ final class EqualReplicas {
     int hash =
         Objects.hash(
             record.id(),
-            record.createdIndex(),
+            record.createdRevision(),
             record.demand(),
             record.bindingLabel(),
             record.phase(),

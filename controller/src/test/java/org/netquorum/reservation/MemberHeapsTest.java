@@ -9,7 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
+import org.netquorum.runtime.PeerChannel;
 
 class MemberHeapsTest {
   private final ManualScheduler scheduler = new ManualScheduler();

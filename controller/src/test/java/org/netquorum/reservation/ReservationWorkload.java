@@ -19,28 +19,30 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.simulation.RegisterWorkload;
 import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.TruthfulReplies.Write;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.ProposalExchange;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Runs the real reservation classes on the simulated log, with retries, link failures and inventory
@@ -315,7 +317,7 @@ final class ReservationWorkload implements Workload {
 
   private static Reason getReason(CompletableFuture<?> reply) {
     return reply.isCompletedExceptionally()
-        ? ((NetquorumException) reply.exceptionNow()).getReason()
+        ? ((ApiException) reply.exceptionNow()).getReason()
         : null;
   }
 

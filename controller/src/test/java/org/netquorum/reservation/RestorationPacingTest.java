@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.LinkState;
 import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 
 /** Restoration leaves room for new requests, in simulated time. */

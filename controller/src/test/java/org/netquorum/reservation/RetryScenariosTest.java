@@ -8,11 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 
@@ -82,7 +83,7 @@ class RetryScenariosTest {
     cluster.advanceMillis(5000);
     long revision = cluster.getState().findRecord("r").revision();
 
-    NetquorumException error =
+    ApiException error =
         cluster.assertRefused(
             Reason.OUTCOME_UNKNOWN,
             cluster.submit(3, Request.Kind.RESIZE, "r", 11, 5100, 200, null));

@@ -15,13 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
@@ -29,11 +28,12 @@ import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
@@ -42,6 +42,8 @@ import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinders;
 import org.netquorum.routing.PathResult;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Reservation managers in simulated time, over an ideal log. A test decides when proposals arrive,
@@ -443,8 +445,8 @@ final class ScriptedCluster {
     return reply.resultNow();
   }
 
-  NetquorumException assertRefused(Reason expected, CompletableFuture<?> reply) {
-    NetquorumException error = assertThrows(NetquorumException.class, () -> await(reply));
+  ApiException assertRefused(Reason expected, CompletableFuture<?> reply) {
+    ApiException error = assertThrows(ApiException.class, () -> await(reply));
     assertEquals(expected, error.getReason(), error.getMessage());
     return error;
   }

@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.migration.MigratingStateMachine;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.ProposalExchange;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.AdmissionMessage;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * The real admission over an ideal log, in which an entry commits after 5 ms. The admission thread

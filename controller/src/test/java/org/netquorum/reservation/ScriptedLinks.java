@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.Set;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.runtime.PeerHealth;
 
 /**
  * Link and switch states that a test sets, and a failure detector that suspects the controllers it

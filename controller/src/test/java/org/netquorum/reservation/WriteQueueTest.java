@@ -13,11 +13,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.model.LinkState;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.ClientId;
 
 /** Which writes occupy the window of the first controller, and what happens to those behind it. */
 class WriteQueueTest {
@@ -117,10 +118,9 @@ class WriteQueueTest {
   void releaseStartsAtOnceWhileReservesFillTheWindowAndTheQueueOfItsClient() {
     cluster.await(cluster.reserve(1, "old", "a", "b", 1));
     cluster.confirmsIngress = false;
-    NetquorumException refusal =
+    ApiException refusal =
         assertThrows(
-            NetquorumException.class,
-            () -> IntStream.range(0, 20).forEach(_ -> submitBurst("a", "b")));
+            ApiException.class, () -> IntStream.range(0, 20).forEach(_ -> submitBurst("a", "b")));
     assertEquals(Reason.OVERLOADED, refusal.getReason());
     cluster.submit(1, Request.Kind.RELEASE, "old", 0, 0, null);
     cluster.advanceMillis(20);

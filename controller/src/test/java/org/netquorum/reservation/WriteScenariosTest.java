@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.ReservationReader;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
@@ -358,7 +361,7 @@ class WriteScenariosTest {
   @Test
   void inventoryChangeThatOverbooksIsRefusedWithTheReservationsNamed() {
     cluster.await(cluster.reserve(1, "video", "a", "b", 600));
-    NetquorumException error =
+    ApiException error =
         cluster.assertRefused(
             Reason.NO_CAPACITY,
             cluster.loadTopology(ScriptedCluster.createTopology("a b 500 10", "a c 900 20")));

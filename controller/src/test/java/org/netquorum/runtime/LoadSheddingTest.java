@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.model.ManualScheduler;
 
 /** Runs a scheduler in simulated time, before a FIFO server with a capacity and a base latency. */

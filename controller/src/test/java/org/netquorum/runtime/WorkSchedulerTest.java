@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.model.ManualScheduler;
 
 /** The order of the work, on an executor that runs only when the test says so. */

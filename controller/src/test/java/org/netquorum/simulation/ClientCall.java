@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.EventQueue;
 import org.netquorum.server.api.SimulatedApiConnection;
 
@@ -39,7 +39,7 @@ public final class ClientCall<Q extends Message, R extends Message> {
   private long endTimestamp = Long.MAX_VALUE;
   private long cancellationTimestamp;
   private R response;
-  private NetquorumException error;
+  private ApiException error;
   private boolean answered;
 
   ClientCall(
@@ -65,7 +65,7 @@ public final class ClientCall<Q extends Message, R extends Message> {
               0,
               () ->
                   completeCall(
-                      null, new NetquorumException(Reason.NO_QUORUM, "connection refused"), false));
+                      null, new ApiException(Reason.NO_QUORUM, "connection refused"), false));
       return;
     }
     ServerMethodDefinition<?, ?> definition = host.findMethod(method.getFullMethodName());
@@ -85,8 +85,7 @@ public final class ClientCall<Q extends Message, R extends Message> {
     if (isComplete()) {
       return;
     }
-    completeCall(
-        null, new NetquorumException(Reason.OUTCOME_UNKNOWN, "abandoned by the client"), false);
+    completeCall(null, new ApiException(Reason.OUTCOME_UNKNOWN, "abandoned by the client"), false);
     apiThread.execute(() -> {
       cancellation.run();
       if (deployment.getNanos() - endNanos < MIN_DETECTED_PAUSE_NANOS) {
@@ -95,7 +94,7 @@ public final class ClientCall<Q extends Message, R extends Message> {
     });
   }
 
-  private void completeCall(R result, NetquorumException failure, boolean isAnswer) {
+  private void completeCall(R result, ApiException failure, boolean isAnswer) {
     if (!isComplete()) {
       response = result;
       error = failure;

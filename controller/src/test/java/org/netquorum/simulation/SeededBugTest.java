@@ -30,11 +30,11 @@ class SeededBugTest {
             ~ log.read(stateClass, key, callback); ~ callback.onComplete(true);
           MonotonicRevisions ~ LINK_FAILURE ~ read past an open notice ~ reservation/installation/NoticeBarrier \
             ~ EncodedRecord::hasOpenNotice ~ _ -> false
-          LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/IngressEntry \
+          LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressEntry \
             ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
             ~ Math.max(previous.epoch(), epochFloor) + 1 ~ epochFloor + 1
-          BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/ReplyLabel \
+          BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/read/ReplyLabel \
             ~ return ageMillis; ~ return 0;
           MinorityRefusal ~ PARTITION ~ refuse definitely without a quorum ~ reservation/ReservationLog \
             ~ Reason.NO_QUORUM ~ Reason.NO_CAPACITY
@@ -44,15 +44,15 @@ class SeededBugTest {
             ~ sendError(observer, failure); ~ ;
           TruthfulRefusals ~ SWITCH_PAUSE ~ treat a stale link as down ~ routing/LinkFilter \
             ~ excludedUncertain |= stale; ~ ;
-          CorrectEgress ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/RuleLayout \
+          CorrectEgress ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/rules/RuleLayout \
             ~ path.labels()[hop + 1] ~ path.labels()[hop]
-          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/IngressGate \
+          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
-          Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/CommandWriter \
+          Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/CommandWriter \
             ~ GRACE_PERIOD_NANOS = TimeUnit.SECONDS ~ GRACE_PERIOD_NANOS = TimeUnit.DAYS
           ExactAdmission ~ LINK_FAILURE ~ leave the last Mbit/s unused ~ reservation/state/LinkBookings \
             ~ long freeMbps = getFreeMbps(link); ~ long freeMbps = getFreeMbps(link) - 1;
-          Durability ~ LINK_FAILURE ~ omit the fsync ~ consensus/LocalLog \
+          Durability ~ LINK_FAILURE ~ omit the fsync ~ consensus/log/LocalLog \
             ~ sync(() -> { syncing = false; ~ readEntries(1, 0, 1, _ -> { syncing = false;
           """)
   void checkerFindsItsBug(

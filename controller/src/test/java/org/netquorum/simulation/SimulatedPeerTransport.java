@@ -11,11 +11,11 @@ import java.util.concurrent.Executor;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.runtime.ControllerThread;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.transport.SimulatedFailureDetector;
 
 /**

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * The threads and the clock of one boot of a controller. Tasks take no time, but a thread is often

@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
@@ -28,23 +28,23 @@ import org.netquorum.reservation.state.BlockWriter;
  * Three controllers, a full mesh of five switches and the committed log, in virtual time. Port
  * {@code n + 1} of every switch leads to switch {@code n}.
  */
-final class DataPlaneFixture {
+public final class DataPlaneFixture {
   static final int SWITCH_COUNT = 5;
   static final int CONTROLLER_COUNT = 3;
-  static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
+  public static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
   static final long INCARNATION = 77;
 
   /** A block that the controllers see before its commit. */
-  record AppendedBlock(long index, long term, ByteString block) {}
+  public record AppendedBlock(long index, long term, ByteString block) {}
 
-  final EventQueue events = new EventQueue();
+  public final EventQueue events = new EventQueue();
   final SeededBug bug;
   final MeterBurst meterBurst;
-  final Inventory inventory = createInventory();
-  final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
-  final List<FakeSwitch> switches = new ArrayList<>();
-  final List<Consumer<FakeController>> log = new ArrayList<>();
-  final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
+  public final Inventory inventory = createInventory();
+  public final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
+  public final List<FakeSwitch> switches = new ArrayList<>();
+  public final List<Consumer<FakeController>> log = new ArrayList<>();
+  public final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
 
   /** The controller that asks for a notice of each later revision of an existing record, or 0. */
   int noticeOriginId;
@@ -53,12 +53,12 @@ final class DataPlaneFixture {
 
   record Notice(int receiverId, int slot, long revision) {}
 
-  final List<AppendedBlock> appendedBlocks = new ArrayList<>();
-  BooleanSupplier messageLoss = () -> false;
+  public final List<AppendedBlock> appendedBlocks = new ArrayList<>();
+  public BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
 
   /** Entries after this index are committed but not visible. */
-  long visibleLimit = Long.MAX_VALUE;
+  public long visibleLimit = Long.MAX_VALUE;
 
   private final List<FakeController> controllers = new ArrayList<>();
   private final Map<Integer, List<Owner>> ownerHistory = new HashMap<>();
@@ -90,7 +90,7 @@ final class DataPlaneFixture {
   }
 
   /** Returns a reconciled network in which controller {@code n % 3 + 1} owns switch n. */
-  static DataPlaneFixture start(SeededBug bug) {
+  public static DataPlaneFixture start(SeededBug bug) {
     return start(bug, MeterIds.DEFAULT_FIRST_ID, MeterBurst.DEFAULT);
   }
 
@@ -108,12 +108,12 @@ final class DataPlaneFixture {
   }
 
   /** Each entry is one decision, whose sequence number is far above every log index. */
-  static long toSequence(long logIndex) {
+  public static long toSequence(long logIndex) {
     return logIndex + 1_000_000;
   }
 
   /** The links have disjoint label ranges, so a label identifies its hop. */
-  static int getFirstLabel(int link) {
+  public static int getFirstLabel(int link) {
     return 10_000 * (link + 1);
   }
 
@@ -138,15 +138,15 @@ final class DataPlaneFixture {
         new int[linkCount]);
   }
 
-  FakeController getController(int id) {
+  public FakeController getController(int id) {
     return controllers.get(id - 1);
   }
 
-  FakeSwitch getSwitch(int index) {
+  public FakeSwitch getSwitch(int index) {
     return switches.get(index);
   }
 
-  long getVisibleIndex() {
+  public long getVisibleIndex() {
     return Math.min(log.size(), visibleLimit);
   }
 
@@ -158,11 +158,11 @@ final class DataPlaneFixture {
         .epoch();
   }
 
-  int countExecutedCommands() {
+  public int countExecutedCommands() {
     return switches.stream().mapToInt(fake -> fake.executed.size()).sum();
   }
 
-  void connectAll() {
+  public void connectAll() {
     for (FakeSwitch fake : switches) {
       controllers.stream().filter(c -> fake.findConnection(c) == null).forEach(fake::connect);
     }
@@ -172,7 +172,7 @@ final class DataPlaneFixture {
     log.add(controller -> controller.applyInventory(inventory));
   }
 
-  void assignOwner(int switchIndex, int controllerId) {
+  public void assignOwner(int switchIndex, int controllerId) {
     assignOwner(switchIndex, controllerId, INCARNATION);
   }
 
@@ -184,7 +184,7 @@ final class DataPlaneFixture {
   }
 
   /** Appends an entry that {@code commitAction} commits. */
-  void appendEntry(Runnable commitAction) {
+  public void appendEntry(Runnable commitAction) {
     uncommitted.add(commitAction);
   }
 
@@ -192,7 +192,7 @@ final class DataPlaneFixture {
    * Appends a block that reserves {@code route}. {@code commitAction} may commit something else
    * with its sequence number, as the leader of another term may.
    */
-  void appendReservation(int[] route, Runnable commitAction) {
+  public void appendReservation(int[] route, Runnable commitAction) {
     int[] links = findLinks(route);
     int[] labels =
         Arrays.stream(links)
@@ -212,7 +212,7 @@ final class DataPlaneFixture {
   }
 
   /** Shows the controllers an appended block that reserves {@code route}, without committing it. */
-  void announceBlock(
+  public void announceBlock(
       long index, long blockTerm, long sequence, int slot, int[] route, int... labels) {
     Demand demand = new Demand(route[0], route[route.length - 1], 1000, null);
     BlockWriter writer = new BlockWriter();
@@ -225,12 +225,12 @@ final class DataPlaneFixture {
   }
 
   /** Appends an entry that reserves {@code route} as expected. */
-  void appendReservation(int... route) {
+  public void appendReservation(int... route) {
     appendReservation(route, () -> reserve(null, 100, route));
   }
 
   /** Commits at most {@code count} of the appended entries. */
-  void commitAppended(int count) {
+  public void commitAppended(int count) {
     for (int position = 0; position < count && !uncommitted.isEmpty(); position++) {
       uncommitted.remove().run();
     }
@@ -239,16 +239,16 @@ final class DataPlaneFixture {
     }
   }
 
-  void commitAppended() {
+  public void commitAppended() {
     commitAppended(Integer.MAX_VALUE);
   }
 
-  void commitNoOperation() {
+  public void commitNoOperation() {
     log.add(_ -> {});
   }
 
   /** Truncates the uncommitted entries, and commits the first entry of a new term. */
-  void startTerm() {
+  public void startTerm() {
     uncommitted.clear();
     appendedSlots.clear();
     Arrays.fill(appendedCountByLink, 0);
@@ -257,7 +257,7 @@ final class DataPlaneFixture {
   }
 
   /** Commits a reservation along {@code route}, a list of switches, and returns its slot. */
-  int reserve(TrafficMatch match, long bandwidthMbps, int... route) {
+  public int reserve(TrafficMatch match, long bandwidthMbps, int... route) {
     int slot = usedSlots.nextClearBit(0);
     long index = log.size() + 1L;
     Demand demand = new Demand(route[0], route[route.length - 1], 1000, match);
@@ -281,7 +281,7 @@ final class DataPlaneFixture {
     return slot;
   }
 
-  void reroute(int slot, long bandwidthMbps, int... route) {
+  public void reroute(int slot, long bandwidthMbps, int... route) {
     List<PathVersion> paths = new ArrayList<>(records.get(slot).paths());
     paths.add(createPath(bandwidthMbps, route));
     revise(slot, Phase.ACTIVE, bandwidthMbps, paths);
@@ -343,7 +343,7 @@ final class DataPlaneFixture {
     return new ReservationRecord(
         record.id(),
         record.slot(),
-        record.createdIndex(),
+        record.createdRevision(),
         record.demand(),
         record.bindingLabel(),
         phase,

@@ -17,7 +17,7 @@ import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 
 /** Named invariants of the switches' tables. They do not use the production rule layout. */
-final class DataPlaneInvariants {
+public final class DataPlaneInvariants {
   private final DataPlaneFixture fixture;
 
   /** By path revision: the restart counts of the switches when the path was appended. */
@@ -94,7 +94,7 @@ final class DataPlaneInvariants {
           && match.vlan() != 0
           && record.demand().source() == fake.index
           && record.phase() != ReservationRecord.Phase.RELEASED
-          && record.createdIndex() < rule.createdIndex()) {
+          && record.createdRevision() < rule.createdRevision()) {
         require(
             !rule.equals(fake.findRule(match.inPort(), match.vlan(), match.destinationAddress())),
             "NarrowBeforeWide",
@@ -126,7 +126,7 @@ final class DataPlaneInvariants {
 
   private List<FlowRule> findIngressRules(ReservationRecord record) {
     return fixture.getSwitch(record.demand().source()).rules.values().stream()
-        .filter(rule -> rule.createdIndex() == record.createdIndex() && rule.meterId() != 0)
+        .filter(rule -> rule.createdRevision() == record.createdRevision() && rule.meterId() != 0)
         .toList();
   }
 
@@ -182,7 +182,7 @@ final class DataPlaneInvariants {
   }
 
   /** Every record is settled, and the tables hold exactly the rules and meters of the records. */
-  void checkConverged() {
+  public void checkConverged() {
     int ruleCount = 0;
     int meterCount = 0;
     for (ReservationRecord record : fixture.records.values()) {
@@ -202,8 +202,8 @@ final class DataPlaneInvariants {
       } else {
         require(
             fixture.getSwitch(record.demand().source()).rules.values().stream()
-                .anyMatch(
-                    rule -> rule.isDropRule() && rule.createdIndex() == record.createdIndex()),
+                .anyMatch(rule ->
+                    rule.isDropRule() && rule.createdRevision() == record.createdRevision()),
             "DownDrops",
             record);
         ruleCount++;

@@ -19,13 +19,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.inventory.SwitchPort;
 import org.netquorum.model.ConnectionListener;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.model.PortState;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
@@ -34,12 +34,12 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
-import org.netquorum.model.SwitchPort;
+import org.netquorum.runtime.PeerChannel;
 import org.netquorum.southbound.wire.HopBatch;
 import org.netquorum.southbound.wire.HopId;
 
 /** A production {@link Southbound} on a replica that applies the fixture's log, and may lag. */
-final class FakeController
+public final class FakeController
     implements ReplicatedLog, ReservationTable, OwnerTable, PeerChannel, SwitchObserver {
   final int id;
   final PausableScheduler scheduler;
@@ -121,7 +121,7 @@ final class FakeController
   }
 
   /** Replaces the records as a snapshot does, without per-record notifications. */
-  void loadSnapshot() {
+  public void loadSnapshot() {
     ReservationTable.Listener listener = tableListener;
     tableListener = new ReservationTable.Listener() {};
     Consumer<int[]> savedOwnerListener = ownerListener;

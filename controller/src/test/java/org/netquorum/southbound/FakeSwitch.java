@@ -37,11 +37,11 @@ import org.netquorum.southbound.openflow.SwitchMessage.Signal;
  * A switch with the role behaviour of Open vSwitch. It executes the commands between two barriers
  * in reverse order, which OpenFlow allows.
  */
-final class FakeSwitch {
+public final class FakeSwitch {
   private record Sent(int xid, ControllerMessage message) {}
 
-  final int index;
-  final Map<FlowMatch, FlowRule> rules = new LinkedHashMap<>();
+  public final int index;
+  public final Map<FlowMatch, FlowRule> rules = new LinkedHashMap<>();
 
   /** The IPv4 rules at the priorities of release 0.1.0. */
   final Map<FlowMatch, FlowRule> legacyRules = new LinkedHashMap<>();
@@ -51,7 +51,7 @@ final class FakeSwitch {
   final List<Integer> foreignMeterIds = new ArrayList<>();
   final List<ForeignRule> foreignRules = new ArrayList<>();
   final Map<Integer, Boolean> upByPort = new TreeMap<>();
-  final List<Command> executed = new ArrayList<>();
+  public final List<Command> executed = new ArrayList<>();
   final List<Connection> connections = new ArrayList<>();
   String host = "192.0.2.1";
   long hardwareAddress;
@@ -59,7 +59,7 @@ final class FakeSwitch {
   ErrorReply refusalError = new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
   Predicate<ControllerMessage> messageLoss = _ -> false;
   int restartCount;
-  int listingCount;
+  public int listingCount;
   boolean silent;
   boolean refusesDescription;
   boolean refusesStatistics;
@@ -90,7 +90,7 @@ final class FakeSwitch {
     return connection;
   }
 
-  Connection findConnection(FakeController controller) {
+  public Connection findConnection(FakeController controller) {
     return connections.stream().filter(c -> c.controller == controller).findFirst().orElse(null);
   }
 
@@ -159,7 +159,7 @@ final class FakeSwitch {
         .forEach(c -> c.reply(0, new SwitchMessage.PortStatus(port, false)));
   }
 
-  void setSilent(boolean silent) {
+  public void setSilent(boolean silent) {
     this.silent = silent;
     processBacklog();
   }
@@ -208,7 +208,7 @@ final class FakeSwitch {
     return null;
   }
 
-  final class Connection implements SwitchConnection {
+  public final class Connection implements SwitchConnection {
     final FakeController controller;
     Role role = Role.EQUAL;
     boolean mutedAsSlave;

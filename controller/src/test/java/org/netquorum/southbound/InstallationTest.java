@@ -152,9 +152,10 @@ class InstallationTest {
   @Test
   void refusedRuleIsReportedAndRetriedWithoutBlockingOthers() {
     int refused = fixture.reserve(null, 100, 0, 1, 2);
-    long createdIndex = fixture.records.get(refused).createdIndex();
+    long createdRevision = fixture.records.get(refused).createdRevision();
     fixture.getSwitch(1).refusal =
-        command -> command instanceof AddRule add && add.rule().createdIndex() == createdIndex;
+        command ->
+            command instanceof AddRule add && add.rule().createdRevision() == createdRevision;
     int accepted = fixture.reserve(null, 100, 0, 1, 2);
     fixture.events.runFor(1000);
     assertFalse(isSettled(refused));
@@ -236,7 +237,7 @@ class InstallationTest {
     int slot = fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
     source.rules.replaceAll((match, rule) ->
-        new FlowRule(match, rule.createdIndex(), 1, rule.outLabel(), rule.outPort()));
+        new FlowRule(match, rule.createdRevision(), 1, rule.outLabel(), rule.outPort()));
     source.meterRates.put(1, source.meterRates.remove(fixture.firstMeterId));
     fixture.assignOwner(0, 2);
     awaitConvergence();
@@ -298,7 +299,7 @@ class InstallationTest {
     // One reconciliation and two audits.
     assertEquals(3, source.listingCount);
     source.rules.replaceAll((match, rule) ->
-        new FlowRule(match, rule.createdIndex(), rule.meterId(), rule.outLabel(), 5));
+        new FlowRule(match, rule.createdRevision(), rule.meterId(), rule.outLabel(), 5));
     fixture.events.runFor(120_000);
     awaitConvergence();
     // A rule that is overwritten with another cookie is no longer listed.

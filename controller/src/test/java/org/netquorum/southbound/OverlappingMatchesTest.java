@@ -38,7 +38,7 @@ class OverlappingMatchesTest {
   }
 
   private void assertHandledBy(int slot, int vlan) {
-    assertEquals(fixture.records.get(slot).createdIndex(), findRule(vlan).createdIndex());
+    assertEquals(fixture.records.get(slot).createdRevision(), findRule(vlan).createdRevision());
   }
 
   @Test

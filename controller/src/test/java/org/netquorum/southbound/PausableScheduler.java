@@ -2,7 +2,7 @@ package org.netquorum.southbound;
 
 import java.util.ArrayDeque;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 
 /** A simulated thread whose tasks wait, in order, while it is paused. */
 final class PausableScheduler implements Scheduler {

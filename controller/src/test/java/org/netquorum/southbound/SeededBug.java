@@ -1,7 +1,7 @@
 package org.netquorum.southbound;
 
 /** Protocol bugs that the fakes induce in the production classes, by forging or hiding inputs. */
-enum SeededBug {
+public enum SeededBug {
   NONE,
   /** A forged role reply makes the controller continue without the switch's answer. */
   WRITE_BEFORE_ROLE_REPLY,

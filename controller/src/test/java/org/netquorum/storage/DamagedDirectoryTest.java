@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.consensus.LogEntry;
-import org.netquorum.consensus.LogStorage;
-import org.netquorum.consensus.LogStorage.Condition;
-import org.netquorum.consensus.Vote;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.log.LogStorage.Condition;
+import org.netquorum.consensus.log.Vote;
 import org.netquorum.storage.wire.SegmentRecord;
 
 /** Starts from a snapshot at index 10 and entries through 60, in several segments. */

@@ -17,11 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.consensus.ClusterBootstrap;
-import org.netquorum.consensus.LogEntry;
-import org.netquorum.consensus.LogStorage.Condition;
-import org.netquorum.consensus.SnapshotInfo;
-import org.netquorum.consensus.Vote;
+import org.netquorum.consensus.election.ClusterBootstrap;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.log.LogStorage.Condition;
+import org.netquorum.consensus.log.Vote;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.model.Member;
 
 class FileLogStorageTest {

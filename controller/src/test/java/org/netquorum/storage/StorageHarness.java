@@ -12,9 +12,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.netquorum.consensus.LogEntry;
-import org.netquorum.consensus.LogStorage;
-import org.netquorum.consensus.SnapshotInfo;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /** A recovered storage with small segments, whose callbacks run on the test's thread. */
 final class StorageHarness implements AutoCloseable {

@@ -1,7 +1,7 @@
 package org.netquorum.token;
 
 import java.util.function.Consumer;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.token.wire.TokenCommand;
 
 /** The stored tokens of one simulated host, across its boots. */

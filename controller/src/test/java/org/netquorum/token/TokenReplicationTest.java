@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
@@ -26,7 +27,6 @@ import org.netquorum.api.RevokeTokenRequest;
 import org.netquorum.api.RevokeTokenResponse;
 import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.Topology;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.StateClass;
 import org.netquorum.security.Role;
@@ -416,7 +416,7 @@ class TokenReplicationTest {
               .getTable(needsQuorum)
               .findToken(TokenFile.computeHash(secretsByName.getOrDefault(name, name)));
       return token == null ? "UNAUTHENTICATED" : TokenTable.getRole(token).getName();
-    } catch (NetquorumException refusal) {
+    } catch (ApiException refusal) {
       return refusal.getReason().name();
     }
   }

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.ManualScheduler;
-import org.netquorum.model.PeerChannel;
+import org.netquorum.runtime.PeerChannel;
 import org.netquorum.transport.wire.Heartbeat;
 
 class FailureDetectorTest implements PeerChannel {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
+import org.netquorum.runtime.PeerChannel;
 
 class PeerNetworkTest {
   private final List<TestNode> nodes = new ArrayList<>();

@@ -1,9 +1,9 @@
 package org.netquorum.transport;
 
 import java.util.function.IntConsumer;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 
 /** Connects the production {@link FailureDetector} to simulated connections. */
 public final class SimulatedFailureDetector {

@@ -12,14 +12,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.view.topology.TopologySnapshot;
 
 /**
  * Sessions move between controllers while links fail briefly, owners are replaced behind partitions
@@ -205,7 +206,7 @@ class SessionSimulationTest {
           .thenAccept(this::checkReply)
           .whenComplete((_, failure) -> {
             if (failure != null
-                && NetquorumException.fromThrowable(failure).getReason() == Reason.NOT_FOUND) {
+                && ApiException.fromThrowable(failure).getReason() == Reason.NOT_FOUND) {
               notFoundCount++;
               run.checkCondition(
                   link == REMOVABLE_LINK && run.linkAbsentNanos >= startNanos,

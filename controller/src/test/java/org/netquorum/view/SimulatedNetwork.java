@@ -10,9 +10,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
 
 /** Controllers with their own clocks on a seeded, single-threaded network. */
 public final class SimulatedNetwork {

@@ -14,13 +14,14 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.inventory.SwitchPort;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchObserver;
-import org.netquorum.model.SwitchPort;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.server.status.NetworkFault;
 import org.netquorum.server.status.NetworkMonitor;
+import org.netquorum.view.feed.Delta;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Controller 1 owns switch 0, and controller 3, in another region, reads it. */

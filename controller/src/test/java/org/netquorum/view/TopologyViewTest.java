@@ -15,18 +15,20 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.view.topology.TopologyDifference;
+import org.netquorum.view.topology.TopologySnapshot;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Three regions of three controllers; c1 owns s0 to s3, and c3, c6 and c9 are the relays. */
@@ -496,7 +498,7 @@ class TopologyViewTest {
   }
 
   static void assertRefused(Reason expected, Executable read) {
-    assertEquals(expected, assertThrows(NetquorumException.class, read).getReason());
+    assertEquals(expected, assertThrows(ApiException.class, read).getReason());
   }
 
   /** Returns the next request of the session. */

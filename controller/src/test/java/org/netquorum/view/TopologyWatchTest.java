@@ -13,12 +13,13 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.server.service.ViewGrpcService;
+import org.netquorum.view.read.ViewReply;
 
 /** Drives the gRPC service over simulated views; its steps run on the test thread. */
 @Timeout(120)
@@ -35,7 +36,7 @@ class TopologyWatchTest {
 
     @Override
     public void onError(Throwable error) {
-      failure = NetquorumException.fromThrowable(error).getReason();
+      failure = ApiException.fromThrowable(error).getReason();
     }
 
     @Override

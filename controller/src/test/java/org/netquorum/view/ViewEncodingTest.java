@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.LoadView;
@@ -30,12 +31,14 @@ import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.client.Watch;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.server.api.JsonMessageWriter;
 import org.netquorum.server.service.ViewGrpcService;
+import org.netquorum.view.read.LinkWriter;
+import org.netquorum.view.read.ReplyLabel;
+import org.netquorum.view.read.ViewReply;
 
 /** Sends replies whose encoding takes simulated time through the real gRPC and HTTP server. */
 @Timeout(120)
@@ -207,10 +210,10 @@ class ViewEncodingTest {
     encodingMillis = 401;
     assertEquals(
         Reason.STALE_VIEW,
-        assertThrows(NetquorumException.class, () -> client.getTopology(REQUEST)).getReason());
+        assertThrows(ApiException.class, () -> client.getTopology(REQUEST)).getReason());
     CompletableFuture<?> watch = client.call(ViewServiceGrpc.getWatchTopologyMethod(), REQUEST);
     assertTrue(
-        assertThrows(NetquorumException.class, () -> NetquorumClient.await(watch))
+        assertThrows(ApiException.class, () -> NetquorumClient.await(watch))
             .getMessage()
             .contains("age_ms 501.0"));
     assertEquals("STALE_VIEW", readJson("/v1/topology").get("reason").asText());

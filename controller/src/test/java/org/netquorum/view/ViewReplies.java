@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.TopologyView;
+import org.netquorum.view.read.ViewReply;
 
 /** Returns what a gRPC client would receive if a reply were sent now. */
 final class ViewReplies {

@@ -21,6 +21,7 @@ import org.netquorum.api.ViewRequest;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
+import org.netquorum.view.topology.TopologySnapshot;
 
 /** Many reads of 18,000 links whose waits end together must not occupy one task of the thread. */
 class WideReadTest {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** Chooses the controllers of each switch: two in its region and one in the nearest other. */
 final class ControllerSelector {

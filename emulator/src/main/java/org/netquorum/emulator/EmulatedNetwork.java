@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.DumpPage;
 import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Failure;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * The switches of one process, and the failures that affect their ports. One event loop owns all

@@ -4,12 +4,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.config.Ranges;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.ForeignRule;
 import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.SwitchTables;
-import org.netquorum.model.Inventory;
-import org.netquorum.validation.Ranges;
+import org.netquorum.inventory.Inventory;
 
 /** The state of one switch: tables, connections and roles. */
 final class EmulatedSwitch {

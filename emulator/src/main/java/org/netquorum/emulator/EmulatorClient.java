@@ -35,7 +35,7 @@ import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceBatch;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /**
  * One facade over all emulator processes of a cluster. Thread-safe. A failed call throws a {@code

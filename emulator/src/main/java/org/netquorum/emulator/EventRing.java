@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventPage;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** The most recent events of one log, packed into arrays that are allocated on first use. */
 final class EventRing {

@@ -1,6 +1,6 @@
 package org.netquorum.emulator;
 
-import static org.netquorum.validation.Ranges.requireRange;
+import static org.netquorum.config.Ranges.requireRange;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;

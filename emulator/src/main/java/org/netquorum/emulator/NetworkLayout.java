@@ -16,7 +16,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.config.Addresses;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.emulator.wire.Failure;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.topologyfile.TopologyFiles;
 
 /** The emulated topology, and the emulator process that hosts each of its switches. */

@@ -4,7 +4,7 @@ import java.util.List;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** Follows a packet through the flow tables of one process. */
 final class PacketTracer {

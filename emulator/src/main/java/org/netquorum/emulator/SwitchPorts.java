@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 
 /** The link ports and access ports of one switch. They survive a restart of the switch. */
 final class SwitchPorts {

@@ -32,7 +32,7 @@ import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
 import org.netquorum.transport.EventLoopScheduler;

@@ -14,10 +14,10 @@ import org.netquorum.config.Addresses;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.inventory.RegionNames;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
-import org.netquorum.model.RegionNames;
 import org.netquorum.security.PrivateFiles;
 
 /** Writes one self-contained directory per controller, and never replaces an existing one. */

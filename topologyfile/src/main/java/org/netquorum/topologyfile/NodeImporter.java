@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
-import org.netquorum.model.RegionNames;
+import org.netquorum.inventory.RegionNames;
 
 /** Validates a file's nodes and assigns missing dpids and regions. */
 final class NodeImporter {

@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
-import org.netquorum.fairness.ClientId;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PendingProposal.Origin;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
 import org.netquorum.runtime.WorkScheduler;
 

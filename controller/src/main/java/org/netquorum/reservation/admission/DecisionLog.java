@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.InstantSource;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * The decisions of one leadership. Each is applied to admission's state at once, and the decisions

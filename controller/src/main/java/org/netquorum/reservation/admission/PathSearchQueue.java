@@ -5,8 +5,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.routing.SearchBudget;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Runs the searches of proposals that have lost a race in the search pool, so that their origins

@@ -4,13 +4,13 @@ import java.util.Objects;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Supersession;
+import org.netquorum.runtime.Scheduler;
 
 /** Turns each kind of proposal into decisions, for the duration of one leadership. */
 final class ProposalDecider {

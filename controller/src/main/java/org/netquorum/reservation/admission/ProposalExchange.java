@@ -9,12 +9,12 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import org.netquorum.consensus.Pacer;
-import org.netquorum.model.PeerChannel;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.admission.PendingProposal.Origin;
 import org.netquorum.reservation.wire.AdmissionMessage;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.Pacer;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
 
 /**

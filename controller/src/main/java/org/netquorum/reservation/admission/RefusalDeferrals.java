@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Keeps a refusal from contradicting a direct notice. A notice may have told a client that its
@@ -52,8 +52,9 @@ final class RefusalDeferrals {
   private long scanCount;
 
   /**
-   * By {@code createdIndex}: the index of the scan since which a record has had retiring bandwidth.
-   * Its revision cannot tell that, since later writes may have followed an unconfirmed shrink.
+   * By {@code createdRevision}: the index of the scan since which a record has had retiring
+   * bandwidth. Its revision cannot tell that, since later writes may have followed an unconfirmed
+   * shrink.
    */
   private Long2LongOpenHashMap firstScans = new Long2LongOpenHashMap();
 
@@ -161,8 +162,8 @@ final class RefusalDeferrals {
         slot = state.findNextNoticeSlot(slot + 1)) {
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
       if (record.hasRetiringBandwidth() || record.getPhase() == Phase.RELEASED) {
-        long firstScan = previousScans.getOrDefault(record.getCreatedIndex(), scanCount);
-        firstScans.put(record.getCreatedIndex(), firstScan);
+        long firstScan = previousScans.getOrDefault(record.getCreatedRevision(), scanCount);
+        firstScans.put(record.getCreatedRevision(), firstScan);
         (record.getNoticeRevision() <= expiredSequence ? expired : recent)
             .addRecord(record, firstScan);
       }

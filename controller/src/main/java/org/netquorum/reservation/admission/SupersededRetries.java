@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * The writes whose retry was superseded. New writes of the same id are deferred until those have

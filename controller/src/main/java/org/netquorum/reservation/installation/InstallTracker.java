@@ -11,11 +11,11 @@ import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Decides what the reply to an applied write says, and when. A write that waits for its
@@ -124,7 +124,7 @@ public final class InstallTracker implements ReservationTable.Listener, NoticeLi
   private @Nullable ReservationRecord findSuccessor(ReservationRecord record) {
     ReservationRecord current = state.getRecord(record.slot());
     return current != null
-            && current.createdIndex() == record.createdIndex()
+            && current.createdRevision() == record.createdRevision()
             && (current.phase() == Phase.RELEASED) == (record.phase() == Phase.RELEASED)
         ? current
         : null;

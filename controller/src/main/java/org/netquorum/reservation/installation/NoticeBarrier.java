@@ -21,9 +21,9 @@ import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Delays a reply that could contradict what a direct notice has told another caller

@@ -4,9 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.PauseDetector;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * Tells what this controller had applied before a request was sent. A retry states its age. A

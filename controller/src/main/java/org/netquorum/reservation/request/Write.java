@@ -4,12 +4,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.fairness.ClientId;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
@@ -18,7 +17,6 @@ import org.netquorum.reservation.PathPlanner.Plan;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.reservation.WriteRequest;
 import org.netquorum.reservation.request.ArrivalHistory.Position;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
@@ -29,6 +27,7 @@ import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathResult;
+import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.InFlightWindow;
 import org.netquorum.runtime.Job;
 import org.netquorum.runtime.ProposalTracker;
@@ -271,7 +270,7 @@ final class Write implements ProposalTracker.Proposer {
     phase = Phase.WAITING;
     CompletableFuture<Boolean> read = new CompletableFuture<>();
     read.whenComplete((_, failure) -> {
-      if (failure instanceof NetquorumException error) {
+      if (failure instanceof ApiException error) {
         failWrite(error);
       }
     });
@@ -325,7 +324,7 @@ final class Write implements ProposalTracker.Proposer {
         if (record == null) {
           endpoints.checkPorts(inventory, context.planner().getSwitchStates());
         }
-      } catch (NetquorumException error) {
+      } catch (ApiException error) {
         refuseEndpoints(error);
         return;
       }
@@ -348,7 +347,7 @@ final class Write implements ProposalTracker.Proposer {
   /** Returns whether the write may go on now. If not, it has failed or waits for a leader. */
   private boolean checkMayPropose() {
     if (request.isCancelled().getAsBoolean()) {
-      failWrite(new NetquorumException(Reason.OUTCOME_UNKNOWN, "the caller cancelled the request"));
+      failWrite(new ApiException(Reason.OUTCOME_UNKNOWN, "the caller cancelled the request"));
     } else if (getAgeNanos() > TIMEOUT_NANOS) {
       failWrite(WriteErrors.createTimeoutError());
     } else if (log.isReady()) {
@@ -380,7 +379,7 @@ final class Write implements ProposalTracker.Proposer {
     return arrivals.findPositionBeforePause(arrivalNanos) != null || getAgeNanos() > RECHECK_NANOS;
   }
 
-  private void refuseEndpoints(NetquorumException error) {
+  private void refuseEndpoints(ApiException error) {
     if (state.wasApplied(historyKey)) {
       // An earlier attempt took effect, and its reservation ended before the inventory changed.
       phase = Phase.DECIDED;
@@ -644,12 +643,12 @@ final class Write implements ProposalTracker.Proposer {
       return;
     }
     // In a retry, the outcome is that of an earlier decision.
-    long outcomeSequence = state.getOutcomeIndex(historyKey);
+    long outcomeSequence = state.getOutcomeSequence(historyKey);
     ReservationRecord record =
         request.kind() == Request.Kind.RELEASE
             ? state.findReleasedRecord(outcomeSequence)
             : state.findRecord(request.id());
-    if (record == null || record.createdIndex() > outcomeSequence) {
+    if (record == null || record.createdRevision() > outcomeSequence) {
       sendViewWhenVisible(null, index);
       return;
     }
@@ -686,7 +685,7 @@ final class Write implements ProposalTracker.Proposer {
         });
   }
 
-  private void sendErrorWhenVisible(long index, NetquorumException error) {
+  private void sendErrorWhenVisible(long index, ApiException error) {
     log.runWhenVisible(
         index,
         () -> {
@@ -695,7 +694,7 @@ final class Write implements ProposalTracker.Proposer {
         });
   }
 
-  private NetquorumException createRefusal(Outcome outcome) {
+  private ApiException createRefusal(Outcome outcome) {
     return WriteErrors.createRefusal(outcome, request, demand, blockingSwitchId, context);
   }
 
@@ -716,7 +715,7 @@ final class Write implements ProposalTracker.Proposer {
   }
 
   /** Answers {@code error} if the write certainly has no effect, else {@code OUTCOME_UNKNOWN}. */
-  private void failWrite(NetquorumException error) {
+  private void failWrite(ApiException error) {
     if (phase != Phase.ANSWERED) {
       boolean mayHaveEffect = unresolvedCount > 0 || phase == Phase.DECIDED;
       phase = Phase.ANSWERED;

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationLog;
@@ -8,6 +7,7 @@ import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.Job;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkScheduler;
 
 /**

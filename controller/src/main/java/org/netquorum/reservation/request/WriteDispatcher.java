@@ -8,11 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.fairness.ClientId;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.reservation.WriteRequest;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.WorkClass;
 
 /** Creates a {@link Write} for each call, and passes it its decisions and the time. */

@@ -2,12 +2,11 @@ package org.netquorum.reservation.request;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.reservation.WriteRequest;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.WorkScheduler;
@@ -21,7 +20,7 @@ final class WriteErrors {
    *
    * @param blockingSwitchId an avoided switch on a path that has capacity
    */
-  static NetquorumException createRefusal(
+  static ApiException createRefusal(
       Outcome outcome,
       WriteRequest request,
       @Nullable Demand demand,
@@ -31,33 +30,32 @@ final class WriteErrors {
     String id = "id \"" + request.id() + "\"";
     String path = demand == null ? "of " + id : describeDemand(demand, state.getInventory());
     return switch (outcome) {
-      case NOT_FOUND -> new NetquorumException(Reason.NOT_FOUND, "no reservation has " + id);
+      case NOT_FOUND -> new ApiException(Reason.NOT_FOUND, "no reservation has " + id);
       case ID_IN_USE ->
-          new NetquorumException(
+          new ApiException(
               Reason.ALREADY_EXISTS, "a reservation with " + id + " and a different body exists");
       case MATCH_IN_USE ->
-          new NetquorumException(
+          new ApiException(
               Reason.ALREADY_EXISTS,
               "the match of %s equals that of %s on the same source"
                   .formatted(id, describeMatchHolder(request, state)));
-      case NO_PATH -> new NetquorumException(Reason.NO_PATH, "there is no path " + path);
+      case NO_PATH -> new ApiException(Reason.NO_PATH, "there is no path " + path);
       case NO_CAPACITY -> {
         String exception =
             blockingSwitchId == null
                 ? ""
                 : ", except through switch \"%s\", which cannot install rules; see \"netquorum status\""
                     .formatted(blockingSwitchId);
-        yield new NetquorumException(
+        yield new ApiException(
             Reason.NO_CAPACITY,
             "bandwidth_mbps " + request.bandwidthMbps() + " fits on no path " + path + exception);
       }
       case LABELS_EXHAUSTED ->
-          new NetquorumException(
-              Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
+          new ApiException(Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
       case STATE_FULL -> context.stateLimit().createReserveRefusal();
       case REVISION_MISMATCH -> {
         ReservationRecord record = state.findRecord(request.id());
-        yield new NetquorumException(
+        yield new ApiException(
             Reason.REVISION_MISMATCH,
             "expected_revision %d was not the revision of %s%s"
                 .formatted(
@@ -66,18 +64,18 @@ final class WriteErrors {
                     record == null ? "" : ", which is now " + record.revision()));
       }
       case CANCELLED ->
-          new NetquorumException(
+          new ApiException(
               Reason.NOT_FOUND,
               "a release of %s has cancelled request_id %s"
                   .formatted(id, formatRequestId(request)));
       case EXPIRED ->
-          new NetquorumException(
+          new ApiException(
               Reason.OUTCOME_UNKNOWN,
               ("retry_age_ms %d exceeds the request history, so this attempt had no effect; read %s"
                       + " to learn whether an earlier one had")
                   .formatted(request.retryAgeMillis(), id));
       case SUPERSEDED ->
-          new NetquorumException(
+          new ApiException(
               Reason.OVERLOADED,
               "the request may have been delayed past a later write to "
                   + id
@@ -90,62 +88,61 @@ final class WriteErrors {
   }
 
   /** Returns the error for a retry of an applied write whose reservation no longer exists. */
-  static NetquorumException createReleasedError(WriteRequest request) {
-    return new NetquorumException(
+  static ApiException createReleasedError(WriteRequest request) {
+    return new ApiException(
         Reason.NOT_FOUND,
         "an earlier attempt with request_id %s took effect, and id \"%s\" has since been released"
             .formatted(formatRequestId(request), request.id()));
   }
 
-  static NetquorumException createInProgressError(WriteRequest request) {
-    return new NetquorumException(
+  static ApiException createInProgressError(WriteRequest request) {
+    return new ApiException(
         Reason.OUTCOME_UNKNOWN,
         "another attempt with request_id %s is in progress; repeat the request"
             .formatted(formatRequestId(request)));
   }
 
-  static NetquorumException createUnknownOutcomeError(
-      WriteRequest request, NetquorumException cause) {
-    return new NetquorumException(
+  static ApiException createUnknownOutcomeError(WriteRequest request, ApiException cause) {
+    return new ApiException(
         Reason.OUTCOME_UNKNOWN,
         "the write to id \"%s\" may have taken effect; repeat the request (%s)"
             .formatted(request.id(), cause.getMessage()));
   }
 
   /** {@code unreachableSwitch} is the index of an endpoint, or -1. */
-  static NetquorumException createStaleViewError(
+  static ApiException createStaleViewError(
       WriteRequest request, Inventory inventory, int unreachableSwitch) {
     String links =
         unreachableSwitch < 0
             ? "links that are unreachable or whose state is older than 500 ms"
             : "links of the unreachable switch \"%s\""
                 .formatted(inventory.getSwitch(unreachableSwitch).id());
-    return new NetquorumException(
+    return new ApiException(
         Reason.STALE_VIEW, "a path for id \"" + request.id() + "\" would need " + links);
   }
 
-  static NetquorumException createQueueFullError() {
+  static ApiException createQueueFullError() {
     return createOverloadError("this client has too many writes waiting at this controller");
   }
 
   /** {@code resource} names what the write waited for. */
-  static NetquorumException createShedError(String resource) {
+  static ApiException createShedError(String resource) {
     return createOverloadError("the write waited too long in the queue for " + resource);
   }
 
-  static NetquorumException createSearchTimeoutError() {
+  static ApiException createSearchTimeoutError() {
     return createOverloadError(
         "the path search ran for over " + WorkScheduler.MAX_DELAY_NANOS / 1_000_000 + " ms");
   }
 
-  static NetquorumException createTimeoutError() {
-    return new NetquorumException(
+  static ApiException createTimeoutError() {
+    return new ApiException(
         Reason.OVERLOADED,
         "the write did not complete within " + Write.TIMEOUT_NANOS / 1_000_000 + " ms");
   }
 
-  private static NetquorumException createOverloadError(String cause) {
-    return new NetquorumException(Reason.OVERLOADED, cause + "; retry later");
+  private static ApiException createOverloadError(String cause) {
+    return new ApiException(Reason.OVERLOADED, cause + "; retry later");
   }
 
   private static String formatRequestId(WriteRequest request) {

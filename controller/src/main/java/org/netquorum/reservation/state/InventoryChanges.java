@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.wire.InventoryChange;
 
 /** Computes and applies the difference between two inventory versions. */

@@ -2,8 +2,8 @@ package org.netquorum.reservation.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;

@@ -3,8 +3,8 @@ package org.netquorum.reservation.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 

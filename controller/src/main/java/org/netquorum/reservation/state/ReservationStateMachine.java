@@ -10,8 +10,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -195,7 +195,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
    * Returns the sequence number at which a request that has just been applied first got its
    * outcome.
    */
-  public long getOutcomeIndex(long requestId) {
+  public long getOutcomeSequence(long requestId) {
     return state.history.getOutcomeSequence(requestId);
   }
 

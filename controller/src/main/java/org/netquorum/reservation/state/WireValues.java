@@ -61,7 +61,7 @@ public final class WireValues {
         StoredRecord.newBuilder()
             .setId(record.id())
             .setSlot(record.slot())
-            .setCreatedIndex(record.createdIndex())
+            .setCreatedRevision(record.createdRevision())
             .setDemand(encodeDemand(record.demand()))
             .setBindingLabel(record.bindingLabel())
             .setPhase(record.phase().ordinal())
@@ -99,7 +99,7 @@ public final class WireValues {
     return new ReservationRecord(
         stored.getId(),
         stored.getSlot(),
-        stored.getCreatedIndex(),
+        stored.getCreatedRevision(),
         decodeDemand(stored.getDemand()),
         stored.getBindingLabel(),
         PHASES[stored.getPhase()],

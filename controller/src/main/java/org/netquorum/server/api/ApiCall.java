@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.netquorum.fairness.ClientId;
+import org.netquorum.runtime.ClientId;
 
 /**
  * One HTTP request or gRPC stream: its client, and the memory that it holds until the last byte of

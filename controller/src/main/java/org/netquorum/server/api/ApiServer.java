@@ -36,10 +36,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.Role;
 import org.netquorum.security.TlsContexts;
@@ -49,8 +49,8 @@ import org.netquorum.token.TokenSource;
  * Serves gRPC, HTTP/JSON, metrics, health checks and the web page on one port.
  *
  * <p>Services are called on an event loop and must not block. They may complete from any thread,
- * and may throw {@link NetquorumException}. The {@link io.grpc.Context} of a call is cancelled when
- * its caller has gone.
+ * and may throw {@link ApiException}. The {@link io.grpc.Context} of a call is cancelled when its
+ * caller has gone.
  */
 public final class ApiServer implements AutoCloseable {
   static final int MAX_REQUEST_BYTES = 64 << 10;
@@ -153,7 +153,7 @@ public final class ApiServer implements AutoCloseable {
         descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
             ? limits.getMaxTopologyBytes()
             : isCallStream ? CallStream.MAX_BATCH_BYTES : MAX_REQUEST_BYTES;
-    NetquorumException sizeError =
+    ApiException sizeError =
         isCallStream
             ? CallStream.createStreamError("a batch exceeds the limit of " + maxBytes + " bytes")
             : HttpErrors.createSizeError(maxBytes);
@@ -184,14 +184,14 @@ public final class ApiServer implements AutoCloseable {
       ServiceRequestContext context, HttpRequest request) {
     return HttpErrors.createGrpcResponse(
         Status.Code.UNIMPLEMENTED,
-        new NetquorumException(
+        new ApiException(
             Reason.INVALID_ARGUMENT, "this controller has no method " + context.path()));
   }
 
   /** Gives a reason to a request that was too large to reach its service. */
   private static @Nullable Status convertGrpcFailure(
-      Status status, Throwable cause, Metadata trailers, NetquorumException sizeError) {
-    if (NetquorumException.hasReason(trailers)) {
+      Status status, Throwable cause, Metadata trailers, ApiException sizeError) {
+    if (ApiException.hasReason(trailers)) {
       return status;
     }
     if (!(Throwables.getRootCause(cause) instanceof ContentTooLargeException)
@@ -213,7 +213,7 @@ public final class ApiServer implements AutoCloseable {
         "/readyz",
         (context, request) -> {
           if (!ready.getAsBoolean()) {
-            throw new NetquorumException(
+            throw new ApiException(
                 Reason.NO_QUORUM, "this controller is not ready; /v1/status lists the problems");
           }
           return HttpResponse.of("ok\n");

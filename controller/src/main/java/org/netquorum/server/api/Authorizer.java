@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
@@ -23,7 +24,6 @@ import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ViewServiceGrpc;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.TokenSource;
@@ -96,7 +96,7 @@ final class Authorizer implements ServerInterceptor {
     }
     String token = parseToken(authorization);
     if (token == null) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
     return new Caller(TokenFile.computeHash(token));
@@ -121,7 +121,7 @@ final class Authorizer implements ServerInterceptor {
     try {
       caller = getCaller(headers);
       caller.authorizeMethod(method);
-    } catch (NetquorumException refusal) {
+    } catch (ApiException refusal) {
       CallTracker.closeCall(call, refusal);
       return new ServerCall.Listener<>() {};
     }
@@ -137,7 +137,7 @@ final class Authorizer implements ServerInterceptor {
       public void onHalfClose() {
         try {
           caller.authorizeMethod(method);
-        } catch (NetquorumException refusal) {
+        } catch (ApiException refusal) {
           CallTracker.closeCall(call, refusal);
           return;
         }
@@ -151,7 +151,7 @@ final class Authorizer implements ServerInterceptor {
         () -> {
           try {
             caller.requireRole(Role.READER, false);
-          } catch (NetquorumException refusal) {
+          } catch (ApiException refusal) {
             context.cancel(refusal.toStatusException());
           }
         };
@@ -166,10 +166,7 @@ final class Authorizer implements ServerInterceptor {
     context.log().whenComplete().thenRun(() -> timer.cancel(false));
   }
 
-  /**
-   * The holder of a token. Each check uses the newest tokens, and throws {@link
-   * NetquorumException}.
-   */
+  /** The holder of a token. Each check uses the newest tokens, and throws {@link ApiException}. */
   final class Caller {
     private final ByteString tokenHash;
 
@@ -188,12 +185,12 @@ final class Authorizer implements ServerInterceptor {
       }
       TokenRecord token = tokens.getTable(needsQuorum).findToken(tokenHash);
       if (token == null) {
-        throw new NetquorumException(
+        throw new ApiException(
             Reason.UNAUTHENTICATED, "the bearer token is not valid for this cluster");
       }
       Role role = TokenTable.getRole(token);
       if (!role.includes(required)) {
-        throw new NetquorumException(
+        throw new ApiException(
             Reason.PERMISSION_DENIED,
             "the request needs the role %s, but the token has the role %s"
                 .formatted(required.getName(), role.getName()));

@@ -16,8 +16,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.transport.ConnectionLimiter;
 
 /** Gives each request an {@link ApiCall}, and charges it for the data that it buffers. */
@@ -67,8 +67,8 @@ final class CallAccounting extends SimpleDecoratingHttpService {
     ApiCall call =
         new ApiCall(context, context.eventLoop().withoutContext(), account, largeReplies);
     if (account.isFull()) {
-      NetquorumException refusal =
-          new NetquorumException(
+      ApiException refusal =
+          new ApiException(
               Reason.OVERLOADED,
               "the calls of this connection are at their memory limit; read their replies, then retry");
       return context.path().startsWith("/netquorum.v1.")

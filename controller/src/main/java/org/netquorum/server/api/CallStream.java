@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallResult;
@@ -22,7 +23,6 @@ import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResultBatch;
-import org.netquorum.client.NetquorumException;
 
 /**
  * Serves one {@code MultiplexCalls} stream by calling the unary handlers in this process. Confined
@@ -78,9 +78,8 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   }
 
   /** Returns an error that ends a stream, whose calls in progress may still take effect. */
-  static NetquorumException createStreamError(String cause) {
-    return new NetquorumException(
-        Reason.OUTCOME_UNKNOWN, cause + "; the stream's calls are cancelled");
+  static ApiException createStreamError(String cause) {
+    return new ApiException(Reason.OUTCOME_UNKNOWN, cause + "; the stream's calls are cancelled");
   }
 
   @Override
@@ -160,9 +159,9 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
             startMethod(
                 callId, ReservationServiceGrpc.getGetReservationMethod(), call.getGetReservation());
         case CANCEL, ACTION_NOT_SET ->
-            throw new NetquorumException(Reason.INVALID_ARGUMENT, "action is required");
+            throw new ApiException(Reason.INVALID_ARGUMENT, "action is required");
       }
-    } catch (NetquorumException refusal) {
+    } catch (ApiException refusal) {
       addResult(createFailure(refusal).setCallId(callId).build());
     }
   }
@@ -184,7 +183,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
           callsById.remove(callId);
           CallResult.Builder result =
               failure != null
-                  ? createFailure(NetquorumException.fromThrowable(failure))
+                  ? createFailure(ApiException.fromThrowable(failure))
                   : response instanceof Reservation reservation
                       ? CallResult.newBuilder().setReservation(reservation)
                       : CallResult.newBuilder().setReleased((ReleaseResponse) response);
@@ -192,7 +191,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
         });
   }
 
-  private static CallResult.Builder createFailure(NetquorumException error) {
+  private static CallResult.Builder createFailure(ApiException error) {
     return CallResult.newBuilder()
         .setFailure(
             CallResult.Failure.newBuilder()

@@ -19,8 +19,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +57,7 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
     return method.withServerCallHandler(new CallTracker<>(method, registry));
   }
 
-  static void closeCall(ServerCall<?, ?> call, NetquorumException error) {
+  static void closeCall(ServerCall<?, ?> call, ApiException error) {
     StatusRuntimeException failure = error.toStatusException();
     call.close(failure.getStatus(), Objects.requireNonNull(failure.getTrailers()));
   }
@@ -80,14 +80,13 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
       public void onHalfClose() {
         try {
           super.onHalfClose();
-        } catch (NetquorumException refusal) {
+        } catch (ApiException refusal) {
           closeCall(measuredCall, refusal);
         } catch (RuntimeException defect) {
           LOG.error("{} failed", methodName, defect);
           closeCall(
               measuredCall,
-              new NetquorumException(
-                  Reason.OUTCOME_UNKNOWN, "internal error; see the controller's log"));
+              new ApiException(Reason.OUTCOME_UNKNOWN, "internal error; see the controller's log"));
         }
       }
 
@@ -100,7 +99,7 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
   }
 
   private void recordCall(Status status, Metadata trailers, long durationNanos) {
-    String outcome = status.isOk() ? "OK" : NetquorumException.parseReason(trailers).name();
+    String outcome = status.isOk() ? "OK" : ApiException.parseReason(trailers).name();
     outcomeCounters
         .computeIfAbsent(
             outcome,

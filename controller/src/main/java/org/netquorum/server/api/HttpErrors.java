@@ -16,12 +16,12 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 
 /** Renders every HTTP error, the server library's included, as a reason and a message. */
 final class HttpErrors implements ServerErrorHandler {
-  static AggregatedHttpResponse createResponse(NetquorumException error) {
+  static AggregatedHttpResponse createResponse(ApiException error) {
     HttpStatus status =
         switch (error.getReason()) {
           case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST;
@@ -36,7 +36,7 @@ final class HttpErrors implements ServerErrorHandler {
     return createResponse(ResponseHeaders.of(status), error);
   }
 
-  static AggregatedHttpResponse createResponse(ResponseHeaders headers, NetquorumException error) {
+  static AggregatedHttpResponse createResponse(ResponseHeaders headers, ApiException error) {
     ResponseHeadersBuilder builder = headers.toBuilder().contentType(MediaType.JSON);
     if (error.getReason() == Reason.UNAUTHENTICATED) {
       builder.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
@@ -46,31 +46,31 @@ final class HttpErrors implements ServerErrorHandler {
   }
 
   /** Refuses a gRPC call that has not reached a gRPC service. */
-  static HttpResponse createGrpcResponse(Status.Code code, NetquorumException error) {
+  static HttpResponse createGrpcResponse(Status.Code code, ApiException error) {
     return HttpResponse.of(
         ResponseHeaders.builder(HttpStatus.OK)
             .endOfStream(true)
             .add(HttpHeaderNames.CONTENT_TYPE, "application/grpc")
             .addInt("grpc-status", code.value())
             .add("grpc-message", Objects.requireNonNull(error.getMessage()))
-            .add(NetquorumException.REASON_TRAILER, error.getReason().name())
+            .add(ApiException.REASON_TRAILER, error.getReason().name())
             .build());
   }
 
-  static NetquorumException createPathError(String path) {
-    return new NetquorumException(
+  static ApiException createPathError(String path) {
+    return new ApiException(
         Reason.NOT_FOUND, "no route has the path " + JsonMessageReader.quoteText(path));
   }
 
-  static NetquorumException createSizeError(long maxBytes) {
-    return new NetquorumException(
+  static ApiException createSizeError(long maxBytes) {
+    return new ApiException(
         Reason.INVALID_ARGUMENT, "the request body exceeds the limit of " + maxBytes + " bytes");
   }
 
   @Override
   public @Nullable HttpResponse onServiceException(
       ServiceRequestContext context, Throwable failure) {
-    return Exceptions.peel(failure) instanceof NetquorumException error
+    return Exceptions.peel(failure) instanceof ApiException error
         ? createResponse(error).toHttpResponse()
         : null;
   }
@@ -92,14 +92,14 @@ final class HttpErrors implements ServerErrorHandler {
     if ("Invalid request path".equals(description)) {
       message += "; an id in a path must be percent-encoded UTF-8 without control characters";
     }
-    NetquorumException error;
+    ApiException error;
     if (status.equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE)) {
       error = createSizeError(config.maxRequestLength());
     } else if (status.equals(HttpStatus.NOT_FOUND)) {
-      error = new NetquorumException(Reason.NOT_FOUND, message);
+      error = new ApiException(Reason.NOT_FOUND, message);
     } else {
       error =
-          new NetquorumException(
+          new ApiException(
               status.isClientError() ? Reason.INVALID_ARGUMENT : Reason.OUTCOME_UNKNOWN, message);
     }
     return createResponse(ResponseHeaders.of(status), error);

@@ -27,9 +27,9 @@ import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.view.ViewReply;
+import org.netquorum.view.read.ViewReply;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
@@ -88,7 +88,7 @@ final class HttpGateway implements HttpService {
                 HttpStatus.METHOD_NOT_ALLOWED,
                 HttpHeaderNames.ALLOW,
                 String.join(", ", allowedVerbs)),
-            new NetquorumException(
+            new ApiException(
                 Reason.INVALID_ARGUMENT,
                 "the method for %s must be one of %s, but is %s"
                     .formatted(path, allowedVerbs, request.method())))
@@ -121,8 +121,8 @@ final class HttpGateway implements HttpService {
     return parameters;
   }
 
-  private static NetquorumException createEncodingError(String field, QueryStringDecoder target) {
-    return new NetquorumException(
+  private static ApiException createEncodingError(String field, QueryStringDecoder target) {
+    return new ApiException(
         Reason.INVALID_ARGUMENT,
         field
             + " must be percent-encoded UTF-8, but the URL is "

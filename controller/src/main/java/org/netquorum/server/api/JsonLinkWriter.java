@@ -4,9 +4,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import org.netquorum.api.LinkStatus;
-import org.netquorum.model.EncodedIds;
-import org.netquorum.model.Inventory;
-import org.netquorum.view.LinkWriter;
+import org.netquorum.inventory.EncodedIds;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.view.read.LinkWriter;
 
 /** Prints the links of a view as {@link JsonMessageWriter} would, without building messages. */
 record JsonLinkWriter(Inventory inventory, JsonGenerator generator) implements LinkWriter {

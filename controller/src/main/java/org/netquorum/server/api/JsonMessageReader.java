@@ -14,8 +14,8 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 
 /** Reads request messages strictly. Each error names the field and its value. */
 final class JsonMessageReader {
@@ -38,7 +38,7 @@ final class JsonMessageReader {
       }
     } catch (JsonProcessingException failure) {
       JsonLocation location = Objects.requireNonNullElse(failure.getLocation(), JsonLocation.NA);
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "body is not valid JSON at line %d, column %d: %s"
               .formatted(
@@ -48,7 +48,7 @@ final class JsonMessageReader {
                       .getOriginalMessage()
                       .replaceFirst(" \\((start marker|for \\w+ starting) at .*", "")));
     } catch (IOException failure) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT, "body is not valid UTF-8: " + failure.getMessage());
     }
   }
@@ -61,7 +61,7 @@ final class JsonMessageReader {
     }
     Object value = parseScalar(field, name, text);
     if (builder.hasField(field) && !builder.getField(field).equals(value)) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "%s has two values: %s and %s"
               .formatted(name, quoteText(builder.getField(field).toString()), quoteText(text)));
@@ -95,7 +95,7 @@ final class JsonMessageReader {
       Message.Builder builder, String prefix, String name, String value) {
     FieldDescriptor field = builder.getDescriptorForType().findFieldByName(name);
     if (field == null) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "unknown field %s with value %s; the fields are %s"
               .formatted(
@@ -211,8 +211,8 @@ final class JsonMessageReader {
     return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
   }
 
-  private static NetquorumException createError(String path, String expected, String actual) {
-    return new NetquorumException(
+  private static ApiException createError(String path, String expected, String actual) {
+    return new ApiException(
         Reason.INVALID_ARGUMENT, "%s must be %s, but is %s".formatted(path, expected, actual));
   }
 }

@@ -9,8 +9,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.view.ViewReply;
+import org.netquorum.api.ApiException;
+import org.netquorum.view.read.ViewReply;
 
 /**
  * Prints messages with the schema's field names and with default values. Unlike the standard
@@ -62,7 +62,7 @@ public final class JsonMessageWriter {
   }
 
   /** Returns the body of an error response. */
-  public static byte[] toJson(NetquorumException error) {
+  public static byte[] toJson(ApiException error) {
     return writeLine(
             generator -> {
               generator.writeStartObject();

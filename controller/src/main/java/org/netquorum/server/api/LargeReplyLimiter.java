@@ -6,10 +6,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.fairness.ClientQuota;
-import org.netquorum.fairness.FairQueue;
+import org.netquorum.runtime.ClientQuota;
+import org.netquorum.runtime.FairQueue;
 
 /**
  * Bounds the memory of large replies, from before they are built until they are written. A reply
@@ -28,7 +28,7 @@ final class LargeReplyLimiter {
   private static final int MIN_PROGRESS_BYTES = 64 << 10;
 
   private final int limitBytes;
-  private final NetquorumException refusal;
+  private final ApiException refusal;
   private final ClientQuota memory = new ClientQuota(CONNECTION_FACTOR);
   private final ClientQuota waitingCounts = new ClientQuota(CONNECTION_FACTOR);
   private final FairQueue<Reply> waitingReplies = new FairQueue<>();
@@ -37,7 +37,7 @@ final class LargeReplyLimiter {
   LargeReplyLimiter(int limitBytes) {
     this.limitBytes = limitBytes;
     refusal =
-        new NetquorumException(
+        new ApiException(
             Reason.OVERLOADED,
             "large replies that are not yet read fill this client's share of "
                 + (limitBytes >> 20)

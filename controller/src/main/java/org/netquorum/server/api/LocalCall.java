@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.api.ApiException;
 
 /** A unary gRPC call made within this process, for an HTTP request or a {@link CallStream}. */
 final class LocalCall<Q, R> extends ServerCall<Q, R> {
@@ -66,8 +66,8 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
         result.complete(response);
       } else {
         result.completeExceptionally(
-            new NetquorumException(
-                NetquorumException.parseReason(trailers),
+            new ApiException(
+                ApiException.parseReason(trailers),
                 Objects.requireNonNullElse(status.getDescription(), status.getCode().name())));
       }
     });

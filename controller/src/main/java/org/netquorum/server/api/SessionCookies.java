@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
-import org.netquorum.view.ViewReply;
+import org.netquorum.view.read.ViewReply;
 
 /**
  * Keeps the {@code session_token} of an HTTP client in a cookie. Topology and load have one cookie

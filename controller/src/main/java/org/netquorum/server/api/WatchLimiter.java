@@ -8,12 +8,12 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ViewServiceGrpc;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.fairness.ClientQuota;
+import org.netquorum.runtime.ClientQuota;
 
 /** Divides the slots of one watch method among clients. One connection gets at most half. */
 final class WatchLimiter<Q, R> implements ServerCallHandler<Q, R> {
@@ -44,7 +44,7 @@ final class WatchLimiter<Q, R> implements ServerCallHandler<Q, R> {
     if (!slots.tryAcquire(call.getClient(), 1, MAX_WATCHES)) {
       CallTracker.closeCall(
           stream,
-          new NetquorumException(
+          new ApiException(
               Reason.OVERLOADED,
               "this client's share of the controller's "
                   + MAX_WATCHES

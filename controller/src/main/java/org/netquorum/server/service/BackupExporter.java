@@ -7,10 +7,10 @@ import java.io.UncheckedIOException;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.backup.Backup;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.OwnershipStateMachine;
-import org.netquorum.reservation.ReservationReader;
+import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
 
 /** Streams a backup of the running cluster without delaying the log. */

@@ -17,8 +17,8 @@ import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.model.Member;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.status.StatusReporter;
 
 /** The API of the cluster's status and lifecycle. */

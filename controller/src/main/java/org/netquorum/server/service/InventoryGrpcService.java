@@ -19,12 +19,12 @@ import org.netquorum.api.Node;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.model.Inventory;
-import org.netquorum.model.Scheduler;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.Arguments;
-import org.netquorum.reservation.InventoryUpdate;
 import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
 
 /** The API of the inventory and its bookings. Large replies are built off the log thread. */

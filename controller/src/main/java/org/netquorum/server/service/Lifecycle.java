@@ -4,16 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.StateClass;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.runtime.PeerHealth;
 
 /** Membership changes and draining. Log thread only. */
 public final class Lifecycle {
@@ -50,12 +50,12 @@ public final class Lifecycle {
   private CompletableFuture<Void> changeMembers(Supplier<List<Member>> computeMembers) {
     try {
       return administration.changeMembers(computeMembers.get());
-    } catch (NetquorumException _) {
+    } catch (ApiException _) {
       CompletableFuture<Boolean> read = new CompletableFuture<>();
       log.read(StateClass.OWNERSHIP, ReplicatedLog.MEMBERS_KEY, read::complete);
       return read.thenCompose(isConfirmed -> {
         if (!isConfirmed) {
-          throw new NetquorumException(
+          throw new ApiException(
               Reason.NO_QUORUM, "no quorum confirmed the members; retry on another controller");
         }
         return administration.changeMembers(computeMembers.get());
@@ -71,7 +71,7 @@ public final class Lifecycle {
       }
       if (member.id() == added.id()
           || (member.host().equals(added.host()) && member.peerPort() == added.peerPort())) {
-        throw new NetquorumException(
+        throw new ApiException(
             Reason.ALREADY_EXISTS,
             "controller "
                 + Member.formatId(member.id())
@@ -91,7 +91,7 @@ public final class Lifecycle {
   private List<Member> computeMembersWithout(int id) {
     List<Member> remaining = log.getMembers().stream().filter(member -> member.id() != id).toList();
     if (remaining.size() == log.getMembers().size()) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
     requireMajorityWithout(id, remaining.size());

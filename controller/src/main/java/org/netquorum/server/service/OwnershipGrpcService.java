@@ -11,9 +11,9 @@ import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.ownership.OwnerReader;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.watch.OwnerFeed;
 
 /** Serves reads and watches of switch owners. */

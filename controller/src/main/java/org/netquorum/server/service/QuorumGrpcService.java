@@ -3,17 +3,17 @@ package org.netquorum.server.service;
 import io.grpc.stub.StreamObserver;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.GetQuorumsRequest;
 import org.netquorum.api.Quorum;
 import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Quorums;
 import org.netquorum.api.Reason;
 import org.netquorum.api.SetQuorumRequest;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.QuorumSize;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
+import org.netquorum.runtime.Scheduler;
 
 /** Shows the quorums, and pins and unpins them. The log refuses unsafe sizes. */
 public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImplBase {
@@ -45,7 +45,7 @@ public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImpl
     if (request.getAdaptive()
         ? size.write() != 0 || size.read() != 0
         : size.write() == 0 || size.read() == 0) {
-      throw new NetquorumException(
+      throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "write_quorum %d, read_quorum %d, adaptive %b: set either both quorums or adaptive"
               .formatted(size.write(), size.read(), request.getAdaptive()));
@@ -60,7 +60,7 @@ public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImpl
         .filter(stateClass -> stateClass.getApiName().equals(name))
         .findFirst()
         .orElseThrow(() ->
-            new NetquorumException(
+            new ApiException(
                 Reason.INVALID_ARGUMENT,
                 "class \"" + name + "\" must be reservation, ownership, topology or load"));
   }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.api.ApiException;
 import org.netquorum.consensus.AdministrationException;
 
 /** Connects a gRPC call to the work that a state thread does for it. */
@@ -22,7 +22,7 @@ final class Replies {
     CompletableFuture<? extends T> result;
     try {
       result = handler.get();
-    } catch (NetquorumException error) {
+    } catch (ApiException error) {
       sendError(observer, error);
       return;
     }
@@ -40,9 +40,9 @@ final class Replies {
   static void sendError(StreamObserver<?> observer, Throwable failure) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     if (cause instanceof AdministrationException refusal) {
-      cause = new NetquorumException(refusal.getReason(), String.valueOf(refusal.getMessage()));
+      cause = new ApiException(refusal.getReason(), String.valueOf(refusal.getMessage()));
     }
-    observer.onError(cause instanceof NetquorumException error ? error.toStatusException() : cause);
+    observer.onError(cause instanceof ApiException error ? error.toStatusException() : cause);
   }
 
   /** Runs {@code work} on {@code thread}, and returns the future that it is to complete. */

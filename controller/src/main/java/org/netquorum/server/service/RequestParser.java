@@ -15,7 +15,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
-import org.netquorum.reservation.WriteRequest;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 
 /**

@@ -11,12 +11,12 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.view.NetworkView;
-import org.netquorum.view.ViewReply;
+import org.netquorum.view.read.ViewReply;
 
 /** Serves topology and load. The transport encodes each reply, off the switch thread. */
 public final class ViewGrpcService implements BindableService {
@@ -90,7 +90,7 @@ public final class ViewGrpcService implements BindableService {
     if (!ready) {
       Replies.sendError(
           observer,
-          new NetquorumException(
+          new ApiException(
               Reason.STALE_VIEW, "this controller has not caught up since it started"));
     }
     return ready;

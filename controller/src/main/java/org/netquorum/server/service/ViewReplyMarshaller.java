@@ -6,9 +6,9 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.List;
 import java.util.function.Supplier;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.TopologyView;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.view.ViewReply;
+import org.netquorum.view.read.ViewReply;
 
 /** Encodes a view when the transport asks for it, and computes its age after everything else. */
 final class ViewReplyMarshaller implements MethodDescriptor.Marshaller<ViewReply> {
@@ -35,7 +35,7 @@ final class ViewReplyMarshaller implements MethodDescriptor.Marshaller<ViewReply
           .build()
           .toByteString()
           .newInput();
-    } catch (NetquorumException staleView) {
+    } catch (ApiException staleView) {
       throw staleView.toStatusException();
     }
   }

@@ -6,15 +6,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.server.watch.StallTimeout;
 import org.netquorum.view.NetworkView;
-import org.netquorum.view.TopologyChange;
-import org.netquorum.view.TopologyDifference;
-import org.netquorum.view.TopologySnapshot;
-import org.netquorum.view.ViewReply;
+import org.netquorum.view.read.ViewReply;
+import org.netquorum.view.topology.TopologyChange;
+import org.netquorum.view.topology.TopologyDifference;
+import org.netquorum.view.topology.TopologySnapshot;
 
 /**
  * One topology watch: a loop that sends the difference between the newest snapshot and what the
@@ -105,7 +105,7 @@ final class ViewWatch {
     TopologyChange change;
     try {
       change = difference.buildMessage(snapshot);
-    } catch (NetquorumException _) {
+    } catch (ApiException _) {
       // The snapshot aged past the bound while it waited; the next one names what is stale.
       observedChangeCount = -1;
       scheduleStep(periodMillis);

@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.netquorum.api.ViewRequest;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.server.api.ApiCall;
 
 /** Runs the reads of a region or of the whole network as large replies. Thread-safe. */

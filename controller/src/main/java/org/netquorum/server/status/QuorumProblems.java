@@ -8,8 +8,8 @@ import java.util.function.Predicate;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerHealth;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.PeerHealth;
 
 /** Says what keeps this controller from serving writes and linearizable reads. Log thread only. */
 public final class QuorumProblems {

@@ -1,7 +1,7 @@
 package org.netquorum.server.status;
 
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -5,15 +5,15 @@ import org.netquorum.api.ControllerStatus;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PeerHealth;
-import org.netquorum.model.Scheduler;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.Southbound;
 import org.netquorum.view.NetworkView;
 

@@ -15,11 +15,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
 
 /**
@@ -29,7 +29,7 @@ import org.netquorum.server.api.ApiCall;
  * @param <T> an immutable change
  * @param <M> a message of the stream
  */
-abstract class ChangeFeed<T, M> {
+public abstract class ChangeFeed<T, M> {
   private static final int BUFFER_CAPACITY = 1 << 16;
 
   /**
@@ -100,11 +100,11 @@ abstract class ChangeFeed<T, M> {
               try {
                 sendChanges(resumeIndex, stream, call);
                 stream.onError(
-                    new NetquorumException(
+                    new ApiException(
                             Reason.NO_QUORUM,
                             "this controller has no quorum; resume the watch on another one")
                         .toStatusException());
-              } catch (NetquorumException e) {
+              } catch (ApiException e) {
                 stream.onError(e.toStatusException());
               } catch (InterruptedException e) {
                 stream.onError(e);

@@ -6,14 +6,14 @@ import java.util.stream.Stream;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of switch owners. Construct it on the log thread. */
 public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {

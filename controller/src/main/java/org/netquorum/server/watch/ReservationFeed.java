@@ -12,17 +12,17 @@ import java.util.stream.Stream;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.Inventory;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of reservations. Construct it on the log thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {

@@ -3,8 +3,8 @@ package org.netquorum.server.watch;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.client.NetquorumException;
 
 /** Ends a watch or a backup whose client does not read, which frees its resources. */
 public final class StallTimeout {
@@ -25,8 +25,8 @@ public final class StallTimeout {
     }
   }
 
-  public static NetquorumException createError() {
-    return new NetquorumException(
+  public static ApiException createError() {
+    return new ApiException(
         Reason.OVERLOADED,
         "the client has not read the stream for "
             + NANOS / 1_000_000_000

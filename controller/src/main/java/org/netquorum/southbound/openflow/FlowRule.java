@@ -3,14 +3,14 @@ package org.netquorum.southbound.openflow;
 /**
  * A rule of table 0. It pushes {@code outLabel} on IPv4 packets and swaps it into MPLS packets.
  *
- * @param createdIndex the log index that created the reservation, stored in the cookie
+ * @param createdRevision the log index that created the reservation, stored in the cookie
  * @param meterId 0 for no meter
  * @param outLabel 0 to pop the label
  * @param outPort a port number, also if it equals the match's port; 0 in a rule read from a switch
  *     whose instructions this controller would not write
  */
 public record FlowRule(
-    FlowMatch match, long createdIndex, int meterId, int outLabel, int outPort, Format format) {
+    FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort, Format format) {
   public static final int LOCAL_PORT = 0xfffffffe;
 
   /** The {@code outPort} of a drop rule. */
@@ -27,12 +27,12 @@ public record FlowRule(
     LEGACY_PRIORITY
   }
 
-  public FlowRule(FlowMatch match, long createdIndex, int meterId, int outLabel, int outPort) {
-    this(match, createdIndex, meterId, outLabel, outPort, Format.CURRENT);
+  public FlowRule(FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
+    this(match, createdRevision, meterId, outLabel, outPort, Format.CURRENT);
   }
 
-  public static FlowRule createDropRule(FlowMatch match, long createdIndex) {
-    return new FlowRule(match, createdIndex, 0, 0, NO_PORT);
+  public static FlowRule createDropRule(FlowMatch match, long createdRevision) {
+    return new FlowRule(match, createdRevision, 0, 0, NO_PORT);
   }
 
   public boolean isDropRule() {
@@ -42,6 +42,6 @@ public record FlowRule(
   public FlowRule withFormat(Format newFormat) {
     return newFormat == format
         ? this
-        : new FlowRule(match, createdIndex, meterId, outLabel, outPort, newFormat);
+        : new FlowRule(match, createdRevision, meterId, outLabel, outPort, newFormat);
   }
 }

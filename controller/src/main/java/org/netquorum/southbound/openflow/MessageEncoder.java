@@ -158,7 +158,7 @@ final class MessageEncoder {
   }
 
   private static int writeAddRule(FlowRule rule, Dialect dialect, ByteBuf output) {
-    output.writeLong(COOKIE_MARKER | rule.createdIndex()).writeLong(0);
+    output.writeLong(COOKIE_MARKER | rule.createdRevision()).writeLong(0);
     writeFlowModFields(0, FLOW_ADD, rule.match().getPriority(), output);
     RuleCodec.writeMatch(rule.match(), output);
     RuleCodec.writeInstructions(rule, dialect, output);

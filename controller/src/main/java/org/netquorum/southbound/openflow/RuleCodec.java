@@ -217,12 +217,12 @@ final class RuleCodec {
 
   /** Parses a rule; its output port is 0 unless its actions are those of the rule layout. */
   static FlowRule readRule(
-      FlowMatch match, long createdIndex, Dialect dialect, ByteBuf instructions) {
+      FlowMatch match, long createdRevision, Dialect dialect, ByteBuf instructions) {
     if (!instructions.isReadable()) {
-      return FlowRule.createDropRule(match, createdIndex);
+      return FlowRule.createDropRule(match, createdRevision);
     }
     int meterId = findMeterId(instructions);
-    FlowRule unrecognized = new FlowRule(match, createdIndex, meterId, 0, 0);
+    FlowRule unrecognized = new FlowRule(match, createdRevision, meterId, 0, 0);
     ByteBuf actions = findInstruction(instructions, INSTRUCTION_APPLY_ACTIONS);
     if (actions == null
         || instructions.readableBytes() != actions.readableBytes() + (meterId != 0 ? 8 : 0)) {
@@ -255,7 +255,7 @@ final class RuleCodec {
         removesTags == mustRemoveTags && setsQueue == (outLabel != 0)
             ? FlowRule.Format.CURRENT
             : FlowRule.Format.LEGACY_ACTIONS;
-    return new FlowRule(match, createdIndex, meterId, outLabel, outPort, format);
+    return new FlowRule(match, createdRevision, meterId, outLabel, outPort, format);
   }
 
   /** Consumes {@code sequence} if {@code actions} starts with it, and returns whether it did. */

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.netquorum.consensus.LogEntry;
-import org.netquorum.consensus.LogStorage;
-import org.netquorum.consensus.SnapshotInfo;
-import org.netquorum.consensus.Vote;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.log.Vote;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /** The contents of one data directory. */
 public final class DiskState {

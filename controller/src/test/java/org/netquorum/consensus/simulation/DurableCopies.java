@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.netquorum.consensus.LogEntry;
+import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.model.Member;
 
 /** Which controllers have ever had each entry on disk. */

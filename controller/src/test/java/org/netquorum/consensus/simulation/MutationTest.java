@@ -15,31 +15,31 @@ class MutationTest {
       delimiter = '~',
       textBlock =
           """
-          commit below majority ~ AckTable \
+          commit below majority ~ replication/AckTable \
           ~ getConfirmedMatchIndex, QuorumRules::getMajority ~ getConfirmedMatchIndex, n -> n / 2 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability
           acknowledge before fsync ~ Replica \
           ~ Math.min(verifiedIndex, log.getDurableIndex()) ~ verifiedIndex \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability|RecordedPromises
-          acknowledge a write before W holds it ~ AckTable \
+          acknowledge a write before W holds it ~ replication/AckTable \
           ~ configuration.getWriteQuorum(stateClass, groupSize) ~ groupSize / 2 + 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection|LinearizableRegisters
-          skip the lease wait ~ QuorumResizer \
+          skip the lease wait ~ configuration/QuorumResizer \
           ~ !leases.areLeasesEnded(request.getStateClass()) ~ false \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection
-          read one replica too few ~ ReadRound \
+          read one replica too few ~ read/ReadRound \
           ~ _ -> getReadQuorum() ~ _ -> Math.max(1, getReadQuorum() - 1) \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
-          ignore a command that touches all keys ~ KeyIndex \
+          ignore a command that touches all keys ~ read/KeyIndex \
           ~ allKeysIndex[stateClass] = index; ~ ; \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           vote for an older log ~ RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness|NoFalseAlarms
-          omit the tail from the start of a producer ~ BlockQueue \
+          omit the tail from the start of a producer ~ replication/BlockQueue \
           ~ listTail(appliedIndex), ~ List.of(), \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ created for another state
-          append a block after another predecessor ~ BlockQueue \
+          append a block after another predecessor ~ replication/BlockQueue \
           ~ block.predecessorId() == lastBlockId ~ true \
           ~ BlockScenarioTest.blockWithAnotherPredecessorIsRejectedAndRestartsTheProducer ~ created for another state
           start a producer after its leadership ~ BlockChannel \
@@ -60,79 +60,79 @@ class MutationTest {
           leave a preferred candidate without the last entries ~ RoleManager \
           ~ open && preferred ~ false \
           ~ SuccessionScenarioTest.firstCandidateGetsTheEntriesThatItMissedFromItsVoters ~ expected: <5>
-          keep a lease for ever ~ ReadLease \
+          keep a lease for ever ~ read/ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
-          lower at once as a new leader ~ LeaseGrantor \
+          lower at once as a new leader ~ read/LeaseGrantor \
           ~ tickCount >= untrackedExpiryTick ~ true \
           ~ ResizingScenarioTest.newLeaderWaitsOneLeaseDurationBeforeLowering ~ LeaseIntersection
-          lease before the raise is visible ~ LeaseGrantor \
+          lease before the raise is visible ~ read/LeaseGrantor \
           ~ needed && visible ~ needed \
           ~ ResizingScenarioTest.noLeaseIsGrantedBeforeOldEntriesReachTheNewQuorum ~ LeaseIntersection
-          lease before own-term commit ~ LeaseGrantor \
+          lease before own-term commit ~ read/LeaseGrantor \
           ~ replica.hasCommittedInTerm() ~ true \
           ~ ResizingScenarioTest.noLeaseIsGrantedBeforeTheLeaderCommitsInItsTerm ~ request_nanos
-          use a lease of other members ~ ReadLease \
+          use a lease of other members ~ read/ReadLease \
           ~ return sameMembers && ~ return \
           ~ MembershipScenarioTest.laggingReaderDoesNotApplyANewLeaseToItsOldMembers ~ LinearizableRegisters
-          count copies of an earlier term ~ AckTable \
+          count copies of an earlier term ~ replication/AckTable \
           ~ replica.log().getTermAt(index) == replica.log().getCurrentTerm() ~ true \
           ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters|NoFalseAlarms
           count an unconfirmed vote ~ CandidateRole \
           ~ Confirmation.getParticipation(status) ~ Participation.CONFIRMED \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>|NoFalseAlarms
-          answer reads while unconfirmed ~ QuorumReader \
+          answer reads while unconfirmed ~ read/QuorumReader \
           ~ if (!replica.confirmation().isConfirmed()) ~ if (false) \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ LinearizableRegisters
           count a vote that is older than its voter ~ CandidateRole \
           ~ || bootedBefore ~ || true \
           ~ DiskScenarioTest.voteOfAnIncarnationThatBootedDuringTheElectionIsNotCounted ~ but was: <true>
-          count an acknowledgement of an older entry ~ AckTable \
+          count an acknowledgement of an older entry ~ replication/AckTable \
           ~ || createdAfterBoot ~ || true \
           ~ DiskScenarioTest.ackOfAnIncarnationThatBootedAfterTheEntryIsNotCounted ~ CommittedLogAgreement
           vote twice in a term ~ RoleManager \
           ~ log.getVote().candidateId() == 0 ~ true \
           ~ ElectionScenarioTest.onlyOneOfTwoConcurrentCandidatesWinsATerm ~ SingleLeader
-          move a visible index backward ~ Frontiers \
+          move a visible index backward ~ replication/Frontiers \
           ~ index > knownVisibleIndexes[stateClass] ~ index > 0 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MonotonicFrontiers
           never confirm after a snapshot ~ LeaderRole \
           ~ ack.getVerifiedIndex() >= peer.confirmationIndex ~ peer.confirmationIndex == 0 \
           ~ RestartScenarioTest.bootWhoseEntryIsCoveredByASnapshotGetsAnother ~ Liveness
-          judge a rejection by its hint ~ Replicator \
+          judge a rejection by its hint ~ replication/Replicator \
           ~ rejection.getRound(), nextIndex ~ rejection.getRound(), hintIndex + 1 \
           ~ ReplicationScenarioTest.followerWhoseTermsAlternateWithTheLeadersCatchesUp ~ timed out
-          resume a log without a recorded entry ~ Confirmation \
+          resume a log without a recorded entry ~ election/Confirmation \
           ~ LogPositions.isAfter(previous.getDurable(), log.getLastPosition()) ~ false \
           ~ RestartScenarioTest.diskWithoutARecordedEntryStaysUnconfirmedAcrossRestarts ~ a leader was elected
-          resume a log without the recorded vote ~ Confirmation \
+          resume a log without the recorded vote ~ election/Confirmation \
           ~ hasLostVote(log.getVote(), previous) ~ false \
           ~ RestartScenarioTest.diskWithoutTheRecordedVoteIsUnconfirmed ~ but was: <true>
-          resume the record of an unconfirmed boot ~ Confirmation \
+          resume the record of an unconfirmed boot ~ election/Confirmation \
           ~ previous.getStatus().getConfirmed() ~ previous.hasStatus() \
           ~ RestartScenarioTest.recordOfAnUnconfirmedBootDoesNotCount ~ but was: <true>
-          forget a rollback at the next restart ~ Confirmation \
+          forget a rollback at the next restart ~ election/Confirmation \
           ~ previous.getStatus().getDamaged() ~ false \
           ~ EarlierMembershipScenarioTest.runtimeRecordsSufficeIfTheMembershipRecordsAreRestoredToo ~ SingleLeader|a leader was elected
-          ignore the runtime record ~ Confirmation \
+          ignore the runtime record ~ election/Confirmation \
           ~ previous.getStatus().getConfirmed() ~ false \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
-          acknowledge before the record is written ~ LocalLog \
+          acknowledge before the record is written ~ log/LocalLog \
           ~ syncingIndex); recordPromises(); ~ syncingIndex); \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
-          vote before the record is written ~ LocalLog \
+          vote before the record is written ~ log/LocalLog \
           ~ recordPromises(); action.run(); ~ action.run(); \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
-          keep truncated entries in the record ~ LocalLog \
+          keep truncated entries in the record ~ log/LocalLog \
           ~ recordPromises(); storage.truncateFrom ~ storage.truncateFrom \
           ~ RestartScenarioTest.killAtAnyMomentOfReplacingADivergentLogIsNoRollback ~ killed after|RecordedPromises
-          keep entries that a snapshot replaces in the record ~ SnapshotManager \
+          keep entries that a snapshot replaces in the record ~ snapshot/SnapshotManager \
           ~ truncateConflictingEntries(snapshot); ~ ; \
           ~ RestartScenarioTest.killWhileASnapshotReplacesEntriesOfALaterTermIsNoRollback ~ as a rollback|RecordedPromises
           be ready without an entry of this boot ~ Replica \
           ~ && entryIndex > 0 ~ && true \
           ~ RestartScenarioTest.restartedProcessIsNotReadyBeforeItHasCaughtUp ~ but was: <false>
-          ignore the membership record ~ MembershipFloor \
+          ignore the membership record ~ configuration/MembershipFloor \
           ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
           ~ SimulationTest.rollbacksAcrossMembershipChangesKeepEveryInvariant ~ NoFalseAlarms|SingleLeader|CommittedLogAgreement|RegisterMachine
           vote below the floor ~ Replica \
@@ -147,34 +147,34 @@ class MutationTest {
           elect before peers can announce ~ Replica \
           ~ !confirmation.isDiscovering() ~ true \
           ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ CommittedLogAgreement
-          let two processes act as one member ~ IncarnationTable \
+          let two processes act as one member ~ configuration/IncarnationTable \
           ~ return status.getConfirmed() ~ return false \
           ~ SimulationTest.clonedHostsKeepEveryInvariant ~ SingleLeader|CommittedLogAgreement|Register
           answer a replaced process ~ PeerRegistry \
           ~ replica.incarnations().isReplaced(id, origin.getStatus()) ~ false \
           ~ DuplicateProcessScenarioTest.replacedProcessThatIsNotToldCompletesNoQuorum ~ a leader was elected
-          count a replaced process ~ AckTable \
+          count a replaced process ~ replication/AckTable \
           ~ !replica.incarnations().isReplaced(controllerId, status) ~ true \
           ~ DuplicateProcessScenarioTest.relayedAckOfAReplacedProcessIsNotCounted ~ but was: <true>
           keep the record of a replaced process ~ ConsensusCore \
           ~ replica.confirmation().revoke(); ~ ; \
           ~ DuplicateProcessScenarioTest.runtimeRecordOfAReplacedHostDoesNotCount ~ the record was used again
-          read from a replaced process ~ ReadRound \
+          read from a replaced process ~ read/ReadRound \
           ~ replacements.addAll(reply.getIncarnationsList()); ~ ; \
           ~ DuplicateProcessScenarioTest.readerDiscardsTheAnswerOfAProcessThatAnotherAnswerReplaces ~ LinearizableRegisters
-          read from half without a lease ~ ReadRound \
+          read from half without a lease ~ read/ReadRound \
           ~ this::hasReply, QuorumRules::getMajority ~ this::hasReply, n -> (n + 1) / 2 \
           ~ DuplicateProcessScenarioTest.halfOfTheMembersAnswerNoReadWithoutALease ~ LinearizableRegisters
-          confirm during the lease of the predecessor ~ Confirmation \
+          confirm during the lease of the predecessor ~ election/Confirmation \
           ~ tickCount < leaseExpiryTick ~ false \
           ~ DuplicateProcessScenarioTest.cloneCountsTowardTheWriteQuorumOnlyAfterTheLeaseOfTheOriginal ~ LinearizableRegisters
           let a dead boot replace its successor ~ LeaderRole \
           ~ ack.getVerifiedIndex() >= replacementIndex ~ true \
           ~ DuplicateProcessScenarioTest.delayedAckOfADeadBootDoesNotReplaceItsSuccessor ~ NoFalseAlarms
-          order a boot by its own entry ~ Confirmation \
+          order a boot by its own entry ~ election/Confirmation \
           ~ replaced ? entryPosition : commitPosition ~ entryPosition \
           ~ DuplicateProcessScenarioTest.uncommittedSecondEntryOfABootDoesNotReplaceThatBoot ~ NoFalseAlarms
-          order a replaced boot after its replacement ~ Confirmation \
+          order a replaced boot after its replacement ~ election/Confirmation \
           ~ replaced ? entryPosition : commitPosition ~ commitPosition \
           ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
           stop a replaced boot only after its next message ~ ConsensusCore \
@@ -183,16 +183,16 @@ class MutationTest {
           give every term the same id ~ LeaderRole \
           ~ setTermId(replica.random().nextLong()) ~ setTermId(0 * replica.random().nextLong()) \
           ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit
-          match entries by their term number ~ LocalLog \
+          match entries by their term number ~ log/LocalLog \
           ~ terms.getTermStart(index).getTermId() == termId ~ true \
           ~ RepeatedTermScenarioTest.controllerThatKnowsOfNoCommitTakesTheEntriesOfTheLeader ~ LogEntry
           follow a contradicting leader in silence ~ FollowerRole \
           ~ divergedTickCount >= Timing.DISCOVERY_TICKS ~ false \
           ~ RepeatedTermScenarioTest.leaderWhoseUncommittedLogContradictsItsFollowersStops ~ did not exit
-          continue without a majority after a fork ~ ForkResolver \
+          continue without a majority after a fork ~ replication/ForkResolver \
           ~ agreeingCount >= ~ true || 0 > \
           ~ ForkScenarioTest.shorterHistoryStopsInsteadOfBeingReplacedByASnapshot ~ did not exit
-          forget the membership of the other side ~ ForkResolver \
+          forget the membership of the other side ~ replication/ForkResolver \
           ~ replica.floor().raiseTo(newest); ~ ; \
           ~ ForkScenarioTest.stoppedSideStaysStoppedBehindAPartitionAndRejoinsWithEmptyDisks ~ a leader was elected
           """)

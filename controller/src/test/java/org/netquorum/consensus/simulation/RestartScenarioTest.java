@@ -9,7 +9,7 @@ import static org.netquorum.consensus.simulation.SimulatedCluster.listIds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.ConsensusOptions;
-import org.netquorum.consensus.Vote;
+import org.netquorum.consensus.log.Vote;
 
 /** What the runtime record lets a restarted process do, and what the status says otherwise. */
 class RestartScenarioTest {

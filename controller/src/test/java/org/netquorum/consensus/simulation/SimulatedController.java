@@ -7,17 +7,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.netquorum.consensus.BlockLog;
-import org.netquorum.consensus.ClusterBootstrap;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
-import org.netquorum.consensus.LogEntry;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.election.ClusterBootstrap;
+import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
-import org.netquorum.model.PeerChannel;
+import org.netquorum.runtime.PeerChannel;
 
 /** One host of a controller, across its boots. */
 public final class SimulatedController {

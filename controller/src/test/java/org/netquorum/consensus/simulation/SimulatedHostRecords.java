@@ -1,7 +1,7 @@
 package org.netquorum.consensus.simulation;
 
 import java.util.function.Supplier;
-import org.netquorum.consensus.HostRecords;
+import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.RuntimeRecord;
 

@@ -11,7 +11,7 @@ import java.util.function.IntBinaryOperator;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.PeerHealth;
+import org.netquorum.runtime.PeerHealth;
 
 /**
  * Delivers messages with delay, loss, duplication, reordering and one-way partitions. A host's

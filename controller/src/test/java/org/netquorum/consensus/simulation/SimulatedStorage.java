@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import org.netquorum.consensus.LogEntry;
-import org.netquorum.consensus.LogStorage;
-import org.netquorum.consensus.SnapshotInfo;
 import org.netquorum.consensus.StateMachine;
-import org.netquorum.consensus.Vote;
+import org.netquorum.consensus.log.LogEntry;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.log.Vote;
+import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /** The storage of one boot. It keeps only what the contract promises, and checks its caller. */
 public final class SimulatedStorage implements LogStorage {

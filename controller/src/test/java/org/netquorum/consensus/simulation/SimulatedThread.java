@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.ControllerStoppedException;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * One thread of a boot. It can stall by itself; the clock, which drifts and steps, a pause and a

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.Scheduler;
+import org.netquorum.runtime.Scheduler;
 
 /**
  * What the simulated files of one boot need from their host.

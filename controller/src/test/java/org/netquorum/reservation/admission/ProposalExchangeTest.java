@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.ManualScheduler;
-import org.netquorum.model.PeerChannel;
 import org.netquorum.reservation.wire.AdmissionMessage;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.runtime.PeerChannel;
 
 class ProposalExchangeTest implements PeerChannel {
   private static final int LOCAL_ID = 1;

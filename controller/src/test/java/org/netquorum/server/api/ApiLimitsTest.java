@@ -34,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallServiceGrpc;
@@ -43,8 +44,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.WatchReservationsRequest;
-import org.netquorum.client.NetquorumException;
-import org.netquorum.fairness.ClientId;
+import org.netquorum.runtime.ClientId;
 
 /** The limits must return all memory, and disconnect no client without need. */
 @Timeout(120)
@@ -84,8 +84,7 @@ class ApiLimitsTest {
                   ListReservationsResponse.newBuilder().setNextPageToken(content).build());
               observer.onCompleted();
             } else {
-              observer.onError(
-                  NetquorumException.fromThrowable(failure.getCause()).toStatusException());
+              observer.onError(ApiException.fromThrowable(failure.getCause()).toStatusException());
             }
           });
     }
@@ -125,7 +124,7 @@ class ApiLimitsTest {
       waitForGauge("large.reply", PAGE_BYTES + LIMIT_BYTES / 2);
       StatusRuntimeException refusal =
           assertThrows(StatusRuntimeException.class, () -> readPage(LIMIT_BYTES));
-      assertEquals(Reason.OVERLOADED, NetquorumException.fromThrowable(refusal).getReason());
+      assertEquals(Reason.OVERLOADED, ApiException.fromThrowable(refusal).getReason());
       assertEquals(PAGE_BYTES, reader.getInputStream().readNBytes(PAGE_BYTES).length);
     }
   }
@@ -146,7 +145,7 @@ class ApiLimitsTest {
         readPage(LIMIT_BYTES);
         return;
       } catch (StatusRuntimeException refusal) {
-        assertEquals(Reason.OVERLOADED, NetquorumException.fromThrowable(refusal).getReason());
+        assertEquals(Reason.OVERLOADED, ApiException.fromThrowable(refusal).getReason());
       }
     }
   }

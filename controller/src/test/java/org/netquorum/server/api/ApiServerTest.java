@@ -28,13 +28,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.client.Watch;
 
 @Timeout(60)
@@ -185,9 +185,9 @@ class ApiServerTest {
   void serviceErrorKeepsItsReasonInBothProtocols(Reason reason, int status) throws Exception {
     assertError(
         sendRequest("GET", "/v1/reservations/fail-" + reason, ""), status, reason, "caf\u00e9");
-    NetquorumException error =
+    ApiException error =
         assertThrows(
-            NetquorumException.class,
+            ApiException.class,
             () ->
                 client.getReservation(
                     GetReservationRequest.newBuilder().setId("fail-" + reason).build()));
@@ -203,9 +203,9 @@ class ApiServerTest {
         413,
         Reason.INVALID_ARGUMENT,
         "65536");
-    NetquorumException error =
+    ApiException error =
         assertThrows(
-            NetquorumException.class,
+            ApiException.class,
             () -> client.reserve(ReserveRequest.newBuilder().setSource(source).build()));
     assertEquals(Reason.INVALID_ARGUMENT, error.getReason(), error.getMessage());
   }
@@ -228,8 +228,7 @@ class ApiServerTest {
   @Test
   void unknownGrpcMethodIsAPermanentError() {
     assertEquals(
-        Reason.INVALID_ARGUMENT,
-        assertThrows(NetquorumException.class, client::getQuorums).getReason());
+        Reason.INVALID_ARGUMENT, assertThrows(ApiException.class, client::getQuorums).getReason());
   }
 
   @Test

@@ -26,13 +26,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.PemFiles;
@@ -114,9 +114,7 @@ class AuthorizationTest {
     return call.handle((response, failure) ->
             failure == null
                 ? 200
-                : HttpErrors.createResponse(NetquorumException.fromThrowable(failure))
-                    .status()
-                    .code())
+                : HttpErrors.createResponse(ApiException.fromThrowable(failure)).status().code())
         .join();
   }
 
@@ -216,9 +214,9 @@ class AuthorizationTest {
   void clientRefusesACertificateOfAnotherAuthority() {
     try (NetquorumClient client =
         NetquorumClient.newBuilder(List.of(url)).setToken("operator").build()) {
-      NetquorumException error =
+      ApiException error =
           assertThrows(
-              NetquorumException.class,
+              ApiException.class,
               () -> client.withSingleAttempt().reserve(ReserveRequest.getDefaultInstance()));
       assertEquals(Reason.NO_QUORUM, error.getReason());
       assertTrue(error.getMessage().contains("certif"), error.getMessage());

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallServiceGrpc;
@@ -25,7 +26,6 @@ import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResultBatch;
-import org.netquorum.client.NetquorumException;
 
 /** A call stream at its limits, driven by a plain gRPC client. */
 @Timeout(120)
@@ -89,7 +89,7 @@ class CallStreamLimitsTest {
             .build());
 
     StatusException failure = assertThrows(StatusException.class, stream::read);
-    assertEquals(Reason.OUTCOME_UNKNOWN, NetquorumException.fromThrowable(failure).getReason());
+    assertEquals(Reason.OUTCOME_UNKNOWN, ApiException.fromThrowable(failure).getReason());
     CountDownLatch cancelled = new CountDownLatch(1);
     context.addListener(_ -> cancelled.countDown(), Runnable::run);
     cancelled.await();

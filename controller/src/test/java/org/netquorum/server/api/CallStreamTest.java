@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallResult;
@@ -36,7 +37,6 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResultBatch;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.client.NetquorumException;
 
 @Timeout(120)
 class CallStreamTest {
@@ -96,9 +96,8 @@ class CallStreamTest {
 
   @Test
   void refusalKeepsItsReasonAndMessage() {
-    NetquorumException refusal =
-        assertThrows(
-            NetquorumException.class, () -> client.getReservation(createGet("fail-NO_PATH")));
+    ApiException refusal =
+        assertThrows(ApiException.class, () -> client.getReservation(createGet("fail-NO_PATH")));
     assertEquals(Reason.NO_PATH, refusal.getReason());
     assertEquals("caf\u00e9", refusal.getMessage());
   }
@@ -108,7 +107,7 @@ class CallStreamTest {
     var result = client.withTimeout(Duration.ofSeconds(2)).getReservationAsync(createGet("hang"));
     awaitCancellation(services.hangingCalls.take());
     assertTrue(
-        assertThrows(NetquorumException.class, () -> NetquorumClient.await(result))
+        assertThrows(ApiException.class, () -> NetquorumClient.await(result))
             .getMessage()
             .endsWith("timeout"));
   }
@@ -118,7 +117,7 @@ class CallStreamTest {
     var result = client.getReservationAsync(createGet("hang"));
     Context context = services.hangingCalls.take();
     client.close();
-    assertThrows(NetquorumException.class, () -> NetquorumClient.await(result));
+    assertThrows(ApiException.class, () -> NetquorumClient.await(result));
     awaitCancellation(context);
   }
 
@@ -134,8 +133,7 @@ class CallStreamTest {
       assertEquals(
           Reason.NO_QUORUM,
           assertThrows(
-                  NetquorumException.class,
-                  () -> client.reserve(ReserveRequest.getDefaultInstance()))
+                  ApiException.class, () -> client.reserve(ReserveRequest.getDefaultInstance()))
               .getReason());
     }
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LoadTopologyResponse;
@@ -18,7 +19,6 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.api.WatchReservationsRequest;
-import org.netquorum.client.NetquorumException;
 
 /** Services that answer from another thread with the fields of the request. */
 final class EchoServices {
@@ -57,11 +57,10 @@ final class EchoServices {
       if (id.equals("hang")) {
         hangingCalls.add(Context.current());
       } else if (id.equals("throw")) {
-        throw new NetquorumException(Reason.NOT_FOUND, "thrown");
+        throw new ApiException(Reason.NOT_FOUND, "thrown");
       } else if (id.startsWith("fail-")) {
         observer.onError(
-            new NetquorumException(Reason.valueOf(id.substring(5)), "caf\u00e9")
-                .toStatusException());
+            new ApiException(Reason.valueOf(id.substring(5)), "caf\u00e9").toStatusException());
       } else {
         sendResponse(observer, Reservation.newBuilder().setId(id).build());
       }

@@ -29,12 +29,12 @@ import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.config.ControllerConfig.Credentials;
-import org.netquorum.model.Inventory;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.PemFiles;
 import org.netquorum.server.service.ViewGrpcService;
-import org.netquorum.view.LinkWriter;
-import org.netquorum.view.ViewReply;
+import org.netquorum.view.read.LinkWriter;
+import org.netquorum.view.read.ViewReply;
 
 /** Sends topology replies that span many TLS records. */
 @Timeout(120)

@@ -14,7 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.netquorum.client.NetquorumException;
+import org.netquorum.api.ApiException;
 import org.netquorum.transport.ConnectionLimiter;
 
 /** A client's connection without a socket, on which a test calls the services of a controller. */
@@ -51,7 +51,7 @@ public final class SimulatedApiConnection {
       ByteString request,
       Executor apiThread,
       Consumer<ByteString> onResponse,
-      Consumer<NetquorumException> onError) {
+      Consumer<ApiException> onError) {
     MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
     // The one request context never completes, so the limiter never gets its memory back.
     if (largeReplies == null || largeReplies.getTotalBytes() > LARGE_REPLY_BYTES / 2) {
@@ -73,13 +73,13 @@ public final class SimulatedApiConnection {
             .whenComplete((response, failure) ->
                 apiThread.execute(() -> {
                   if (failure != null) {
-                    onError.accept(NetquorumException.fromThrowable(failure));
+                    onError.accept(ApiException.fromThrowable(failure));
                     return;
                   }
                   try {
                     onResponse.accept(ByteString.readFrom(descriptor.streamResponse(response)));
                   } catch (IOException | StatusRuntimeException encodingFailure) {
-                    onError.accept(NetquorumException.fromThrowable(encodingFailure));
+                    onError.accept(ApiException.fromThrowable(encodingFailure));
                   }
                 }));
     return () -> {

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Match;
 import org.netquorum.api.ReserveRequest;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.model.TrafficMatch;
 
 class RequestParserTest {
@@ -36,8 +36,7 @@ class RequestParserTest {
 
   @Test
   void matchWithoutAFieldIsRefusedWithTheExplicitForm() {
-    String message =
-        assertThrows(NetquorumException.class, () -> parseDestination("")).getMessage();
+    String message = assertThrows(ApiException.class, () -> parseDestination("")).getMessage();
     assertTrue(message.contains("ipv4_destination to \"0.0.0.0/0\""), message);
   }
 
@@ -55,8 +54,7 @@ class RequestParserTest {
         "1.0.0.0/0"
       })
   void malformedPrefixIsRefusedWithItsFieldAndValue(String prefix) {
-    String message =
-        assertThrows(NetquorumException.class, () -> parseDestination(prefix)).getMessage();
+    String message = assertThrows(ApiException.class, () -> parseDestination(prefix)).getMessage();
     assertTrue(message.startsWith("match.ipv4_destination \"" + prefix + "\""), message);
   }
 }

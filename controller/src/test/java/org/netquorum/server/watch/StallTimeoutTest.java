@@ -21,15 +21,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.WatchOwnersRequest;
-import org.netquorum.client.NetquorumException;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.Scheduler;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiServer;
 
 /** A change feed in virtual time behind a real API server. */
@@ -147,7 +147,7 @@ class StallTimeoutTest {
 
   private static void assertOverloaded(String expectedText, Runnable call) {
     StatusRuntimeException refusal = assertThrows(StatusRuntimeException.class, call::run);
-    assertEquals(Reason.OVERLOADED, NetquorumException.fromThrowable(refusal).getReason());
+    assertEquals(Reason.OVERLOADED, ApiException.fromThrowable(refusal).getReason());
     assertTrue(refusal.getMessage().contains(expectedText), refusal.getMessage());
   }
 }

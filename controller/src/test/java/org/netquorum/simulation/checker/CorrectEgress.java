@@ -75,6 +75,6 @@ public final class CorrectEgress implements DeploymentObserver {
             trace.lastSwitch(),
             trace.egressPort());
     return requestedFlows.contains(flow)
-        && flowsByCookie.computeIfAbsent(rule.createdIndex(), _ -> flow).equals(flow);
+        && flowsByCookie.computeIfAbsent(rule.createdRevision(), _ -> flow).equals(flow);
   }
 }

@@ -1,0 +1,93 @@
+package org.netquorum.api;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failed request. Only a request that failed with {@code OUTCOME_UNKNOWN} may have taken effect.
+ */
+public class ApiException extends RuntimeException {
+  /** The name of the gRPC trailer that carries the reason. */
+  public static final String REASON_TRAILER = "netquorum-reason";
+
+  private static final long serialVersionUID = 1;
+  private static final Metadata.Key<String> REASON_KEY =
+      Metadata.Key.of(REASON_TRAILER, Metadata.ASCII_STRING_MARSHALLER);
+
+  private final Reason reason;
+
+  public ApiException(Reason reason, @Nullable String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** Returns the gRPC form of this error, with the reason in a trailer. */
+  public StatusRuntimeException toStatusException() {
+    Status status =
+        switch (reason) {
+          case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+          case NO_PATH, NO_CAPACITY, REVISION_MISMATCH -> Status.FAILED_PRECONDITION;
+          case NO_QUORUM, STALE_VIEW -> Status.UNAVAILABLE;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+          case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
+          case OUTCOME_UNKNOWN, REASON_UNSPECIFIED, UNRECOGNIZED -> Status.DEADLINE_EXCEEDED;
+        };
+    Metadata trailers = new Metadata();
+    trailers.put(REASON_KEY, reason.name());
+    return new StacklessStatusException(status.withDescription(getMessage()), trailers);
+  }
+
+  /** A stack trace would be most of the cost of a refusal. */
+  private static final class StacklessStatusException extends StatusRuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StacklessStatusException(Status status, Metadata trailers) {
+      super(status, trailers);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
+  /** Returns whether {@code trailers} come from a controller that gave a reason. */
+  public static boolean hasReason(Metadata trailers) {
+    return trailers.containsKey(REASON_KEY);
+  }
+
+  /**
+   * Returns the reason in {@code trailers}, or {@code OUTCOME_UNKNOWN} if there is no known one.
+   */
+  public static Reason parseReason(Metadata trailers) {
+    String name = trailers.get(REASON_KEY);
+    var value = name == null ? null : Reason.getDescriptor().findValueByName(name);
+    return value == null ? Reason.OUTCOME_UNKNOWN : Reason.valueOf(value);
+  }
+
+  /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */
+  public static ApiException fromThrowable(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return fromThrowable(failure.getCause());
+    }
+    if (failure instanceof ApiException known) {
+      return known;
+    }
+    Metadata trailers = Status.trailersFromThrowable(failure);
+    Status status = Status.fromThrowable(failure);
+    return new ApiException(
+        trailers == null ? Reason.OUTCOME_UNKNOWN : parseReason(trailers),
+        Objects.requireNonNullElse(status.getDescription(), failure.toString()));
+  }
+}

@@ -1,0 +1,71 @@
+package org.netquorum.consensus.configuration;
+
+import java.util.List;
+import org.netquorum.consensus.log.HostRecords;
+import org.netquorum.consensus.log.LocalLog;
+import org.netquorum.consensus.log.LogPositions;
+import org.netquorum.consensus.wire.CommittedMembership;
+import org.netquorum.consensus.wire.ConfigurationRecord;
+import org.netquorum.consensus.wire.LogPosition;
+import org.netquorum.model.Member;
+
+/**
+ * The newest membership that is known to be committed, from the local log, the membership record or
+ * a peer. A log that ends before its entry may name earlier members, whose quorums need not
+ * intersect the current ones, so such a log gets no vote.
+ */
+public final class MembershipFloor {
+  private final HostRecords records;
+  private CommittedMembership membership;
+  private int pendingWriteCount;
+
+  public MembershipFloor(HostRecords records) {
+    this.records = records;
+    membership = records.getMembership();
+  }
+
+  public CommittedMembership getMembership() {
+    return membership;
+  }
+
+  public LogPosition getPosition() {
+    return membership.getPosition();
+  }
+
+  public List<Member> getMembers() {
+    return MemberCodec.decodeMembers(membership.getMembersList());
+  }
+
+  public boolean isReachedBy(LogPosition lastEntry) {
+    return !LogPositions.isAfter(getPosition(), lastEntry);
+  }
+
+  public boolean isDurable() {
+    return pendingWriteCount == 0;
+  }
+
+  /** Records {@code candidate} if it is newer. */
+  public void raiseTo(CommittedMembership candidate) {
+    if (candidate.getMembersCount() > 0
+        && LogPositions.isAfter(candidate.getPosition(), getPosition())) {
+      membership = candidate;
+      pendingWriteCount++;
+      records.writeMembership(candidate, () -> pendingWriteCount--);
+    }
+  }
+
+  /**
+   * Records the members of {@code committed}, the configuration at the commit index of {@code log}.
+   */
+  public void raiseTo(ConfigurationRecord committed, LocalLog log) {
+    if (committed.getMembershipIndex() > getPosition().getIndex()) {
+      // If the entry's term is no longer known, a later committed entry with these members serves.
+      long index = Math.max(committed.getMembershipIndex(), log.getTerms().getFirstIndex());
+      raiseTo(
+          CommittedMembership.newBuilder()
+              .setPosition(log.getPosition(index))
+              .addAllMembers(committed.getMembersList())
+              .build());
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.netquorum.consensus.election;
+
+import java.util.List;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.log.Vote;
+import org.netquorum.consensus.snapshot.SnapshotCodec;
+import org.netquorum.consensus.wire.SnapshotHeader;
+import org.netquorum.model.Member;
+
+/** Creates the first state of a cluster. Only an explicit {@code init} may use it. */
+public final class ClusterBootstrap {
+  private ClusterBootstrap() {}
+
+  /**
+   * Stores a snapshot with the state of each strong class as of {@code index}, in a storage that
+   * has not been recovered yet. The order of {@code members} is irrelevant.
+   *
+   * @throws IllegalStateException if the storage holds any state
+   */
+  public static void storeFirstSnapshot(
+      LogStorage storage,
+      List<Member> members,
+      long index,
+      List<StateMachine.Snapshot> states,
+      Runnable onDurable) {
+    LogStorage.Recovery recovery = storage.recover();
+    if (recovery.condition() != LogStorage.Condition.EMPTY || recovery.vote().term() != 0) {
+      throw new IllegalStateException("the data directory already holds a log");
+    }
+    SnapshotHeader header =
+        SnapshotHeader.newBuilder().setConfiguration(Configuration.createRecord(members)).build();
+    storage.saveVote(new Vote(1, 0, 0));
+    storage.writeSnapshot(
+        index,
+        1,
+        output -> SnapshotCodec.write(header, states, output),
+        _ -> {
+          storage.resetTo(index + 1);
+          storage.markRepaired();
+          storage.sync(onDurable);
+        });
+  }
+}

@@ -1,0 +1,21 @@
+package org.netquorum.consensus.log;
+
+import org.netquorum.consensus.wire.LogPosition;
+
+/** The order of log positions, which is also the order of logs in an election. */
+public final class LogPositions {
+  private LogPositions() {}
+
+  public static LogPosition createPosition(long term, long index) {
+    return LogPosition.newBuilder().setTerm(term).setIndex(index).build();
+  }
+
+  public static int comparePositions(LogPosition first, LogPosition second) {
+    int termOrder = Long.compare(first.getTerm(), second.getTerm());
+    return termOrder != 0 ? termOrder : Long.compare(first.getIndex(), second.getIndex());
+  }
+
+  public static boolean isAfter(LogPosition first, LogPosition second) {
+    return comparePositions(first, second) > 0;
+  }
+}

@@ -1,0 +1,133 @@
+package org.netquorum.consensus.replication;
+
+import java.util.ArrayDeque;
+import org.netquorum.consensus.Timing;
+import org.netquorum.consensus.wire.Ack;
+import org.netquorum.model.Member;
+import org.netquorum.runtime.PeerHealth;
+
+/** What the leader has sent to one follower and heard from it. */
+public final class PeerProgress {
+  private static final long UNREACHABLE_NANOS = 1000 * Timing.MILLISECOND;
+  private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND;
+  private static final long BYPASS_NANOS = 1000 * Timing.MILLISECOND;
+  private static final int MAX_CATCH_UP_BATCHES = 4;
+
+  final Member member;
+
+  /** The next entry to send. */
+  long nextIndex;
+
+  long matchIndex;
+
+  /** The entry that names the follower's incarnation, or 0. */
+  public long confirmationIndex;
+
+  /** An entry that the leader failed to read from its disk, or 0. */
+  long unreadableIndex;
+
+  boolean readingDisk;
+
+  private final ArrayDeque<Long> catchUpEndIndexes = new ArrayDeque<>();
+  private final long startIndex;
+  private long incarnation;
+  private long rewindIndex;
+  private long rewindRound;
+  private long lastSentNanos;
+  private long lastHeardNanos;
+  private long bypassUntilNanos;
+  private long unansweredSinceNanos;
+  private boolean unanswered;
+
+  PeerProgress(Member member, long nextIndex, long nowNanos) {
+    this.member = member;
+    this.nextIndex = nextIndex;
+    startIndex = nextIndex - 1;
+    lastSentNanos = nowNanos - Timing.HEARTBEAT_NANOS;
+    lastHeardNanos = nowNanos;
+    bypassUntilNanos = nowNanos;
+  }
+
+  /**
+   * Returns the index after which entries count as in flight. Unless it rejects an append, a
+   * follower is assumed to hold the earlier log, so it gets the shared batches from the first one
+   * on.
+   */
+  long getWindowStartIndex() {
+    return Math.max(matchIndex, startIndex);
+  }
+
+  public long getLastHeardNanos() {
+    return lastHeardNanos;
+  }
+
+  boolean isReachable(long nowNanos, PeerHealth health) {
+    return health.isAlive(member.id()) && nowNanos - lastHeardNanos < UNREACHABLE_NANOS;
+  }
+
+  boolean hasAnswered() {
+    return incarnation != 0;
+  }
+
+  boolean isHeartbeatDue(long nowNanos) {
+    return nowNanos - lastSentNanos >= Timing.TICK_NANOS;
+  }
+
+  /**
+   * Returns whether the follower may be, or be served by, a relay. An overdue answer may be the
+   * fault of either, so the leader then serves the follower directly for a while.
+   */
+  boolean canUseRelay(long nowNanos, PeerHealth health) {
+    long timeoutNanos = SILENCE_NANOS + 2 * health.getRoundTripNanos(member.id());
+    if (unanswered && nowNanos - unansweredSinceNanos > timeoutNanos) {
+      bypassUntilNanos = nowNanos + BYPASS_NANOS;
+    }
+    return nowNanos >= bypassUntilNanos;
+  }
+
+  boolean canSendCatchUpBatch() {
+    return !readingDisk && catchUpEndIndexes.size() < MAX_CATCH_UP_BATCHES;
+  }
+
+  void recordSend(long nowNanos) {
+    lastSentNanos = nowNanos;
+    if (!unanswered) {
+      unanswered = true;
+      unansweredSinceNanos = nowNanos;
+    }
+  }
+
+  void recordCatchUpBatch(long endIndex) {
+    catchUpEndIndexes.add(endIndex);
+    nextIndex = endIndex + 1;
+  }
+
+  void recordAck(Ack ack, long nowNanos) {
+    lastHeardNanos = nowNanos;
+    unanswered = false;
+    if (ack.getStatus().getIncarnation() != incarnation) {
+      incarnation = ack.getStatus().getIncarnation();
+      matchIndex = 0;
+      confirmationIndex = 0;
+    }
+    matchIndex = Math.max(matchIndex, ack.getMatchIndex());
+    catchUpEndIndexes.removeIf(endIndex -> endIndex <= matchIndex);
+  }
+
+  /**
+   * Returns whether a rejection in {@code round}, which leads back to {@code nextIndex}, concerns a
+   * message sent after the last rewind. The first of those share the round of the rewind; their
+   * rejection leads further back than it did.
+   */
+  boolean isCurrent(long round, long nextIndex) {
+    return round > rewindRound || nextIndex < rewindIndex;
+  }
+
+  /** Continues at {@code index}; messages through {@code round} are presumed lost. */
+  void rewindTo(long index, long round) {
+    nextIndex = index;
+    rewindIndex = index;
+    rewindRound = round;
+    catchUpEndIndexes.clear();
+  }
+}

@@ -1,0 +1,251 @@
+package org.netquorum.inventory;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * An immutable version of the switches and links.
+ *
+ * <p>Indexes are dense and never change: a removed switch or link keeps its index, and gets it back
+ * when it is added again. Link {@code i} has the directed links {@code 2i} (source to target) and
+ * {@code 2i + 1}; {@code d ^ 1} reverses {@code d}. A directed link also identifies the port on
+ * which it leaves its source switch.
+ */
+public final class Inventory {
+  public static final Inventory EMPTY =
+      new Inventory(0, List.of(), new int[0], new int[0], new long[0], new int[0]);
+
+  /** A switch of the inventory. */
+  public record Switch(String id, long dpid, String region) {}
+
+  private final long revision;
+  private final long logIndex;
+  private final List<Switch> switches;
+  private final int[] sources;
+  private final int[] ports;
+  private final long[] capacitiesMbps;
+  private final int[] delaysMicros;
+  private final Object2IntOpenHashMap<String> indexById;
+  private final Long2IntOpenHashMap indexByDpid;
+  private final BitSet removedSwitches;
+  private final BitSet removedLinks;
+  private final int[][] allOutgoingLinks;
+  private final int[][] outgoingLinks;
+  private final EncodedIds encodedIds;
+
+  /**
+   * Takes ownership of the arrays. {@code sources} and {@code ports} are indexed by directed link,
+   * {@code capacitiesMbps} and {@code delaysMicros} by link.
+   */
+  public Inventory(
+      long revision,
+      List<Switch> switches,
+      int[] sources,
+      int[] ports,
+      long[] capacitiesMbps,
+      int[] delaysMicros) {
+    this(
+        revision,
+        switches,
+        sources,
+        ports,
+        capacitiesMbps,
+        delaysMicros,
+        new BitSet(),
+        new BitSet());
+  }
+
+  /** {@code removedLinks} is indexed by link, and includes all links of {@code removedSwitches}. */
+  public Inventory(
+      long revision,
+      List<Switch> switches,
+      int[] sources,
+      int[] ports,
+      long[] capacitiesMbps,
+      int[] delaysMicros,
+      BitSet removedSwitches,
+      BitSet removedLinks) {
+    this(
+        revision,
+        revision,
+        switches,
+        sources,
+        ports,
+        capacitiesMbps,
+        delaysMicros,
+        removedSwitches,
+        removedLinks);
+  }
+
+  /** Unlike the other constructors, does not assume that {@code logIndex} equals the revision. */
+  public Inventory(
+      long revision,
+      long logIndex,
+      List<Switch> switches,
+      int[] sources,
+      int[] ports,
+      long[] capacitiesMbps,
+      int[] delaysMicros,
+      BitSet removedSwitches,
+      BitSet removedLinks) {
+    this.revision = revision;
+    this.logIndex = logIndex;
+    this.removedSwitches = removedSwitches;
+    this.removedLinks = removedLinks;
+    this.switches = List.copyOf(switches);
+    this.sources = sources;
+    this.ports = ports;
+    this.capacitiesMbps = capacitiesMbps;
+    this.delaysMicros = delaysMicros;
+    encodedIds = new EncodedIds(switches);
+    indexById = new Object2IntOpenHashMap<>(switches.size());
+    indexByDpid = new Long2IntOpenHashMap(switches.size());
+    int[] degrees = new int[switches.size()];
+    for (int source : sources) {
+      degrees[source]++;
+    }
+    allOutgoingLinks = new int[switches.size()][];
+    for (int index = 0; index < switches.size(); index++) {
+      if (!removedSwitches.get(index)) {
+        indexById.put(switches.get(index).id(), index);
+      }
+      indexByDpid.put(switches.get(index).dpid(), index);
+      allOutgoingLinks[index] = new int[degrees[index]];
+    }
+    for (int link = sources.length - 1; link >= 0; link--) {
+      allOutgoingLinks[sources[link]][--degrees[sources[link]]] = link;
+    }
+    outgoingLinks = allOutgoingLinks.clone();
+    for (int link = 0; link < sources.length; link++) {
+      int source = sources[link];
+      if (removedLinks.get(link >> 1)
+          && outgoingLinks[source].length == allOutgoingLinks[source].length) {
+        outgoingLinks[source] =
+            Arrays.stream(allOutgoingLinks[source])
+                .filter(other -> !removedLinks.get(other >> 1))
+                .toArray();
+      }
+    }
+  }
+
+  /** Returns the log index of the entry that created this version. */
+  public long getLogIndex() {
+    return logIndex;
+  }
+
+  /** Returns the sequence number of the decision that created this version. */
+  public long getRevision() {
+    return revision;
+  }
+
+  /** Returns the bound of the switch indexes, which includes removed switches. */
+  public int getSwitchCount() {
+    return switches.size();
+  }
+
+  /** Returns the bound of the directed links, which includes removed links. */
+  public int getDirectedLinkCount() {
+    return sources.length;
+  }
+
+  public int getPresentSwitchCount() {
+    return switches.size() - removedSwitches.cardinality();
+  }
+
+  public int getPresentLinkCount() {
+    return sources.length / 2 - removedLinks.cardinality();
+  }
+
+  public boolean isSwitchRemoved(int switchIndex) {
+    return removedSwitches.get(switchIndex);
+  }
+
+  public boolean isLinkRemoved(int directedLink) {
+    return removedLinks.get(directedLink >> 1);
+  }
+
+  public Switch getSwitch(int switchIndex) {
+    return switches.get(switchIndex);
+  }
+
+  public EncodedIds getEncodedIds() {
+    return encodedIds;
+  }
+
+  /** Returns the index of the switch that is not removed, or -1. */
+  public int findSwitch(String id) {
+    return indexById.getOrDefault(id, -1);
+  }
+
+  /** Returns the switch index, or -1. It finds a removed switch, whose rules must be deleted. */
+  public int findSwitchByDpid(long dpid) {
+    return indexByDpid.getOrDefault(dpid, -1);
+  }
+
+  /** Returns the directed link that leaves the switch on {@code port}, or -1. */
+  public int findLink(int switchIndex, int port) {
+    for (int link : outgoingLinks[switchIndex]) {
+      if (ports[link] == port) {
+        return link;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Returns the directed links that leave the switch, ascending. The caller must not modify them.
+   */
+  public int[] getOutgoingLinks(int switchIndex) {
+    return outgoingLinks[switchIndex];
+  }
+
+  /** As {@link #getOutgoingLinks}, with the removed links, so that a link keeps its position. */
+  public int[] getAllOutgoingLinks(int switchIndex) {
+    return allOutgoingLinks[switchIndex];
+  }
+
+  /** Returns the removed directed links that left the switch on {@code port}. */
+  public int[] findRemovedLinks(int switchIndex, int port) {
+    return outgoingLinks[switchIndex].length == allOutgoingLinks[switchIndex].length
+        ? IntArrays.EMPTY_ARRAY
+        : Arrays.stream(allOutgoingLinks[switchIndex])
+            .filter(link -> ports[link] == port && isLinkRemoved(link))
+            .toArray();
+  }
+
+  public int getSource(int directedLink) {
+    return sources[directedLink];
+  }
+
+  public int getTarget(int directedLink) {
+    return sources[directedLink ^ 1];
+  }
+
+  public int getSourcePort(int directedLink) {
+    return ports[directedLink];
+  }
+
+  public int getTargetPort(int directedLink) {
+    return ports[directedLink ^ 1];
+  }
+
+  public long getCapacityMbps(int directedLink) {
+    return capacitiesMbps[directedLink >> 1];
+  }
+
+  public int getDelayMicros(int directedLink) {
+    return delaysMicros[directedLink >> 1];
+  }
+
+  public long getPathDelayMicros(int[] directedLinks) {
+    long delayMicros = 0;
+    for (int link : directedLinks) {
+      delayMicros += getDelayMicros(link);
+    }
+    return delayMicros;
+  }
+}

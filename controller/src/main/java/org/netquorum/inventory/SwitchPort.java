@@ -1,0 +1,6 @@
+package org.netquorum.inventory;
+
+import org.netquorum.model.PortState;
+
+/** A port as its switch describes it; {@code speedMbps} is 0 if the switch states no speed. */
+public record SwitchPort(int number, PortState state, int speedMbps) {}

@@ -1,4 +1,0 @@
-package org.netquorum.model;
-
-/** A port as its switch describes it; {@code speedMbps} is 0 if the switch states no speed. */
-public record SwitchPort(int number, PortState state, int speedMbps) {}

@@ -1,0 +1,62 @@
+package org.netquorum.reservation.inventory;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.state.InventoryRefusal;
+import org.netquorum.reservation.state.ReservationStateMachine;
+
+/** Describes a refused inventory change, with the reservations that caused the refusal. */
+final class InventoryErrors {
+  private static final int MAX_NAMED_RESERVATIONS = 20;
+
+  private InventoryErrors() {}
+
+  static ApiException createError(InventoryRefusal refusal, ReservationStateMachine state) {
+    Inventory inventory = state.getInventory();
+    return switch (refusal) {
+      case InventoryRefusal.Overbooked(int link) ->
+          new ApiException(
+              Reason.NO_CAPACITY,
+              "capacity_mbps of the link %s is less than the %d Mbit/s booked by the reservations %s"
+                  .formatted(
+                      TopologyMerger.describeLink(inventory, link),
+                      state.getBookings().getBookedMbps(link),
+                      formatIds(state.findRecords(_ -> false, other -> other == link))));
+      case InventoryRefusal.EgressPortInUse(ReservationRecord record) ->
+          Arguments.createError(
+              "a new link uses port %s of switch \"%s\", the match.egress_port of reservation \"%s\""
+                  .formatted(
+                      Integer.toUnsignedString(
+                          Objects.requireNonNull(record.demand().match()).egressPort()),
+                      inventory.getSwitch(record.demand().destination()).id(),
+                      record.id()));
+      case InventoryRefusal.PortInUse(int link) ->
+          Arguments.createError(
+              "a new link uses a port of the removed link %s; retry when these reservations have left it: %s"
+                  .formatted(
+                      TopologyMerger.describeLink(inventory, link),
+                      formatIds(state.findRecords(_ -> false, other -> other / 2 == link / 2))));
+      case InventoryRefusal.SwitchInUse(List<ReservationRecord> records) ->
+          Arguments.createError(
+              "release_reservations is false, but these reservations start or end at the switch: "
+                  + formatIds(records));
+      case InventoryRefusal.Conflict _ ->
+          throw new IllegalArgumentException("refusal " + refusal + " is retried, not reported");
+    };
+  }
+
+  private static String formatIds(List<ReservationRecord> records) {
+    int omittedCount = records.size() - MAX_NAMED_RESERVATIONS;
+    return records.stream()
+        .limit(MAX_NAMED_RESERVATIONS)
+        .map(record -> "\"" + record.id() + "\"")
+        .collect(
+            Collectors.joining(", ", "", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
+  }
+}

@@ -1,0 +1,306 @@
+package org.netquorum.reservation.inventory;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.ReservationLog;
+import org.netquorum.reservation.StateLimit;
+import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.state.DecisionListener;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.state.InventoryRefusal;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.ProposalTracker;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WorkClass;
+
+/**
+ * Applies one topology or removal at a time to the inventory. The change is computed off the log
+ * thread and proposed in chunks, so that a large topology delays neither heartbeats nor other
+ * writes.
+ */
+public final class InventoryLoader implements DecisionListener {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private static final int MAX_ATTEMPTS = 4;
+
+  /** A chunk is large, and deciding the last one builds a whole inventory. */
+  private static final long CHUNK_TIMEOUT_NANOS = 6 * ProposalTracker.TIMEOUT_NANOS;
+
+  private static final class Load {
+    final Function<Inventory, InventoryChange> computeChange;
+    final CompletableFuture<InventoryUpdate> reply;
+    ByteString data = ByteString.EMPTY;
+    boolean isRemoval;
+    boolean isDryRun;
+    Inventory base = Inventory.EMPTY;
+    @Nullable InventoryChunk awaitedChunk;
+    int attemptCount;
+
+    /** Last chunks that the log accepted and the state machine has not applied. */
+    int unresolvedCount;
+
+    Load(
+        Function<Inventory, InventoryChange> computeChange,
+        CompletableFuture<InventoryUpdate> reply) {
+      this.computeChange = computeChange;
+      this.reply = reply;
+    }
+
+    void fail(Throwable error) {
+      reply.completeExceptionally(
+          unresolvedCount == 0
+              ? error
+              : new ApiException(
+                  Reason.OUTCOME_UNKNOWN,
+                  "the inventory change may have been applied; repeat the request ("
+                      + error.getMessage()
+                      + ")"));
+    }
+  }
+
+  private final ReservationLog log;
+  private final ReservationStateMachine state;
+  private final NoticeBarrier barrier;
+  private final StateLimit stateLimit;
+  private final Scheduler scheduler;
+  private final Executor backgroundPool;
+  private final RandomGenerator random;
+  private @Nullable Load current;
+
+  public InventoryLoader(
+      ReservationLog log,
+      ReservationStateMachine state,
+      NoticeBarrier barrier,
+      StateLimit stateLimit,
+      Scheduler scheduler,
+      Executor backgroundPool,
+      RandomGenerator random) {
+    this.log = log;
+    this.state = state;
+    this.barrier = barrier;
+    this.stateLimit = stateLimit;
+    this.scheduler = scheduler;
+    this.backgroundPool = backgroundPool;
+    this.random = random;
+  }
+
+  public void loadTopology(Topology topology, CompletableFuture<InventoryUpdate> reply) {
+    List<String> memberRegions = log.getMemberRegions();
+    Load load =
+        new Load(base -> TopologyMerger.computeChange(base, topology, memberRegions), reply);
+    load.isDryRun = topology.getDryRun();
+    startLoad(load);
+  }
+
+  public void removeLink(String switchId, int port, CompletableFuture<InventoryUpdate> reply) {
+    startLoad(
+        new Load(
+            base ->
+                InventoryChange.newBuilder()
+                    .setBaseRevision(base.getRevision())
+                    .addRemovedLinks(Arguments.resolveLink(base, switchId, port) / 2)
+                    .build(),
+            reply));
+  }
+
+  /** Removes the switch and its links. */
+  public void removeSwitch(
+      String id, boolean releasesReservations, CompletableFuture<InventoryUpdate> reply) {
+    startLoad(
+        new Load(
+            base -> {
+              int switchIndex = Arguments.resolveSwitch(base, id);
+              InventoryChange.Builder change =
+                  InventoryChange.newBuilder()
+                      .setBaseRevision(base.getRevision())
+                      .addRemovedSwitches(switchIndex)
+                      .setReleasesReservations(releasesReservations);
+              Arrays.stream(base.getOutgoingLinks(switchIndex))
+                  .forEach(link -> change.addRemovedLinks(link / 2));
+              return change.build();
+            },
+            reply));
+  }
+
+  private void startLoad(Load load) {
+    if (current != null && !current.reply.isDone()) {
+      load.reply.completeExceptionally(
+          new ApiException(
+              Reason.OVERLOADED,
+              "this controller is applying another inventory change; retry later"));
+      return;
+    }
+    current = load;
+    load.reply.whenCompleteAsync(
+        (_, _) -> current = load.equals(current) ? null : current, scheduler);
+    startAttempt(load);
+  }
+
+  /** Counts an attempt, and returns false after failing {@code load} if it has none left. */
+  private boolean tryCountAttempt(Load load) {
+    if (++load.attemptCount > MAX_ATTEMPTS) {
+      load.fail(
+          log.isReady()
+              ? new ApiException(
+                  Reason.OVERLOADED,
+                  "the inventory change did not apply in "
+                      + MAX_ATTEMPTS
+                      + " attempts; retry later")
+              : ReservationLog.createNoQuorumError());
+      return false;
+    }
+    return true;
+  }
+
+  private void startAttempt(Load load) {
+    load.awaitedChunk = null;
+    if (!tryCountAttempt(load)) {
+      return;
+    }
+    CompletableFuture<Inventory> base = new CompletableFuture<>();
+    // The change must not be refused for a booking that an earlier reply reported as freed.
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        base,
+        () -> barrier.awaitAllReleases(() -> base.complete(state.getInventory())));
+    base.thenApplyAsync(load.computeChange, backgroundPool)
+        .whenCompleteAsync(
+            (change, failure) -> {
+              if (failure != null) {
+                Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                // A refusal reveals the inventory that it was computed on.
+                log.runWhenVisible(
+                    base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
+                    () -> load.fail(cause));
+                return;
+              }
+              load.base = base.resultNow();
+              ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
+              if (excess != null) {
+                log.runWhenVisible(log.getAppliedIndex(), () -> load.fail(excess));
+                return;
+              }
+              load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
+              if (!load.isRemoval
+                  && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
+                complete(load, load.base);
+              } else if (load.isDryRun) {
+                InventoryRefusal refusal = state.findRefusal(change);
+                if (refusal == null) {
+                  complete(
+                      load,
+                      InventoryChanges.applyChange(load.base, change, load.base.getRevision()));
+                } else {
+                  handleRefusal(load, refusal, log.getAppliedIndex());
+                }
+              } else {
+                load.data = change.toByteString();
+                proposeChunk(load, random.nextLong(), 0);
+              }
+            },
+            scheduler);
+  }
+
+  private void proposeChunk(Load load, long uploadId, int sequence) {
+    int end = Math.min(load.data.size(), (sequence + 1) * CHUNK_BYTES);
+    InventoryChunk chunk =
+        InventoryChunk.newBuilder()
+            .setUploadId(uploadId)
+            .setSequence(sequence)
+            .setLast(end == load.data.size())
+            .setData(load.data.substring(sequence * CHUNK_BYTES, end))
+            .build();
+    load.awaitedChunk = chunk;
+    new ProposedChunk(load, chunk).sendChunk();
+  }
+
+  private final class ProposedChunk implements ProposalTracker.Proposer {
+    private final Load load;
+    private final InventoryChunk chunk;
+
+    ProposedChunk(Load load, InventoryChunk chunk) {
+      this.load = load;
+      this.chunk = chunk;
+    }
+
+    void sendChunk() {
+      load.unresolvedCount += chunk.getLast() ? 1 : 0;
+      log.propose(WorkClass.REQUEST, Proposal.newBuilder().setInventoryChunk(chunk), this);
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+      return CHUNK_TIMEOUT_NANOS;
+    }
+
+    @Override
+    public boolean isAwaited(long proposalId) {
+      return chunk.equals(load.awaitedChunk) && !load.reply.isDone();
+    }
+
+    /** If both copies are decided, the second is a conflict, which at worst restarts the upload. */
+    @Override
+    public void onLost() {
+      if (tryCountAttempt(load)) {
+        sendChunk();
+      }
+    }
+
+    @Override
+    public void onShed() {
+      load.unresolvedCount -= chunk.getLast() ? 1 : 0;
+      onLost();
+    }
+  }
+
+  @Override
+  public void onChunkDecided(InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
+    Load load = current;
+    if (load == null || !chunk.equals(load.awaitedChunk)) {
+      return;
+    }
+    load.awaitedChunk = null;
+    load.unresolvedCount -= chunk.getLast() ? 1 : 0;
+    if (refusal != null) {
+      handleRefusal(load, refusal, state.getLastIndex());
+    } else if (chunk.getLast()) {
+      complete(load, state.getInventory());
+    } else {
+      scheduler.execute(() -> proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1));
+    }
+  }
+
+  private void handleRefusal(Load load, InventoryRefusal refusal, long index) {
+    if (refusal instanceof InventoryRefusal.Conflict) {
+      scheduler.execute(() -> startAttempt(load));
+    } else {
+      ApiException error = InventoryErrors.createError(refusal, state);
+      log.runWhenVisible(index, () -> load.fail(error));
+    }
+  }
+
+  private void complete(Load load, Inventory inventory) {
+    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
+    if (load.isRemoval) {
+      log.runWhenVisibleInBothClasses(inventory.getLogIndex(), reply);
+    } else {
+      log.runWhenVisible(inventory.getLogIndex(), reply);
+    }
+  }
+}

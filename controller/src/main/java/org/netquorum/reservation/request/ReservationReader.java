@@ -1,0 +1,161 @@
+package org.netquorum.reservation.request;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.ReservationLog;
+import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.installation.NoticeBarrier;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.ReservationStateMachine;
+
+/**
+ * Linearizable reads of the reservation class. A read first passes the {@link NoticeBarrier}, and
+ * its reply is held until the state that it shows is visible.
+ */
+public final class ReservationReader {
+  /** A page of reservations; {@code nextSlot} is 0 on the last page. */
+  public record Page(List<ReservationView> reservations, int nextSlot) {}
+
+  private final ReservationLog log;
+  private final ReservationStateMachine state;
+  private final NoticeBarrier barrier;
+
+  public ReservationReader(
+      ReservationLog log, ReservationStateMachine state, NoticeBarrier barrier) {
+    this.log = log;
+    this.state = state;
+    this.barrier = barrier;
+  }
+
+  /** Returns the inventory of this replica, which may lag. Callable from any thread. */
+  public Inventory getLocalInventory() {
+    return state.getInventory();
+  }
+
+  public void getReservation(String id, CompletableFuture<ReservationView> reply) {
+    log.read(
+        ReservationKeys.hashId(id),
+        reply,
+        () -> {
+          ReservationRecord record = state.findRecord(id);
+          if (record != null && record.hasOpenNotice()) {
+            barrier.awaitStates(
+                record.slot(),
+                record.slot() + 1,
+                reply::isDone,
+                () -> sendRecord(id, state.findRecord(id), reply));
+          } else {
+            sendRecord(id, record, reply);
+          }
+        });
+  }
+
+  private void sendRecord(
+      String id, @Nullable ReservationRecord record, CompletableFuture<ReservationView> reply) {
+    if (record == null) {
+      log.runWhenVisible(
+          state.getLastWriteIndex(id),
+          () ->
+              reply.completeExceptionally(
+                  new ApiException(Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
+    } else {
+      ReservationView view = new ReservationView(record, state.getInventory(), record.isSettled());
+      log.runWhenVisible(
+          Math.max(record.modifiedIndex(), view.inventory().getLogIndex()),
+          () -> reply.complete(view));
+    }
+  }
+
+  /**
+   * Lists in slot order, so a reservation that exists throughout a listing is on exactly one page.
+   */
+  public void listReservations(int firstSlot, int pageSize, CompletableFuture<Page> reply) {
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () ->
+            barrier.readPage(
+                firstSlot,
+                endSlot -> capturePage(firstSlot, endSlot, pageSize),
+                page -> page.nextSlot() == 0 ? Integer.MAX_VALUE : page.nextSlot(),
+                reply::isDone,
+                page -> // A page may be read inside the block of its supersession.
+                log.runWhenVisible(
+                        Math.max(log.getAppliedIndex(), state.getLastIndex()),
+                        () -> reply.complete(page))));
+  }
+
+  /** An open notice shows as installed: the barrier passes the page only once that is confirmed. */
+  private Page capturePage(int firstSlot, int endSlot, int pageSize) {
+    List<ReservationView> views = new ArrayList<>();
+    int slot = firstSlot;
+    for (; slot < Math.min(endSlot, state.getSlotLimit()) && views.size() < pageSize; slot++) {
+      ReservationRecord record = state.getRecord(slot);
+      if (record != null && record.phase() != Phase.RELEASED) {
+        views.add(
+            new ReservationView(
+                record, state.getInventory(), record.isSettled() || record.hasOpenNotice()));
+      }
+    }
+    return new Page(views, slot < state.getSlotLimit() ? slot : 0);
+  }
+
+  /**
+   * Replies with the result of {@code query}, which runs on the state thread and may throw a {@link
+   * ApiException}.
+   *
+   * @param selectLinks returns the directed links whose bookings {@code query} reads
+   */
+  public <T> void readBookings(
+      Function<Inventory, int[]> selectLinks,
+      Function<LinkBookings, T> query,
+      CompletableFuture<T> reply) {
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () ->
+            barrier.awaitReleases(
+                selectLinks.apply(state.getInventory()), () -> sendResult(query, reply)));
+  }
+
+  /** Like {@link #readBookings}, for a {@code query} that reads the bookings of all links. */
+  public <T> void readAllBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () -> barrier.awaitAllReleases(() -> sendResult(query, reply)));
+  }
+
+  /** Like {@link #readBookings}, for a {@code query} that reads all records and bookings. */
+  public <T> void readRecords(Supplier<T> query, CompletableFuture<T> reply) {
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () ->
+            barrier.awaitStates(
+                0,
+                Integer.MAX_VALUE,
+                reply::isDone,
+                () -> barrier.awaitAllReleases(() -> sendResult(_ -> query.get(), reply))));
+  }
+
+  private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+    try {
+      T result = query.apply(state.getBookings());
+      log.runWhenVisible(log.getAppliedIndex(), () -> reply.complete(result));
+    } catch (ApiException error) {
+      log.runWhenVisible(log.getAppliedIndex(), () -> reply.completeExceptionally(error));
+    }
+  }
+}

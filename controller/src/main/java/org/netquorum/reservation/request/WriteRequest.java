@@ -1,0 +1,151 @@
+package org.netquorum.reservation.request;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.wire.Request;
+
+/**
+ * A validated reserve, resize or release.
+ *
+ * @param requestId equal in all attempts of one call, and never 0
+ * @param retryAgeMillis the time since the first attempt, or 0 unless an attempt may have had
+ *     effect
+ * @param endpoints null unless {@code kind} is {@code RESERVE}
+ * @param expectedRevision the revision that the reservation must have, or 0 for any
+ * @param cancelRequestId the {@code requestId} of the reserve that a release cancels, or 0
+ * @param isCancelled whether the caller has stopped waiting
+ */
+public record WriteRequest(
+    Request.Kind kind,
+    String id,
+    long requestId,
+    long retryAgeMillis,
+    long bandwidthMbps,
+    @Nullable Endpoints endpoints,
+    long expectedRevision,
+    long cancelRequestId,
+    boolean waitsForInstall,
+    BooleanSupplier isCancelled) {
+  /**
+   * Returns the key of this write in the request history. It covers the body, so writes that share
+   * a {@code requestId} by accident stay distinct. It is stored in the log and must never change.
+   */
+  public long computeHistoryKey() {
+    long key =
+        ReservationKeys.hashValues(
+            requestId, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
+    if (endpoints == null) {
+      return expectedRevision == 0 && cancelRequestId == 0
+          ? key
+          : ReservationKeys.hashValues(key, expectedRevision, cancelRequestId);
+    }
+    key =
+        ReservationKeys.hashValues(
+            key,
+            ReservationKeys.hashId(endpoints.source()),
+            ReservationKeys.hashId(endpoints.destination()),
+            endpoints.maxDelayMicros());
+    // The fields are listed because the hash code of a record is unspecified and may change.
+    TrafficMatch match = endpoints.match();
+    return match == null
+        ? key
+        : ReservationKeys.hashValues(
+            key,
+            match.inPort(),
+            match.vlan(),
+            match.sourceAddress(),
+            match.sourcePrefixLength(),
+            match.destinationAddress(),
+            match.destinationPrefixLength(),
+            match.egressPort());
+  }
+
+  /** A {@link Demand} whose switch ids are not resolved yet. */
+  public record Endpoints(
+      String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+    /** Open vSwitch refuses every rule that names a higher port. */
+    private static final int MAX_PORTABLE_PORT = 0xfeff;
+
+    /**
+     * Throws {@code INVALID_ARGUMENT} for an egress port of a link, or a port that its switch lacks
+     * and is unlikely to support. A lower port that is absent is only a fault, since it may be
+     * added later.
+     */
+    public void checkPorts(Inventory inventory, SwitchStateTable switchStates) {
+      checkEgressPort(inventory);
+      if (match != null) {
+        checkPortNumber("in_port", match.inPort(), source, inventory, switchStates);
+        checkPortNumber("egress_port", match.egressPort(), destination, inventory, switchStates);
+      }
+    }
+
+    private static void checkPortNumber(
+        String field,
+        int port,
+        String switchId,
+        Inventory inventory,
+        SwitchStateTable switchStates) {
+      if (Integer.compareUnsigned(port, MAX_PORTABLE_PORT) > 0
+          && switchStates.getPortState(inventory.findSwitch(switchId), port) == PortState.ABSENT) {
+        throw Arguments.createError(
+            "match.%s %s must be at most %d, or an existing port of switch \"%s\""
+                .formatted(field, Integer.toUnsignedString(port), MAX_PORTABLE_PORT, switchId));
+      }
+    }
+
+    /**
+     * Throws {@code INVALID_ARGUMENT} if the egress port belongs to a link. That link would carry
+     * unbooked traffic, which an ingress rule of the next switch could select.
+     */
+    private void checkEgressPort(Inventory inventory) {
+      if (match != null && hasEgressOnLink(inventory)) {
+        throw Arguments.createError(
+            "match.egress_port %s must be an access port, but belongs to a link of switch \"%s\""
+                .formatted(Integer.toUnsignedString(match.egressPort()), destination));
+      }
+    }
+
+    /** Throws {@code INVALID_ARGUMENT} if a switch is not in the inventory. */
+    public Demand resolve(Inventory inventory) {
+      return new Demand(
+          resolveSwitch(inventory, "source", source),
+          resolveSwitch(inventory, "destination", destination),
+          maxDelayMicros,
+          match);
+    }
+
+    /**
+     * Returns null if {@code inventory} would refuse the endpoints, which a newer one may accept.
+     */
+    public @Nullable Demand findDemand(Inventory inventory) {
+      int sourceIndex = inventory.findSwitch(source);
+      int destinationIndex = inventory.findSwitch(destination);
+      return sourceIndex < 0 || destinationIndex < 0 || hasEgressOnLink(inventory)
+          ? null
+          : new Demand(sourceIndex, destinationIndex, maxDelayMicros, match);
+    }
+
+    private boolean hasEgressOnLink(Inventory inventory) {
+      return match != null
+          && inventory.findLink(inventory.findSwitch(destination), match.egressPort()) >= 0;
+    }
+
+    private static int resolveSwitch(Inventory inventory, String field, String id) {
+      int index = inventory.findSwitch(id);
+      if (index < 0) {
+        throw new ApiException(
+            Reason.INVALID_ARGUMENT, field + " \"" + id + "\" is not a switch of the inventory");
+      }
+      return index;
+    }
+  }
+}

@@ -1,0 +1,308 @@
+package org.netquorum.reservation.restoration;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.Member;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.Job;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WorkScheduler;
+
+/**
+ * Finds the reservations that need a new path, from the current state alone, so that restoration
+ * survives any failover. The live controllers divide the slots among themselves, and each also
+ * samples another's share in case that controller is alive but makes no progress.
+ */
+public final class FailureScanner implements ReservationTable.Listener {
+  private static final long POLL_NANOS = 10_000_000L;
+  private static final long RESCAN_NANOS = 300_000_000L;
+
+  /** The minimum time between the scans that retry down records after a link has changed. */
+  private static final long DOWN_SCAN_NANOS = RESCAN_NANOS / 5;
+
+  private static final int SLOTS_PER_TASK = 4096;
+
+  /** Below 1, since requests also change the affected records of a share that has stalled. */
+  private static final double STALLED_RATIO = 0.9;
+
+  /** The slots equal to {@code rank} modulo {@code count}. */
+  record Share(int rank, int count) {}
+
+  /** Receives the records that need a path; one may be reported repeatedly. */
+  public interface Sink {
+    void addAffected(ReservationRecord record);
+
+    /** Returns whether so many records wait that a scan would mostly find them again. */
+    boolean hasBacklog();
+  }
+
+  private final ReplicatedLog log;
+  private final ReservationStateMachine state;
+  private final Scheduler scheduler;
+  private final LinkStateTable linkStates;
+  private final PathHealth pathHealth;
+  private final PeerHealth health;
+  private final RandomGenerator random;
+  private final Sink sink;
+
+  /** In a storm every poll finds a new failure, so scans are background work. */
+  private final WorkScheduler<Job> stateJobs;
+
+  /** The slots of the records that are down, in all shares. */
+  private final BitSet downSlots = new BitSet();
+
+  /** The affected records that the last rescan found in another controller's share. */
+  private final List<ReservationRecord> suspectedRecords = new ArrayList<>();
+
+  private Share share = new Share(0, 1);
+  private long polledFailureCount;
+  private long scannedChangeCount;
+  private long nextRescanNanos;
+  private long nextDownScanNanos;
+
+  private int runningScanCount;
+  private int linkQuarter;
+  private boolean needsScan;
+  private boolean foundAffected;
+
+  /** Whether the running scans test the links of every record, and not only which are down. */
+  private boolean checksLinks;
+
+  /** Whether scans decode every record, to find the paths that an inventory change has broken. */
+  private boolean checksInventory;
+
+  private boolean foundBrokenByInventory;
+
+  public FailureScanner(
+      ReplicatedLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      WorkScheduler<Job> stateJobs,
+      LinkStateTable linkStates,
+      PathHealth pathHealth,
+      PeerHealth health,
+      RandomGenerator random,
+      Sink sink) {
+    this.log = log;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.stateJobs = stateJobs;
+    this.linkStates = linkStates;
+    this.pathHealth = pathHealth;
+    this.health = health;
+    this.random = random;
+    this.sink = sink;
+    nextRescanNanos = scheduler.getNanos();
+    nextDownScanNanos = nextRescanNanos;
+    scheduler.repeat(POLL_NANOS, this::poll);
+  }
+
+  int getLiveControllerCount() {
+    return share.count();
+  }
+
+  @Override
+  public void onRecordChanged(RecordChange change) {
+    int slot = change.getSlot();
+    EncodedRecord before = change.getBefore();
+    EncodedRecord after = change.getAfter();
+    if (after != null && after.getPhase() == Phase.DOWN) {
+      downSlots.set(slot);
+    } else if (before != null && before.getPhase() == Phase.DOWN) {
+      downSlots.clear(slot);
+    }
+    if (after != null
+        && slot % share.count() == share.rank()
+        && after.getPhase() == Phase.ACTIVE
+        && !after.isSettled()) {
+      ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
+      if (pathHealth.needsPath(record)) {
+        foundAffected = true;
+        sink.addAffected(record);
+      }
+    }
+  }
+
+  @Override
+  public void onInventoryChanged(Inventory inventory) {
+    // A longer delay or a removal may break paths in any share.
+    requestFullScan();
+  }
+
+  private void requestFullScan() {
+    needsScan = true;
+    foundAffected = true;
+    checksInventory = true;
+    foundBrokenByInventory = true;
+  }
+
+  @Override
+  public void onSnapshotLoaded() {
+    downSlots.clear();
+    if (state.getCounts().down() > 0) {
+      state
+          .copyRecords()
+          .filter(record -> record.phase() == Phase.DOWN)
+          .forEach(record -> downSlots.set(record.slot()));
+    }
+    requestFullScan();
+  }
+
+  private void poll() {
+    if (!log.isReady() || runningScanCount > 0 || sink.hasBacklog()) {
+      return;
+    }
+    boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
+    needsScan |= hasNewFailure();
+    needsScan |= pathHealth.pollAvoidedSwitchChange();
+    if (isRescanDue || needsScan) {
+      Share previous = share;
+      share = computeShare();
+      if (!share.equals(previous)) {
+        // No link state shows a path over its delay bound that another controller has left behind.
+        requestFullScan();
+      }
+    }
+    if (isRescanDue) {
+      nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
+      checksInventory = foundBrokenByInventory;
+      foundBrokenByInventory = false;
+      needsScan |= foundAffected || hasFailedLink();
+      foundAffected = false;
+    }
+    // A link may have come up.
+    boolean mayRestoreDown =
+        isRescanDue
+            || (linkStates.getChangeCount() != scannedChangeCount
+                && scheduler.getNanos() - nextDownScanNanos >= 0);
+    if (needsScan || (mayRestoreDown && !downSlots.isEmpty())) {
+      scannedChangeCount = linkStates.getChangeCount();
+      nextDownScanNanos = scheduler.getNanos() + DOWN_SCAN_NANOS;
+      checksLinks = needsScan;
+      needsScan = false;
+      startScan(share, sink::addAffected);
+      if (isRescanDue) {
+        sampleOtherShare();
+      }
+    }
+  }
+
+  /** Returns whether a link that carries a reservation may have failed since the last call. */
+  private boolean hasNewFailure() {
+    long firstNumber = polledFailureCount;
+    polledFailureCount = linkStates.getFailureCount();
+    IntPredicate isFailed = pathHealth.createFailureTest();
+    for (long number = firstNumber; number < polledFailureCount; number++) {
+      int link = linkStates.getFailedLink(number);
+      if (link < 0 || (isFailed.test(link) && isReserved(state.getBookings(), link))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Checks a quarter of the links, for failures that the view reported while they were stale. */
+  private boolean hasFailedLink() {
+    LinkBookings bookings = state.getBookings();
+    int linkCount = bookings.getInventory().getDirectedLinkCount() / 2;
+    linkQuarter = (linkQuarter + 1) % 4;
+    IntPredicate isFailed = pathHealth.createFailureTest();
+    for (int link = linkQuarter * linkCount / 4; link < (linkQuarter + 1) * linkCount / 4; link++) {
+      if (isFailed.test(2 * link) && isReserved(bookings, 2 * link)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isReserved(LinkBookings bookings, int link) {
+    return bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
+  }
+
+  private Share computeShare() {
+    int rank = 0;
+    int count = 1;
+    for (Member member : log.getMembers()) {
+      if (member.id() != log.getLocalId() && health.isAlive(member.id())) {
+        rank += member.id() < log.getLocalId() ? 1 : 0;
+        count++;
+      }
+    }
+    return new Share(rank, count);
+  }
+
+  /**
+   * Scans a random share, and reports its affected records in the next rescan if nearly all are
+   * unchanged. Otherwise its own controller is restoring them, and a second proposal would only
+   * delay it.
+   */
+  private void sampleOtherShare() {
+    if (suspectedRecords.isEmpty()) {
+      Share sampled = new Share(random.nextInt(share.count()), share.count());
+      if (!sampled.equals(share)) {
+        startScan(sampled, suspectedRecords::add);
+      }
+      return;
+    }
+    List<ReservationRecord> unchanged = new ArrayList<>();
+    for (ReservationRecord suspected : suspectedRecords) {
+      ReservationRecord record = state.findSameRevision(suspected);
+      if (record != null) {
+        unchanged.add(record);
+      }
+    }
+    if (unchanged.size() >= STALLED_RATIO * suspectedRecords.size()) {
+      unchanged.stream().filter(pathHealth::needsPath).forEach(sink::addAffected);
+    }
+    suspectedRecords.clear();
+  }
+
+  private void startScan(Share scanned, Consumer<ReservationRecord> onFound) {
+    submitScan(scanned.rank(), scanned.count(), onFound);
+  }
+
+  private void submitScan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
+    if (stateJobs.trySubmit(
+        WorkClass.BACKGROUND, ClientId.LOCAL, () -> scan(firstSlot, stride, onFound))) {
+      runningScanCount++;
+    }
+  }
+
+  private void scan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
+    runningScanCount--;
+    int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
+    IntPredicate isFailed = pathHealth.createFailureTest();
+    for (int slot = firstSlot; slot < endSlot; slot += stride) {
+      if (checksInventory
+          || downSlots.get(slot)
+          || (checksLinks && state.usesAny(slot, _ -> false, isFailed))) {
+        ReservationRecord record = state.getRecord(slot);
+        if (record != null && pathHealth.needsPath(record)) {
+          foundAffected |= record.phase() != Phase.DOWN;
+          foundBrokenByInventory |= checksInventory && pathHealth.isBrokenByInventory(record);
+          onFound.accept(record);
+        }
+      }
+    }
+    if (endSlot < state.getSlotLimit()) {
+      submitScan(endSlot, stride, onFound);
+    }
+  }
+}

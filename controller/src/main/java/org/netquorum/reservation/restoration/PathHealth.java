@@ -1,0 +1,128 @@
+package org.netquorum.reservation.restoration;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.AvoidedSwitches;
+import org.netquorum.reservation.wire.Route;
+
+/** Decides from the local view and the inventory whether a reservation needs a new path. */
+public final class PathHealth {
+  private final ReservationTable state;
+  private final LinkStateTable linkStates;
+  private final AvoidedSwitches avoidedSwitches;
+  private BitSet polledSwitches = new BitSet();
+
+  public PathHealth(
+      ReservationTable state, LinkStateTable linkStates, SwitchStateTable switchStates) {
+    this.state = state;
+    this.linkStates = linkStates;
+    avoidedSwitches = new AvoidedSwitches(switchStates);
+  }
+
+  /** Returns whether the record's path cannot carry its traffic as promised. */
+  boolean isBroken(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return path != null
+        && (hasLinkInState(path, linkStates::getReportedState, LinkState.DOWN)
+            || isBrokenByInventory(record));
+  }
+
+  /** Returns whether the record is broken by evidence within the age bound. */
+  boolean isFreshlyBroken(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return isBrokenByInventory(record)
+        || (path != null && hasLinkInState(path, linkStates::getState, LinkState.DOWN));
+  }
+
+  boolean isBrokenOnlyByDampedLinks(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return path != null
+        && !isBrokenByInventory(record)
+        && Arrays.stream(path.links()).anyMatch(linkStates::isDamped)
+        && Arrays.stream(path.links()).filter(createFailureTest()).allMatch(linkStates::isDamped);
+  }
+
+  boolean hasDampedLink(Route route) {
+    return route.getLinksList().stream().anyMatch(linkStates::isDamped);
+  }
+
+  boolean isBrokenByInventory(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    Inventory inventory = state.getInventory();
+    return path != null
+        && inventory.getRevision() > path.revision()
+        && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
+            || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
+  }
+
+  /**
+   * Returns whether the record is down, broken, or cannot be installed since a switch is
+   * unreachable or avoided.
+   */
+  boolean needsPath(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return record.phase() == Phase.DOWN
+        || isBroken(record)
+        || (path != null
+            && path.revision() > record.retiredRevision()
+            && (hasLinkInState(path, linkStates::getReportedState, LinkState.UNREACHABLE)
+                || crossesAvoidedSwitch(record, path)));
+  }
+
+  /**
+   * Returns a test of whether a path that crosses a link may need a replacement. It is valid for
+   * one task of the log thread.
+   */
+  IntPredicate createFailureTest() {
+    Inventory inventory = state.getInventory();
+    BitSet avoided = avoidedSwitches.getSwitches(inventory);
+    boolean hasAvoided = !avoided.isEmpty();
+    return link -> {
+      LinkState linkState = linkStates.getReportedState(link);
+      return linkState == LinkState.DOWN
+          || linkState == LinkState.UNREACHABLE
+          || inventory.isLinkRemoved(link)
+          || (hasAvoided
+              && (avoided.get(inventory.getSource(link))
+                  || avoided.get(inventory.getTarget(link))));
+    };
+  }
+
+  /** Returns whether the avoided switches have changed since the last call. */
+  boolean pollAvoidedSwitchChange() {
+    BitSet previous = polledSwitches;
+    polledSwitches = avoidedSwitches.getSwitches(state.getInventory());
+    return !polledSwitches.equals(previous);
+  }
+
+  private boolean crossesAvoidedSwitch(ReservationRecord record, PathVersion path) {
+    IntPredicate isAvoided =
+        avoidedSwitches.createLinkTest(state.getInventory(), record.demand().destination());
+    for (int link : path.links()) {
+      if (isAvoided.test(link)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasLinkInState(
+      PathVersion path, IntFunction<LinkState> states, LinkState expected) {
+    for (int link : path.links()) {
+      if (states.apply(link) == expected) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,78 @@
+package org.netquorum.reservation.restoration;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.runtime.Scheduler;
+
+/** Searches for the paths of one batch of restorations at a time, on any thread. */
+final class RestorationPlanner {
+  /** One batch at a time uses the search pool, so a new request waits about this long at most. */
+  private static final long BATCH_NANOS = 2_000_000L;
+
+  private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
+
+  private static final PathPlanner.RestorationSearch NOT_SEARCHED =
+      new PathPlanner.RestorationSearch(List.of(), /* excludedUncertain= */ true);
+
+  /** {@code mayHavePath} is true if there are no candidates, but stale links might hold one. */
+  record Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {}
+
+  private final Scheduler scheduler;
+  private final PathPlanner planner;
+
+  /** Estimates by directed link what all controllers are about to book. */
+  private final Int2LongOpenHashMap contendedMbps = new Int2LongOpenHashMap();
+
+  private long contentionExpiryNanos;
+
+  RestorationPlanner(Scheduler scheduler, PathPlanner planner) {
+    this.scheduler = scheduler;
+    this.planner = planner;
+    contentionExpiryNanos = scheduler.getNanos();
+  }
+
+  /**
+   * Plans the first of {@code records}, and as many others as fit the time of a batch. With {@code
+   * isRetry}, no plan has {@code mayHavePath}.
+   */
+  List<Plan> planBatch(
+      LinkBookings bookings,
+      List<ReservationRecord> records,
+      int controllerCount,
+      boolean isRetry) {
+    long startNanos = scheduler.getNanos();
+    if (startNanos >= contentionExpiryNanos) {
+      contentionExpiryNanos = startNanos + CONTENTION_WINDOW_NANOS;
+      contendedMbps.clear();
+    }
+    List<Plan> plans = new ArrayList<>();
+    do {
+      plans.add(planRecord(bookings, records.get(plans.size()), controllerCount, isRetry));
+    } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < BATCH_NANOS);
+    return plans;
+  }
+
+  private Plan planRecord(
+      LinkBookings bookings, ReservationRecord record, int controllerCount, boolean isRetry) {
+    PathPlanner.RestorationSearch restoration =
+        record.canAddPath()
+            ? planner.planRestoration(bookings, record, contendedMbps::get)
+            : NOT_SEARCHED;
+    List<Route> candidates = restoration.candidates();
+    if (candidates.isEmpty()) {
+      return new Plan(
+          record, candidates, !isRetry && planner.mayHavePath(bookings, record, restoration));
+    }
+    // The other controllers restore similar reservations onto the same links at the same time.
+    Route route = candidates.getLast();
+    for (int hop = 0; hop < route.getLinksCount(); hop++) {
+      contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
+    }
+    return new Plan(record, candidates, /* mayHavePath= */ false);
+  }
+}

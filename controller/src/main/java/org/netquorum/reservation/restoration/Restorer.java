@@ -1,0 +1,341 @@
+package org.netquorum.reservation.restoration;
+
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.ReservationCounters;
+import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.ReservationLog;
+import org.netquorum.reservation.restoration.RestorationPlanner.Plan;
+import org.netquorum.reservation.state.DecisionListener;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.Restore;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.InFlightWindow;
+import org.netquorum.runtime.Job;
+import org.netquorum.runtime.ProposalTracker;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WorkScheduler;
+
+/**
+ * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
+ * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
+ */
+public final class Restorer
+    implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
+  private static final int BATCH_SIZE = 64;
+
+  /**
+   * The sum of all controllers' base windows. A burst of them restores the paths of a spine at
+   * once.
+   */
+  private static final int CLUSTER_WINDOW_SIZE = 4096;
+
+  /** Keeps an unreachable switch from occupying the window. */
+  private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
+
+  private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
+  private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
+
+  private final ReservationLog log;
+  private final ReservationStateMachine state;
+  private final Scheduler scheduler;
+  private final WorkScheduler<Job> searches;
+  private final PathHealth pathHealth;
+  private final FailureScanner scanner;
+  private final ReservationCounters counters;
+  private final InFlightWindow window;
+
+  /** Records whose current path is broken. */
+  private final PlanningQueue brokenRecords;
+
+  /** Records that are down, or cannot be installed since a switch is unreachable. */
+  private final PlanningQueue retriedRecords;
+
+  /** The slots in the window: first until their change is decided. */
+  private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
+      new Int2ObjectOpenHashMap<>();
+
+  /** Then until their new path is installed, with the time of the proposal. */
+  private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
+
+  private final RestorationWaits waits = new RestorationWaits();
+
+  public Restorer(
+      ReservationLog log,
+      ReservationStateMachine state,
+      Scheduler scheduler,
+      WorkScheduler<Job> searches,
+      PathPlanner planner,
+      PathHealth pathHealth,
+      ReservationCounters counters,
+      Function<FailureScanner.Sink, FailureScanner> createScanner) {
+    this.log = log;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.searches = searches;
+    this.pathHealth = pathHealth;
+    this.counters = counters;
+    brokenRecords = new PlanningQueue(planner, /* isRetry= */ false);
+    retriedRecords = new PlanningQueue(planner, /* isRetry= */ true);
+    scanner = createScanner.apply(this);
+
+    window =
+        new InFlightWindow(
+            () -> Math.ceilDiv(CLUSTER_WINDOW_SIZE, scanner.getLiveControllerCount()));
+    state.addListener(scanner);
+
+    scheduler.repeat(
+        EXPIRY_PERIOD_NANOS,
+        () -> {
+          expireInstallations();
+          requestBatches();
+        });
+    scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
+  }
+
+  @Override
+  public void addAffected(ReservationRecord record) {
+    if (!proposalsBySlot.containsKey(record.slot())) {
+      (pathHealth.isBroken(record) ? brokenRecords : retriedRecords).slots.add(record.slot());
+      requestBatches();
+    }
+  }
+
+  /** Adds nothing to a backlog, which would otherwise never end, and which suspends the scanner. */
+  private void retryWaitingRecords() {
+    waits.retainIf(this::isStillBroken);
+    if (!hasBacklog()) {
+      waits.forEachRecord(this::addAffected);
+    }
+  }
+
+  private boolean isStillBroken(ReservationRecord earlier) {
+    ReservationRecord record = state.findSameRevision(earlier);
+    return record != null && pathHealth.isBroken(record);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return brokenRecords.slots.size() > BATCH_SIZE;
+  }
+
+  private void requestBatches() {
+    brokenRecords.requestBatch();
+    if (brokenRecords.slots.isEmpty()) {
+      retriedRecords.requestBatch();
+    }
+  }
+
+  /** Slots that wait for a search. One batch of them at a time is a job of the search pool. */
+  private final class PlanningQueue implements Job {
+    final IntLinkedOpenHashSet slots = new IntLinkedOpenHashSet();
+    private final RestorationPlanner planner;
+    private final boolean isRetry;
+    private boolean isPlanning;
+
+    /** Retries are background work for as long as most of them fail again. */
+    private WorkClass workClass;
+
+    // The input and the result of the current batch.
+    private final List<ReservationRecord> records = new ArrayList<>();
+    private LinkBookings bookings = state.getBookings();
+    private int controllerCount;
+    private List<Plan> plans = List.of();
+
+    PlanningQueue(PathPlanner pathPlanner, boolean isRetry) {
+      this.isRetry = isRetry;
+      planner = new RestorationPlanner(scheduler, pathPlanner);
+      workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
+    }
+
+    void requestBatch() {
+      if (!isPlanning && !slots.isEmpty() && window.getFreeCount(scheduler.getNanos()) > 0) {
+        isPlanning = true;
+        scheduler.execute(this::submitBatch);
+      }
+    }
+
+    private void submitBatch() {
+      int limit = Math.min(BATCH_SIZE, window.getFreeCount(scheduler.getNanos()));
+      while (!slots.isEmpty() && records.size() < limit) {
+        int slot = slots.removeFirstInt();
+        ReservationRecord record = state.getRecord(slot);
+        if (record != null
+            && log.isReady()
+            && !proposalsBySlot.containsKey(slot)
+            && pathHealth.needsPath(record)) {
+          records.add(record);
+        }
+      }
+      bookings = state.getBookings();
+      controllerCount = scanner.getLiveControllerCount();
+      if (records.isEmpty() || !searches.trySubmit(workClass, ClientId.LOCAL, this)) {
+        finishBatch();
+      }
+    }
+
+    @Override
+    public void run() {
+      plans = planner.planBatch(bookings, records, controllerCount, isRetry);
+    }
+
+    @Override
+    public void onCompleted() {
+      long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
+      workClass =
+          isRetry && 2 * failureCount >= plans.size()
+              ? WorkClass.BACKGROUND
+              : WorkClass.RESTORATION;
+      records
+          .subList(plans.size(), records.size())
+          .forEach(record -> slots.addAndMoveToFirst(record.slot()));
+      proposeBatch(bookings.getInventory().getRevision(), plans);
+      finishBatch();
+    }
+
+    private void finishBatch() {
+      records.clear();
+      isPlanning = false;
+      requestBatches();
+    }
+  }
+
+  /** One proposal, whose changes the leader decides separately. */
+  private final class ProposedBatch implements ProposalTracker.Proposer {
+    final long proposalNanos = scheduler.getNanos();
+    final Int2LongOpenHashMap undecidedRevisionsBySlot = new Int2LongOpenHashMap();
+
+    @Override
+    public boolean isAwaited(long proposalId) {
+      return !undecidedRevisionsBySlot.isEmpty();
+    }
+
+    /** Searches again, since the links may have changed meanwhile. */
+    @Override
+    public void onLost() {
+      for (int slot : undecidedRevisionsBySlot.keySet().toIntArray()) {
+        proposalsBySlot.remove(slot);
+        window.recordEnd(proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
+        ReservationRecord record = state.getRecord(slot);
+        if (record != null && pathHealth.needsPath(record)) {
+          addAffected(record);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the record of a plan without candidates is to be marked down now. */
+  private boolean shouldMarkDown(Plan plan) {
+    boolean isWaiting =
+        plan.mayHavePath() && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
+    return !isWaiting && pathHealth.isFreshlyBroken(plan.record());
+  }
+
+  /**
+   * Returns whether the record keeps its path during a short outage of a flapping link. Without a
+   * stable alternative, it would otherwise move or be marked down at every flap.
+   */
+  private boolean waitsForFlappingLink(Plan plan) {
+    return pathHealth.isBrokenOnlyByDampedLinks(plan.record())
+        && plan.candidates().stream().allMatch(pathHealth::hasDampedLink)
+        && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
+  }
+
+  private void proposeBatch(long inventoryRevision, List<Plan> plans) {
+    Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
+    ProposedBatch batch = new ProposedBatch();
+    for (Plan plan : plans) {
+      ReservationRecord record = plan.record();
+      // Both queues may have searched for the record.
+      if (proposalsBySlot.containsKey(record.slot()) || waitsForFlappingLink(plan)) {
+        continue;
+      }
+      if (plan.candidates().isEmpty()) {
+        counters.increment(Counter.RESTORE_NO_PATH);
+        if (!shouldMarkDown(plan)) {
+          continue;
+        }
+      }
+      restore.addChanges(
+          Restore.Change.newBuilder()
+              .setSlot(record.slot())
+              .setExpectedRevision(record.revision())
+              .addAllCandidates(plan.candidates()));
+      endInstallation(record.slot(), /* isCompleted= */ false);
+      batch.undecidedRevisionsBySlot.put(record.slot(), record.revision());
+      proposalsBySlot.put(record.slot(), batch);
+      window.recordStart();
+    }
+    if (restore.getChangesCount() > 0) {
+      log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore), batch);
+    }
+  }
+
+  @Override
+  public void onRestorationDecided(int slot, long expectedRevision, Outcome outcome) {
+    ReservationRecord record = state.getRecord(slot);
+    boolean isMoved =
+        outcome == Outcome.APPLIED && record != null && record.getCurrentPath() != null;
+    if (isMoved) {
+      counters.increment(Counter.RESTORE_MOVED);
+    } else if (outcome != Outcome.APPLIED) {
+      counters.increment(
+          outcome == Outcome.SUPERSEDED ? Counter.RESTORE_OUTDATED : Counter.RESTORE_CONFLICT);
+    }
+    ProposedBatch batch = proposalsBySlot.get(slot);
+    if (batch == null || !batch.undecidedRevisionsBySlot.remove(slot, expectedRevision)) {
+      return;
+    }
+    proposalsBySlot.remove(slot);
+    boolean isMarkedDown = outcome == Outcome.APPLIED && !isMoved;
+    if (record != null && !isMarkedDown && pathHealth.needsPath(record)) {
+      // The change lost a race, or its new path has failed already.
+      window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
+      addAffected(record);
+    } else if (isMoved) {
+      installationsBySlot.putAndMoveToLast(slot, batch.proposalNanos);
+    } else {
+      window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ isMarkedDown);
+      requestBatches();
+    }
+  }
+
+  @Override
+  public void onRecordChanged(RecordChange change) {
+    EncodedRecord after = change.getAfter();
+    if (!installationsBySlot.isEmpty() && (after == null || after.isSettled())) {
+      endInstallation(change.getSlot(), /* isCompleted= */ true);
+      requestBatches();
+    }
+  }
+
+  private void expireInstallations() {
+    while (!installationsBySlot.isEmpty()) {
+      int slot = installationsBySlot.firstIntKey();
+      if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS) {
+        return;
+      }
+      endInstallation(slot, /* isCompleted= */ false);
+    }
+  }
+
+  private void endInstallation(int slot, boolean isCompleted) {
+    if (installationsBySlot.containsKey(slot)) {
+      window.recordEnd(installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.netquorum.runtime;
+
+import java.io.IOException;
+
+/**
+ * One protocol's messages between controllers, bound to the thread that runs that protocol.
+ *
+ * <p>Messages to one peer arrive in order, but any may be lost when a connection closes or its
+ * bounded send queue is full. Messages sent in one batch of events share one flush.
+ */
+public interface PeerChannel {
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  /** Sends {@code message}, which must not be modified afterwards, to another controller. */
+  void send(int controllerId, byte[] message);
+
+  void setReceiver(Receiver receiver);
+
+  /** Handles messages on the channel's thread. */
+  interface Receiver {
+    /** Throws {@link IOException} for a malformed message, which closes the connection. */
+    void receive(int senderId, byte[] message) throws IOException;
+  }
+}

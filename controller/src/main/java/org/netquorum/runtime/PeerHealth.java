@@ -1,0 +1,10 @@
+package org.netquorum.runtime;
+
+/** The failure detector. It affects liveness only, never safety. Callable from any thread. */
+public interface PeerHealth {
+  /** Returns whether the controller answered recently; true for the local controller. */
+  boolean isAlive(int controllerId);
+
+  /** Returns the smoothed round-trip time; 0 for the local controller. */
+  long getRoundTripNanos(int controllerId);
+}

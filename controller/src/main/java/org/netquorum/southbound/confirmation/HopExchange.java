@@ -1,0 +1,195 @@
+package org.netquorum.southbound.confirmation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.NoticeListener;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.rules.EarlyRule;
+import org.netquorum.southbound.rules.HopRule;
+import org.netquorum.southbound.wire.EarlyConfirmation;
+import org.netquorum.southbound.wire.HopBatch;
+import org.netquorum.southbound.wire.HopId;
+import org.netquorum.southbound.wire.HopQuery;
+import org.netquorum.southbound.wire.IdentityCheck;
+
+/**
+ * Carries hop confirmations, queries, notices and identity checks, in one message per peer and
+ * flush.
+ */
+public final class HopExchange {
+  private static final int MAX_BATCH_ITEM_COUNT = 8192;
+  private static final int MAX_HOP_INDEX = 1 << 20;
+
+  private final Scheduler scheduler;
+  private final PeerChannel channel;
+  private final OwnerTable owners;
+  private final int localId;
+  private final NoticeListener noticeListener;
+  private final List<Outgoing> outgoing = new ArrayList<>();
+  private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
+  private Predicate<HopQuery> installedTest = _ -> false;
+  private Listener listener = new Listener() {};
+  private ObjIntConsumer<IdentityCheck> identityReceiver = (_, _) -> {};
+
+  /** Receives the confirmations for the local ingress switches. */
+  interface Listener {
+    default void onConfirmed(HopId hop) {}
+
+    default void onConfirmedEarly(EarlyConfirmation confirmation) {}
+  }
+
+  private record Outgoing(int controllerId, HopBatch.Builder batch) {}
+
+  public HopExchange(
+      Scheduler scheduler,
+      PeerChannel channel,
+      OwnerTable owners,
+      int localId,
+      NoticeListener noticeListener) {
+    this.noticeListener = noticeListener;
+    this.scheduler = scheduler;
+    this.channel = channel;
+    this.owners = owners;
+    this.localId = localId;
+  }
+
+  /** {@code installedTest} tells whether a local switch holds the rule that a query names. */
+  public void start(
+      Predicate<HopQuery> installedTest,
+      Listener listener,
+      ObjIntConsumer<IdentityCheck> identityReceiver) {
+    this.installedTest = installedTest;
+    this.listener = listener;
+    this.identityReceiver = identityReceiver;
+    channel.setReceiver(this::receive);
+  }
+
+  /** Tells the owner of the path's ingress that the rule of {@code hop} is installed. */
+  public void sendConfirmation(HopRule hop) {
+    getBatch(owners.getOwner(hop.source()).controllerId())
+        .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
+  }
+
+  /** Tells the owner of the path's ingress that the {@code earlyRule} rule is installed. */
+  public void sendEarlyConfirmation(EarlyRule earlyRule) {
+    HopRule rule = earlyRule.rule();
+    getBatch(owners.getOwner(rule.source()).controllerId())
+        .addEarlyConfirmations(
+            EarlyConfirmation.newBuilder()
+                .setSlot(rule.slot())
+                .setPathRevision(rule.pathRevision())
+                .setTerm(earlyRule.term())
+                .setIndex(rule.hop())
+                .setLink(earlyRule.link())
+                .setEpoch(earlyRule.epoch())
+                .setLabel(rule.label())
+                .setOutPort(rule.outPort())
+                .setOutLabel(rule.outLabel())
+                .setCreatedRevision(rule.createdRevision()));
+  }
+
+  /** Asks the owner of {@code switchIndex} to confirm {@code hop} if its rule is installed. */
+  void sendQuery(int switchIndex, int slot, PathVersion path, int hop) {
+    getBatch(owners.getOwner(switchIndex).controllerId())
+        .addQueries(
+            HopQuery.newBuilder()
+                .setHop(createId(slot, path.revision(), hop))
+                .setLink(path.links()[hop])
+                .setLabel(path.labels()[hop]));
+  }
+
+  /** Tells the origin of {@code record}'s revision that the ingress switch reflects it. */
+  public void sendNotice(ReservationRecord record) {
+    getBatch(record.noticeOriginId())
+        .addNoticeSlots(record.slot())
+        .addNoticeRevisions(record.revision());
+  }
+
+  public void sendIdentityCheck(int controllerId, IdentityCheck.Builder check) {
+    getBatch(controllerId).addIdentityChecks(check);
+  }
+
+  private static HopId createId(int slot, long pathRevision, int hop) {
+    return HopId.newBuilder().setSlot(slot).setPathRevision(pathRevision).setIndex(hop).build();
+  }
+
+  private HopBatch.Builder getBatch(int controllerId) {
+    HopBatch.Builder batch = openBatches[controllerId];
+    if (batch == null
+        || batch.getConfirmationsCount()
+                + batch.getEarlyConfirmationsCount()
+                + batch.getQueriesCount()
+                + batch.getNoticeSlotsCount()
+                + batch.getIdentityChecksCount()
+            == MAX_BATCH_ITEM_COUNT) {
+      if (outgoing.isEmpty()) {
+        scheduler.execute(this::flush);
+      }
+      batch = HopBatch.newBuilder();
+      openBatches[controllerId] = batch;
+      outgoing.add(new Outgoing(controllerId, batch));
+    }
+    return batch;
+  }
+
+  private void flush() {
+    List<Outgoing> messages = List.copyOf(outgoing);
+    outgoing.clear();
+    messages.forEach(message -> openBatches[message.controllerId()] = null);
+    for (Outgoing message : messages) {
+      if (message.controllerId() == localId) {
+        handleBatch(localId, message.batch().build());
+      } else if (message.controllerId() != 0) {
+        channel.send(message.controllerId(), message.batch().build().toByteArray());
+      }
+    }
+  }
+
+  private void receive(int senderId, byte[] message) throws IOException {
+    HopBatch batch = HopBatch.parseFrom(message);
+    for (HopId hop : batch.getConfirmationsList()) {
+      validateHopIndex(hop.getIndex());
+    }
+    for (EarlyConfirmation confirmation : batch.getEarlyConfirmationsList()) {
+      validateHopIndex(confirmation.getIndex());
+    }
+    for (HopQuery query : batch.getQueriesList()) {
+      validateHopIndex(query.getHop().getIndex());
+    }
+    if (batch.getNoticeSlotsCount() != batch.getNoticeRevisionsCount()) {
+      throw new IOException(
+          "notice_slots has %d elements, but notice_revisions has %d"
+              .formatted(batch.getNoticeSlotsCount(), batch.getNoticeRevisionsCount()));
+    }
+    handleBatch(senderId, batch);
+  }
+
+  private static void validateHopIndex(int index) throws IOException {
+    if (index < 0 || index > MAX_HOP_INDEX) {
+      throw new IOException("hop index " + index + " must be in the range 0 to " + MAX_HOP_INDEX);
+    }
+  }
+
+  private void handleBatch(int senderId, HopBatch batch) {
+    for (int index = 0; index < batch.getNoticeSlotsCount(); index++) {
+      noticeListener.onNotice(batch.getNoticeSlots(index), batch.getNoticeRevisions(index));
+    }
+    batch.getConfirmationsList().forEach(listener::onConfirmed);
+    batch.getEarlyConfirmationsList().forEach(listener::onConfirmedEarly);
+    batch.getIdentityChecksList().forEach(check -> identityReceiver.accept(check, senderId));
+    for (HopQuery query : batch.getQueriesList()) {
+      if (installedTest.test(query)) {
+        getBatch(senderId).addConfirmations(query.getHop());
+      }
+    }
+  }
+}

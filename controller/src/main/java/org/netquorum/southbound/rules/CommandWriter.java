@@ -1,0 +1,339 @@
+package org.netquorum.southbound.rules;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.rules.TableEntry.Stage;
+import org.netquorum.southbound.session.OwnedSwitch;
+import org.netquorum.southbound.session.SwitchMonitor;
+import org.netquorum.southbound.session.SwitchSession;
+import org.netquorum.southbound.session.Takeover;
+
+/**
+ * Sends the commands of one reconciled session in batches that each end with a barrier.
+ *
+ * <p>A barrier reply means processed, not succeeded: a command has succeeded if no error with its
+ * xid came before the reply. The number of unanswered commands adapts so that the switch answers
+ * well within the age bound of the view, also if it changes rules slowly.
+ *
+ * <p>Each timeout of a barrier sends another one. A reply that overtakes an earlier barrier shows
+ * that the switch lost messages, so its tables are read again. The second timeout reports the
+ * switch, which makes paths avoid it, and the sixth closes the connection.
+ */
+public final class CommandWriter {
+  private static final int MIN_WINDOW = 16;
+  private static final int INITIAL_WINDOW = 256;
+  private static final int MAX_WINDOW = 8192;
+  private static final long GROW_BELOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Below the timeouts of a barrier and of a probe, which may be queued behind the commands. */
+  private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** What a switch with 5 commands/s executes in {@code MAX_LATENCY_NANOS}. */
+  private static final int MIN_MEASURED_CAPACITY = 4;
+
+  /** The time for a barrier reply, before the extension for the commands of its batch. */
+  private static final int BARRIER_TIMEOUT_TICKS = 50;
+
+  private static final int MAX_TIMEOUT_COUNT = 6;
+
+  /**
+   * How long an unused rule or meter stays. Open vSwitch applies cached actions for up to 270 ms
+   * after a barrier reply, and those packets still have to cross the old path.
+   */
+  private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Deferral(TableEntry entry, long dueNanos) {}
+
+  private static final class SentCommand {
+    final int xid;
+    final TableEntry entry;
+    final Command command;
+    SwitchMessage.@Nullable ErrorReply error;
+
+    SentCommand(int xid, TableEntry entry, Command command) {
+      this.xid = xid;
+      this.entry = entry;
+      this.command = command;
+    }
+  }
+
+  /** {@code backlog} tells whether the window kept entries out of the batch. */
+  private record Batch(
+      int barrierXid, long sentNanos, List<SentCommand> commands, boolean backlog) {}
+
+  private final Scheduler scheduler;
+  private final OwnedSwitch owned;
+  private final SwitchSession session;
+  private final SwitchMonitor monitor;
+  private final Runnable rereadTables;
+  private final Runnable flushTask = this::flush;
+  private final ArrayDeque<TableEntry> queued = new ArrayDeque<>();
+  private final ArrayDeque<Deferral> deferred = new ArrayDeque<>();
+
+  /**
+   * The deferrals whose grace period has ended. They join the next batch or probe, saving a write.
+   */
+  private final ArrayDeque<Deferral> expired = new ArrayDeque<>();
+
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final RefusalTracker refusals;
+  private int window = INITIAL_WINDOW;
+
+  /**
+   * The number of commands that the switch executes in {@code MAX_LATENCY_NANOS}, extrapolated from
+   * its fastest batch since the last late one. It caps {@code window}.
+   */
+  private int measuredCapacity = MIN_MEASURED_CAPACITY;
+
+  private int inFlightCount;
+  private long batchCount;
+
+  /** Since the last barrier reply or timeout. Ticks leave out the pauses of this process. */
+  private int unansweredTicks;
+
+  private int timeoutCount;
+  private boolean flushScheduled;
+  private boolean differenceWritten;
+  private boolean closed;
+
+  public CommandWriter(
+      Scheduler scheduler,
+      OwnedSwitch owned,
+      SwitchSession session,
+      SwitchMonitor monitor,
+      Runnable rereadTables) {
+    this.scheduler = scheduler;
+    this.owned = owned;
+    this.session = session;
+    this.monitor = monitor;
+    this.rereadTables = rereadTables;
+    refusals =
+        new RefusalTracker(
+            owned,
+            () ->
+                scheduler.execute(() -> {
+                  if (!closed) {
+                    rereadTables.run();
+                  }
+                }));
+  }
+
+  /**
+   * Evaluates {@code entry} in the next flush, or after its outstanding command or grace period.
+   */
+  void enqueue(TableEntry entry) {
+    if (entry.needsGracePeriod()) {
+      if (entry.stage == Stage.IDLE || entry.stage == Stage.QUEUED) {
+        entry.stage = Stage.DEFERRED;
+        entry.dueNanos = scheduler.getNanos() + GRACE_PERIOD_NANOS;
+        deferred.add(new Deferral(entry, entry.dueNanos));
+      }
+    } else if (entry.stage == Stage.IDLE || entry.stage == Stage.DEFERRED) {
+      entry.stage = Stage.QUEUED;
+      queued.add(entry);
+      scheduleFlush();
+    }
+  }
+
+  public void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      scheduler.execute(flushTask);
+    }
+  }
+
+  /** Discards all queued commands. */
+  public void close() {
+    closed = true;
+  }
+
+  /** Returns the number of batches sent so far. */
+  long getBatchCount() {
+    return batchCount;
+  }
+
+  public int getInFlightCount() {
+    return inFlightCount;
+  }
+
+  /** Returns whether the switch has processed the difference that reconciliation found. */
+  public boolean hasWrittenDifference() {
+    return differenceWritten;
+  }
+
+  public void tick(long nowNanos, int elapsedTicks) {
+    refusals.tick(nowNanos);
+    checkBarrierTimeout(elapsedTicks);
+    while (!deferred.isEmpty() && nowNanos - deferred.element().dueNanos() >= 0) {
+      expired.add(deferred.remove());
+    }
+    if (!expired.isEmpty() && monitor.isProbeDue(nowNanos)) {
+      send(true);
+    }
+  }
+
+  private void checkBarrierTimeout(int elapsedTicks) {
+    if (batches.isEmpty()) {
+      if (owned.hasCondition(SwitchCondition.UNANSWERED_BARRIER)) {
+        sendBarrier(List.of(), false); // The condition is that of an earlier connection.
+      }
+      return;
+    }
+    unansweredTicks += elapsedTicks;
+    if (unansweredTicks
+        < BARRIER_TIMEOUT_TICKS
+            + SwitchMonitor.getExtensionTicks(batches.element().commands().size())) {
+      return;
+    }
+    unansweredTicks = 0;
+    if (++timeoutCount == MAX_TIMEOUT_COUNT) {
+      session.close("the switch does not answer barrier requests");
+      return;
+    }
+    if (timeoutCount > 1) {
+      owned.raiseCondition(SwitchCondition.UNANSWERED_BARRIER, "does not answer barrier requests");
+    }
+    sendBarrier(List.of(), false);
+  }
+
+  private void sendBarrier(List<SentCommand> commands, boolean backlog) {
+    long nowNanos = scheduler.getNanos();
+    batches.add(
+        new Batch(session.sendNow(ControllerMessage.Request.BARRIER), nowNanos, commands, backlog));
+    inFlightCount += commands.size();
+    batchCount++;
+    monitor.onProbeSent(nowNanos);
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (!closed) {
+      send(false);
+    }
+  }
+
+  private void send(boolean includeExpired) {
+    int limit = Math.min(window, measuredCapacity) - inFlightCount;
+    List<SentCommand> commands = new ArrayList<>();
+    // Deletions get a quarter of a contended window, so their backlog stays bounded.
+    takeQueuedCommands(limit - Math.min(expired.size(), limit / 4), commands);
+    if (includeExpired || !commands.isEmpty() || expired.size() >= window) {
+      takeExpiredCommands(limit, commands);
+    }
+    takeQueuedCommands(limit, commands);
+    if (!commands.isEmpty()) {
+      sendBarrier(commands, commands.size() == limit);
+    } else if (batches.isEmpty()) {
+      markDifferenceWritten();
+    }
+  }
+
+  private void markDifferenceWritten() {
+    if (!differenceWritten) {
+      differenceWritten = true;
+      owned.recordStep(Takeover.Step.RECONCILED);
+    }
+  }
+
+  private void takeQueuedCommands(int limit, List<SentCommand> commands) {
+    while (commands.size() < limit && !queued.isEmpty()) {
+      TableEntry entry = queued.remove();
+      if (entry.stage == Stage.QUEUED) {
+        sendNextCommand(entry, commands);
+      }
+    }
+  }
+
+  private void takeExpiredCommands(int limit, List<SentCommand> commands) {
+    while (commands.size() < limit && !expired.isEmpty()) {
+      Deferral deferral = expired.remove();
+      TableEntry entry = deferral.entry();
+      if (entry.stage == Stage.DEFERRED && entry.dueNanos == deferral.dueNanos()) {
+        sendNextCommand(entry, commands);
+      }
+    }
+  }
+
+  private void sendNextCommand(TableEntry entry, List<SentCommand> commands) {
+    Command command = entry.getNextCommand();
+    entry.stage = Stage.IDLE;
+    if (command != null) {
+      entry.stage =
+          command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
+      commands.add(new SentCommand(session.send(command), entry, command));
+    }
+  }
+
+  public void onError(int xid, SwitchMessage.ErrorReply error) {
+    for (Batch batch : batches) {
+      if (batch.barrierXid() == xid) {
+        session.close("the switch refused a barrier with " + error);
+        return;
+      }
+      for (SentCommand sent : batch.commands()) {
+        if (sent.xid == xid) {
+          sent.error = error;
+          return;
+        }
+      }
+    }
+  }
+
+  public void onBarrierReply(int xid) {
+    Batch batch = batches.peek();
+    if (batch == null || batch.barrierXid() != xid) {
+      if (batches.stream().anyMatch(later -> later.barrierXid() == xid)) {
+        rereadTables.run();
+      }
+      return;
+    }
+    unansweredTicks = 0;
+    timeoutCount = 0;
+    owned.clearCondition(SwitchCondition.UNANSWERED_BARRIER);
+    batches.remove();
+    inFlightCount -= batch.commands().size();
+    long nowNanos = scheduler.getNanos();
+    for (SentCommand sent : batch.commands()) {
+      sent.entry.stage = Stage.IDLE;
+      if (sent.error == null) {
+        sent.entry.onSucceeded(sent.command);
+      } else {
+        refusals.addRefusal(sent.entry, sent.command, sent.error, nowNanos);
+        if (!sent.entry.onRefused()) {
+          sent.entry.stage = Stage.REFUSED;
+        }
+      }
+      enqueue(sent.entry);
+    }
+    if (!batch.backlog()) {
+      markDifferenceWritten();
+    }
+    adaptWindow(batch, nowNanos - batch.sentNanos());
+    monitor.onProbeAnswered(batch.sentNanos());
+    scheduleFlush();
+  }
+
+  private void adaptWindow(Batch batch, long latencyNanos) {
+    int capacity =
+        Math.clamp(
+            batch.commands().size() * MAX_LATENCY_NANOS / Math.max(1, latencyNanos),
+            MIN_MEASURED_CAPACITY,
+            MAX_WINDOW);
+    measuredCapacity =
+        latencyNanos > MAX_LATENCY_NANOS ? capacity : Math.max(measuredCapacity, capacity);
+    if (latencyNanos > SHRINK_ABOVE_NANOS) {
+      window = Math.max(MIN_WINDOW, window - Math.ceilDiv(batch.commands().size(), 2));
+    } else if (latencyNanos < GROW_BELOW_NANOS && batch.backlog()) {
+      window = Math.min(MAX_WINDOW, window + batch.commands().size());
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.netquorum.southbound.rules;
+
+import java.util.List;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.session.OwnedSwitch;
+import org.netquorum.southbound.session.SwitchSession;
+
+/**
+ * Reports a rule of another writer that can take reserved packets. OpenFlow 1.3 does not announce
+ * added rules, and a listing is expensive, so the foreign rules are counted often and listed when
+ * their count changes.
+ */
+public final class ForeignRuleAudit {
+  private static final int PERIOD_TICKS = 250;
+
+  /** Bounds the work of one period; the next period continues with the following foreign rule. */
+  private static final int MAX_COMPARISON_COUNT = 100_000;
+
+  private final OwnedSwitch owned;
+  private final SwitchSession session;
+  private List<ForeignRule> candidates = List.of();
+  private int candidateIndex;
+  private long listedCount;
+  private int remainingTicks;
+  private int totalCountXid;
+  private int ownCountXid;
+
+  /** The reply to {@code totalCountXid}, or -1 before it. */
+  private long totalCount;
+
+  public ForeignRuleAudit(OwnedSwitch owned, SwitchSession session) {
+    this.owned = owned;
+    this.session = session;
+    remainingTicks = PERIOD_TICKS - owned.getIndex() % PERIOD_TICKS;
+  }
+
+  public void setListedRules(List<ForeignRule> rules) {
+    listedCount = rules.stream().filter(rule -> rule.tableId() == 0).count();
+    candidates = rules.stream().filter(ForeignRule::mayTakePrecedence).toList();
+    updateCondition();
+  }
+
+  public void tick(int elapsedTicks) {
+    remainingTicks -= elapsedTicks;
+    if (remainingTicks > 0) {
+      return;
+    }
+    remainingTicks = PERIOD_TICKS;
+    updateCondition(); // Our own rules may have changed.
+    if (!owned.getRules().isEmpty()) {
+      totalCount = -1;
+      totalCountXid = session.send(Request.RULE_COUNT);
+      ownCountXid = session.sendNow(Request.OWN_RULE_COUNT);
+    }
+  }
+
+  /** Returns whether the number of foreign rules differs from that of the last listing. */
+  public boolean findDifference(int xid, long ruleCount) {
+    if (xid == totalCountXid) {
+      totalCount = ruleCount;
+    }
+    return xid == ownCountXid && totalCount >= 0 && totalCount - ruleCount != listedCount;
+  }
+
+  private void updateCondition() {
+    List<FlowMatch> matches = candidates.isEmpty() ? List.of() : owned.getRules().listMatches();
+    int ruleLimit =
+        Math.min(candidates.size(), Math.ceilDiv(MAX_COMPARISON_COUNT, matches.size() + 1));
+    for (int count = 0; count < ruleLimit; count++) {
+      ForeignRule rule = candidates.get(candidateIndex % candidates.size());
+      if (matches.stream().anyMatch(rule::shadows)) {
+        owned.raiseCondition(
+            SwitchCondition.FOREIGN_RULE,
+            "has a rule of another writer that can take reserved packets: priority %d, cookie 0x%x"
+                .formatted(rule.priority(), rule.cookie()));
+        return;
+      }
+      candidateIndex = (candidateIndex + 1) % candidates.size();
+    }
+    owned.clearCondition(SwitchCondition.FOREIGN_RULE);
+  }
+}

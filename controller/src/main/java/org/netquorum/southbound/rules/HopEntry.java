@@ -1,0 +1,148 @@
+package org.netquorum.southbound.rules;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.confirmation.HopExchange;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.wire.HopId;
+
+/**
+ * The transit or egress rule for one (port, label). It is confirmed to the ingress once held.
+ *
+ * <p>An early rule keeps the match until its log entry is decided, even against a committed rule,
+ * because an ingress may rely on its confirmation.
+ */
+final class HopEntry extends TableEntry {
+  /** What the switch is known to hold for the match. */
+  private enum Content {
+    NO_RULE,
+    TARGET_RULE,
+    OTHER_RULE
+  }
+
+  private final RuleTable table;
+  private final long key;
+  private @Nullable HopRule committed;
+  private @Nullable EarlyRule earlyRule;
+  private Content content = Content.NO_RULE;
+  private boolean confirmationDue;
+  private boolean earlyRuleConfirmed;
+
+  HopEntry(RuleTable table, long key) {
+    this.table = table;
+    this.key = key;
+  }
+
+  /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
+  void setCommitted(@Nullable HopRule rule, boolean awaited) {
+    HopRule previousTarget = getTarget();
+    committed = rule;
+    confirmationDue = awaited && !(earlyRuleConfirmed && isEarlyRuleCommitted());
+    updateContent(previousTarget);
+  }
+
+  @Nullable EarlyRule getEarlyRule() {
+    return earlyRule;
+  }
+
+  void setEarlyRule(@Nullable EarlyRule rule) {
+    HopRule previousTarget = getTarget();
+    earlyRule = rule;
+    earlyRuleConfirmed = false;
+    updateContent(previousTarget);
+  }
+
+  void setInstalled(FlowRule rule) {
+    HopRule target = getTarget();
+    content =
+        target != null && target.hasActionsOf(rule) ? Content.TARGET_RULE : Content.OTHER_RULE;
+  }
+
+  @Override
+  boolean hasInstalledRule() {
+    return content != Content.NO_RULE;
+  }
+
+  @Override
+  @Nullable FlowRule getInstalledRule() {
+    HopRule target = getTarget();
+    return target != null && content == Content.TARGET_RULE ? target.toFlowRule() : null;
+  }
+
+  @Override
+  boolean needsGracePeriod() {
+    return getTarget() == null && hasInstalledRule();
+  }
+
+  /** Forgets the state of the switch. */
+  void reset() {
+    stage = Stage.IDLE;
+    content = Content.NO_RULE;
+  }
+
+  /** Returns the rule that the switch must hold, or null if it must hold none. */
+  @Nullable HopRule getTarget() {
+    return earlyRule == null ? committed : earlyRule.rule();
+  }
+
+  boolean isInstalled(HopId hop) {
+    return committed != null
+        && stage != Stage.IN_FLIGHT
+        && stage != Stage.DELETING
+        && committed.slot() == hop.getSlot()
+        && committed.pathRevision() == hop.getPathRevision()
+        && holdsCommittedRule();
+  }
+
+  @Override
+  @Nullable Command getNextCommand() {
+    HopRule target = getTarget();
+    HopExchange exchange = table.getContext().hopExchange();
+    if (target == null) {
+      if (hasInstalledRule()) {
+        return new ControllerMessage.DeleteRule(HopRule.createMatch(key));
+      }
+      table.removeHopEntry(key, this);
+    } else if (content != Content.TARGET_RULE) {
+      return new AddRule(target.toFlowRule());
+    } else if (committed != null && holdsCommittedRule()) {
+      if (confirmationDue) {
+        confirmationDue = false;
+        exchange.sendConfirmation(committed);
+      }
+    } else if (earlyRule != null && !earlyRuleConfirmed) {
+      earlyRuleConfirmed = true;
+      exchange.sendEarlyConfirmation(earlyRule);
+    }
+    return null;
+  }
+
+  @Override
+  void onSucceeded(Command command) {
+    if (command instanceof AddRule add) {
+      setInstalled(add.rule());
+    } else {
+      content = Content.NO_RULE;
+    }
+  }
+
+  private boolean holdsCommittedRule() {
+    return content == Content.TARGET_RULE && (earlyRule == null || isEarlyRuleCommitted());
+  }
+
+  private boolean isEarlyRuleCommitted() {
+    return committed != null
+        && earlyRule != null
+        && committed.pathRevision() == earlyRule.rule().pathRevision()
+        && committed.hop() == earlyRule.rule().hop()
+        && committed.hasActionsOf(earlyRule.rule().toFlowRule());
+  }
+
+  private void updateContent(@Nullable HopRule previousTarget) {
+    if (previousTarget != null && content == Content.TARGET_RULE) {
+      setInstalled(previousTarget.toFlowRule());
+    }
+  }
+}

@@ -1,0 +1,395 @@
+package org.netquorum.southbound.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.confirmation.IngressGate;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
+import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.FlowRule.Format;
+
+/**
+ * The ingress rule for one match, and its meter.
+ *
+ * <p>Released records may share the match with one unreleased record until they are retired. A move
+ * that changes the rate uses a new meter, so that one flow-mod changes the path and the rate
+ * together and neither path ever carries more than its booking.
+ *
+ * <p>An unreleased record that cannot forward has a drop rule, so that no wider match takes its
+ * packets. A meter is released only after the switch has confirmed the replacement of its rule,
+ * since deleting a meter also deletes its rules.
+ */
+public final class IngressEntry extends TableEntry {
+  private static final long MAX_RATE_KBPS = 0xffffffffL;
+
+  /** A record with this match, and its progress at this switch. */
+  private static final class Claim {
+    ReservationRecord record;
+    long reportedRevision;
+
+    Claim(ReservationRecord record) {
+      this.record = record;
+    }
+  }
+
+  private final RuleTable table;
+  private final SwitchContext context;
+  private final FlowMatch match;
+  private final List<Claim> claims = new ArrayList<>(1);
+
+  /** The rule that handles the packets of the match. */
+  private @Nullable FlowRule installed;
+
+  /** Whether the switch holds a rule of release 0.1.0 below {@code installed}. */
+  private boolean shadowsLegacyRule;
+
+  private boolean lastCommandRefused;
+
+  /** Null until the first rate change. */
+  private @Nullable ResizePacer pacer;
+
+  /** The meter that is being prepared for the next rule, or 0. */
+  private int nextMeterId;
+
+  IngressEntry(RuleTable table, FlowMatch match) {
+    this.table = table;
+    this.match = match;
+    context = table.getContext();
+  }
+
+  FlowMatch getMatch() {
+    return match;
+  }
+
+  void putRecord(ReservationRecord record) {
+    for (Claim claim : claims) {
+      if (claim.record.slot() == record.slot()) {
+        claim.record = record;
+        updateOrder();
+        return;
+      }
+    }
+    claims.add(new Claim(record));
+    updateOrder();
+  }
+
+  void removeRecord(int slot) {
+    claims.removeIf(claim -> claim.record.slot() == slot);
+    context.ingressGate().cancel(slot, this);
+    updateOrder();
+  }
+
+  boolean hasRecords() {
+    return !claims.isEmpty();
+  }
+
+  /** A switch whose conversion was interrupted lists the match at both priorities. */
+  void addListedRule(FlowRule rule) {
+    shadowsLegacyRule = installed != null;
+    if (installed == null || hasLegacyPriority()) {
+      installed = rule;
+    }
+    updateOrder();
+  }
+
+  /** Returns the meter of the installed rule, or 0. */
+  int getMeterId() {
+    return installed == null ? 0 : installed.meterId();
+  }
+
+  @Override
+  boolean hasInstalledRule() {
+    return installed != null;
+  }
+
+  @Override
+  @Nullable FlowRule getInstalledRule() {
+    return installed;
+  }
+
+  /** Forgets the state of the switch. */
+  void reset() {
+    stage = Stage.IDLE;
+    installed = null;
+    shadowsLegacyRule = false;
+    lastCommandRefused = false;
+    nextMeterId = 0;
+    updateOrder();
+    for (Claim claim : claims) {
+      claim.reportedRevision = 0;
+      context.ingressGate().cancel(claim.record.slot(), this);
+    }
+  }
+
+  /** A condition for which this entry waited may now hold. */
+  public void wake() {
+    table.enqueue(this);
+  }
+
+  @Override
+  @Nullable Command getNextCommand() {
+    if (shadowsLegacyRule) {
+      return new DeleteLegacyRule(match);
+    }
+    Claim unreleased = findUnreleasedClaim();
+    boolean obsolete = settleInactiveClaims(unreleased != null);
+    Command command = null;
+    if (unreleased != null && unreleased.record.phase() == ReservationRecord.Phase.ACTIVE) {
+      command = getForwardingCommand(unreleased);
+    } else {
+      releaseNextMeter();
+    }
+    if (!(command instanceof AddRule) || lastCommandRefused) {
+      if (unreleased != null && (obsolete || needsDropRule(unreleased.record, command))) {
+        command =
+            getAddCommand(FlowRule.createDropRule(match, unreleased.record.createdRevision()));
+      } else if (obsolete) {
+        command = hasLegacyPriority() ? new DeleteLegacyRule(match) : new DeleteRule(match);
+      } else if (unreleased != null && installed != null && installed.format() != Format.CURRENT) {
+        command = getAddCommand(installed.withFormat(Format.CURRENT));
+      } else if (claims.isEmpty()) {
+        table.removeIngressEntry(match, this);
+      }
+    }
+    return command;
+  }
+
+  /** Returns null while {@code rule} could take packets from a narrower match. */
+  private @Nullable AddRule getAddCommand(FlowRule rule) {
+    boolean takesNoNewPackets =
+        installed != null
+            && !hasLegacyPriority()
+            && (rule.isDropRule()
+                || (!installed.isDropRule()
+                    && installed.createdRevision() == rule.createdRevision()));
+    return takesNoNewPackets || table.getIngressOrder().awaitNarrowerRules(this, hasDropRule())
+        ? new AddRule(rule)
+        : null;
+  }
+
+  /**
+   * Confirms the {@code DOWN} and released records whose traffic has stopped. Returns whether the
+   * installed rule is obsolete, and must be deleted or overwritten.
+   */
+  private boolean settleInactiveClaims(boolean keepsDropRule) {
+    Claim holder = findHolder();
+    boolean drops = hasDropRule();
+    boolean unclaimed = drops ? !keepsDropRule : installed != null && holder == null;
+    boolean obsolete = unclaimed;
+    for (Claim claim : claims) {
+      if (claim.record.phase() == ReservationRecord.Phase.ACTIVE) {
+        continue;
+      }
+      context.ingressGate().cancel(claim.record.slot(), this);
+      if (!context.ingressGate().awaitVisibility(claim.record.modifiedIndex(), this)) {
+        obsolete &= !drops; // A read may still return the record as unreleased.
+      } else if (claim.equals(holder)) {
+        obsolete = true;
+      } else if (!unclaimed) {
+        report(claim);
+      }
+    }
+    return obsolete;
+  }
+
+  /** {@code forwardingCommand} is the next step toward the record's forwarding rule, if any. */
+  private boolean needsDropRule(ReservationRecord record, @Nullable Command forwardingCommand) {
+    if (record.phase() == ReservationRecord.Phase.DOWN) {
+      return installed == null
+          || (installed.isDropRule() && installed.createdRevision() != record.createdRevision());
+    }
+    // A prompt installation below which no other reservation lies saves the command.
+    return installed == null
+        && !match.isMpls()
+        && (lastCommandRefused
+            || (forwardingCommand == null
+                && (table.getIngressOrder().mayHaveWiderMatch(this)
+                    || context.ingressGate().isOverdue(record.slot()))));
+  }
+
+  private @Nullable Command getForwardingCommand(Claim claim) {
+    ReservationRecord record = claim.record;
+    PathVersion path = record.paths().getLast();
+    IngressGate gate = context.ingressGate();
+    long rateKbps = Math.min(record.bandwidthMbps() * 1000, MAX_RATE_KBPS);
+    int meterId = getMeterId();
+    long actualKbps = table.getMeters().getRate(meterId);
+    if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
+      releaseNextMeter();
+      gate.cancel(record.slot(), this);
+      if (!gate.awaitVisibility(record.modifiedIndex(), this)
+          || !awaitPacer(actualKbps, rateKbps)) {
+        return null;
+      }
+      Command meterChange = getMeterCommand(meterId, rateKbps);
+      if (meterChange == null) {
+        report(claim);
+      }
+      return meterChange;
+    }
+    if (actualKbps == rateKbps) {
+      releaseNextMeter();
+    } else {
+      // This meter carries no traffic yet, so it is written while the hops are being installed.
+      nextMeterId = nextMeterId == 0 ? table.getMeters().allocate() : nextMeterId;
+      meterId = nextMeterId;
+    }
+    boolean hopsConfirmed = gate.awaitHops(record, path, this);
+    Command meterChange = getMeterCommand(meterId, rateKbps);
+    if (meterChange != null
+        || !hopsConfirmed
+        || !gate.awaitVisibility(record.modifiedIndex(), this)) {
+      return meterChange;
+    }
+    return getAddCommand(
+        RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
+  }
+
+  /** Returns whether the rate may change now; if not, wakes this entry when it may. */
+  private boolean awaitPacer(long actualKbps, long rateKbps) {
+    if (pacer == null) {
+      return true;
+    }
+    if (actualKbps == rateKbps) {
+      pacer.cancelChange();
+      return true;
+    }
+    long delayNanos =
+        pacer.requestChange(
+            context.scheduler().getNanos(),
+            actualKbps,
+            context.meterBurst().computeKilobits(actualKbps),
+            rateKbps);
+    if (delayNanos > 0) {
+      context.scheduler().schedule(delayNanos, this::wake);
+    }
+    return delayNanos == 0;
+  }
+
+  @Override
+  void onSucceeded(Command command) {
+    lastCommandRefused = false;
+    switch (command) {
+      case AddMeter add -> table.getMeters().setRate(add.meterId(), add.rateKbps());
+      case ModifyMeter modify -> {
+        pacer = pacer == null ? new ResizePacer() : pacer;
+        pacer.recordRefill(
+            context.scheduler().getNanos(),
+            table.getMeters().getRate(modify.meterId()),
+            modify.burstKilobits());
+        table.getMeters().setRate(modify.meterId(), modify.rateKbps());
+      }
+      case AddRule add -> {
+        shadowsLegacyRule = hasLegacyPriority();
+        replaceInstalled(add.rule());
+        nextMeterId = add.rule().meterId() == nextMeterId ? 0 : nextMeterId;
+      }
+      case DeleteLegacyRule _ when shadowsLegacyRule -> shadowsLegacyRule = false;
+      default -> replaceInstalled(null);
+    }
+    updateOrder();
+  }
+
+  @Override
+  boolean onRefused() {
+    boolean triesDropRule = !lastCommandRefused && isUncovered();
+    lastCommandRefused = true;
+    updateOrder();
+    return triesDropRule;
+  }
+
+  private @Nullable Command getMeterCommand(int meterId, long rateKbps) {
+    if (table.getMeters().isConfigured(meterId, rateKbps)) {
+      return null;
+    }
+    long burstKilobits = context.meterBurst().computeKilobits(rateKbps);
+    return table.getMeters().getRate(meterId) == MeterTable.ABSENT
+        ? new AddMeter(meterId, rateKbps, burstKilobits)
+        : new ModifyMeter(meterId, rateKbps, burstKilobits);
+  }
+
+  private boolean hasDropRule() {
+    return installed != null && installed.isDropRule();
+  }
+
+  private boolean hasLegacyPriority() {
+    return installed != null && installed.format() == Format.LEGACY_PRIORITY;
+  }
+
+  /** See {@link IngressOrder}. No other match overlaps a binding label. */
+  private boolean isUncovered() {
+    return !match.isMpls()
+        && (installed == null || hasLegacyPriority() || stage == Stage.DELETING)
+        && findUnreleasedClaim() != null;
+  }
+
+  private void updateOrder() {
+    if (!match.isMpls()) {
+      table.getIngressOrder().setUncovered(this, isUncovered());
+    }
+  }
+
+  private @Nullable Claim findUnreleasedClaim() {
+    for (Claim claim : claims) {
+      if (claim.record.phase() != ReservationRecord.Phase.RELEASED) {
+        return claim;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the record to one of whose booked paths the installed rule leads, or null. */
+  private @Nullable Claim findHolder() {
+    for (Claim claim : claims) {
+      for (PathVersion path : claim.record.paths()) {
+        if (isInstalled(claim.record, path)) {
+          return claim;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isInstalled(ReservationRecord record, PathVersion path) {
+    return installed != null
+        && installed
+            .withFormat(Format.CURRENT)
+            .equals(
+                RuleLayout.getIngressRule(
+                    context.inventory().get(), record, path, installed.meterId()));
+  }
+
+  private void replaceInstalled(@Nullable FlowRule rule) {
+    if (installed != null && (rule == null || rule.meterId() != installed.meterId())) {
+      table.releaseMeter(installed.meterId());
+    }
+    installed = rule;
+  }
+
+  private void releaseNextMeter() {
+    if (nextMeterId != 0) {
+      table.releaseMeter(nextMeterId);
+      nextMeterId = 0;
+    }
+  }
+
+  private void report(Claim claim) {
+    ReservationRecord record = claim.record;
+    if (!record.isSettled() && claim.reportedRevision != record.revision()) {
+      claim.reportedRevision = record.revision();
+      if (record.noticeRevision() == record.revision()) {
+        context.hopExchange().sendNotice(record);
+      }
+      context.installListener().onIngressConfirmed(record.slot(), record.revision());
+    }
+  }
+}

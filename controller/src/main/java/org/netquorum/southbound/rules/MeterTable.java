@@ -1,0 +1,103 @@
+package org.netquorum.southbound.rules;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
+import org.netquorum.model.MeterBurst;
+import org.netquorum.southbound.openflow.SwitchMessage;
+
+/** The meters that a switch is known to hold, and the allocation of their ids. */
+final class MeterTable {
+  /** The rate of a meter that the switch does not hold. */
+  static final long ABSENT = -1;
+
+  /** Above every id that {@link #allocate} can reach; keeps foreign ids out of the bit set. */
+  private static final int ID_LIMIT = 1 << 23;
+
+  private final Int2LongOpenHashMap ratesKbps = new Int2LongOpenHashMap(0);
+  private final IntSet idsWithOtherBurst = new IntOpenHashSet(0);
+  private final int firstId;
+  private final MeterBurst burst;
+
+  /** Bit {@code n} stands for the id {@code firstId + n}. */
+  private final BitSet usedIds = new BitSet(0);
+
+  /** The ids below {@code firstId} belong to other writers. */
+  MeterTable(int firstId, MeterBurst burst) {
+    this.firstId = firstId;
+    this.burst = burst;
+  }
+
+  /**
+   * Returns whether this controller could have written {@code meter}. Meters have no cookie, so the
+   * id, the format, the burst and a rate in whole Mbit/s are the only evidence. Release 0.1.0 set
+   * no burst.
+   */
+  boolean hasOwnFormat(SwitchMessage.Meter meter) {
+    return isAllocatable(meter.meterId())
+        && meter.rateKbps() > 0
+        && meter.rateKbps() % 1000 == 0
+        && (meter.burstKilobits() == 0 || hasConfiguredBurst(meter));
+  }
+
+  private boolean hasConfiguredBurst(SwitchMessage.Meter meter) {
+    return meter.burstKilobits() == burst.computeKilobits(meter.rateKbps());
+  }
+
+  private boolean isAllocatable(int meterId) {
+    return meterId >= firstId && meterId < ID_LIMIT;
+  }
+
+  /** Reserves the lowest free id. */
+  int allocate() {
+    int meterId = firstId + usedIds.nextClearBit(0);
+    setUsed(meterId, true);
+    return meterId;
+  }
+
+  void free(int meterId) {
+    ratesKbps.remove(meterId);
+    idsWithOtherBurst.remove(meterId);
+    setUsed(meterId, false);
+  }
+
+  int getMeterCount() {
+    return ratesKbps.size();
+  }
+
+  long getRate(int meterId) {
+    return ratesKbps.getOrDefault(meterId, ABSENT);
+  }
+
+  /** Returns whether the meter has {@code rateKbps} and the configured burst. */
+  boolean isConfigured(int meterId, long rateKbps) {
+    return getRate(meterId) == rateKbps && !idsWithOtherBurst.contains(meterId);
+  }
+
+  /** Returns whether a listed meter agrees with this table. */
+  boolean containsMeter(SwitchMessage.Meter meter) {
+    return getRate(meter.meterId()) == meter.rateKbps()
+        && hasConfiguredBurst(meter) != idsWithOtherBurst.contains(meter.meterId());
+  }
+
+  void addListedMeter(SwitchMessage.Meter meter) {
+    setRate(meter.meterId(), meter.rateKbps());
+    if (!hasConfiguredBurst(meter)) {
+      idsWithOtherBurst.add(meter.meterId());
+    }
+  }
+
+  /** Records a meter that was written with the configured burst. */
+  void setRate(int meterId, long rateKbps) {
+    ratesKbps.put(meterId, rateKbps);
+    idsWithOtherBurst.remove(meterId);
+    setUsed(meterId, true);
+  }
+
+  private void setUsed(int meterId, boolean used) {
+    if (isAllocatable(meterId)) {
+      usedIds.set(meterId - firstId, used);
+    }
+  }
+}

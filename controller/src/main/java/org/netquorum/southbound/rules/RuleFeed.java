@@ -1,0 +1,266 @@
+package org.netquorum.southbound.rules;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.StateClass;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.session.FencingReads;
+import org.netquorum.southbound.session.OwnedSwitches;
+import org.netquorum.southbound.session.Takeover;
+
+/**
+ * Selects, on the log thread, the changes that concern the owned switches, and passes them to the
+ * switch thread in log order. A deposed owner therefore learns of its deposition before any later
+ * reservation change, and never writes a committed rule that its successor's state lacks.
+ */
+public final class RuleFeed implements ReservationTable.Listener {
+  private static final int SLOTS_PER_SCAN_TASK = 8192;
+
+  private final Scheduler scheduler;
+  private final ReplicatedLog log;
+  private final ReservationTable reservations;
+  private final OwnerTable owners;
+  private final Executor toSwitchThread;
+  private final OwnedSwitches switches;
+  private final Runnable inventoryListener;
+  private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
+  private final SwitchSelection owned;
+
+  /** By switch index: the id of its owner at the last update, or 0. */
+  private final IntArrayList ownerIds = new IntArrayList();
+
+  private @Nullable Takeover takeover;
+
+  /** The acquired switches that wait for the next scan of the records. */
+  private BitSet unscanned = new BitSet();
+
+  /** The switches of the running scan. */
+  private SwitchSelection scanning = new SwitchSelection();
+
+  private boolean scanScheduled;
+  private long lastAwaitedIndex;
+
+  public RuleFeed(
+      Scheduler scheduler,
+      ReplicatedLog log,
+      ReservationTable reservations,
+      OwnerTable owners,
+      SwitchSelection owned,
+      Executor toSwitchThread,
+      OwnedSwitches switches,
+      Runnable inventoryListener) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.reservations = reservations;
+    this.owners = owners;
+    this.owned = owned;
+    this.toSwitchThread = toSwitchThread;
+    this.switches = switches;
+    this.inventoryListener = inventoryListener;
+  }
+
+  public void start() {
+    reservations.addListener(this);
+    owners.addListener(changed -> Arrays.stream(changed).forEach(this::updateOwnership));
+    onSnapshotLoaded();
+  }
+
+  @Override
+  public void onSnapshotLoaded() {
+    for (int switchIndex : epochs.keySet().toIntArray()) {
+      acquire(switchIndex, epochs.get(switchIndex));
+    }
+    onInventoryChanged(reservations.getInventory());
+  }
+
+  @Override
+  public void onInventoryChanged(Inventory inventory) {
+    owned.switches.stream().forEach(switchIndex -> owned.setSelected(inventory, switchIndex, true));
+    toSwitchThread.execute(inventoryListener);
+    for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
+      updateOwnership(switchIndex);
+    }
+  }
+
+  private void updateOwnership(int switchIndex) {
+    Inventory inventory = reservations.getInventory();
+    if (switchIndex >= inventory.getSwitchCount()) {
+      return; // A snapshot replaced the owners first; the new inventory repeats this call.
+    }
+    Owner owner = owners.getOwner(switchIndex);
+    ownerIds.size(inventory.getSwitchCount());
+    int previousOwnerId = ownerIds.set(switchIndex, owner.controllerId());
+    if (FencingReads.isLocal(owner, log)) {
+      if (!owned.switches.get(switchIndex) || epochs.get(switchIndex) != owner.epoch()) {
+        acquire(switchIndex, owner.epoch());
+        if (previousOwnerId != 0) {
+          trackTakeover(switchIndex, owner.index(), previousOwnerId);
+        }
+      }
+    } else if (owned.switches.get(switchIndex)) {
+      epochs.remove(switchIndex);
+      owned.setSelected(inventory, switchIndex, false);
+      scanning.setSelected(inventory, switchIndex, false);
+      unscanned.clear(switchIndex);
+      toSwitchThread.execute(() -> switches.release(switchIndex));
+    }
+  }
+
+  private void acquire(int switchIndex, long epoch) {
+    epochs.put(switchIndex, epoch);
+    owned.setSelected(reservations.getInventory(), switchIndex, true);
+    scanning.setSelected(reservations.getInventory(), switchIndex, false);
+    unscanned.set(switchIndex);
+    toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
+    if (!scanScheduled) {
+      scanScheduled = true;
+      scheduler.execute(this::startScan);
+    }
+  }
+
+  private void trackTakeover(int switchIndex, long logIndex, int previousOwnerId) {
+    if (takeover == null || takeover.getLogIndex() != logIndex) {
+      takeover = new Takeover(scheduler, logIndex);
+    }
+    Takeover current = takeover;
+    toSwitchThread.execute(() -> switches.trackTakeover(switchIndex, current, previousOwnerId));
+  }
+
+  private void startScan() {
+    scanning = new SwitchSelection();
+    unscanned.stream()
+        .forEach(index -> scanning.setSelected(reservations.getInventory(), index, true));
+    unscanned = new BitSet();
+    scanSlots(0, reservations.getSlotLimit());
+  }
+
+  /** Sends the existing records in short tasks; concurrent changes arrive through the listener. */
+  private void scanSlots(int startSlot, int slotCount) {
+    int endSlot = Math.min(slotCount, startSlot + SLOTS_PER_SCAN_TASK);
+    IntPredicate sources = scanning.switches::get;
+    IntPredicate links = scanning.incomingLinks::get;
+    for (int slot = startSlot; slot < endSlot && !scanning.switches.isEmpty(); slot++) {
+      if (reservations.usesAny(slot, sources, links)) {
+        sendAdditions(null, Objects.requireNonNull(reservations.getRecord(slot)), scanning);
+      }
+    }
+    if (endSlot < slotCount) {
+      // A timer, unlike execute, lets the event loop poll its sockets between two tasks.
+      scheduler.schedule(1, () -> scanSlots(endSlot, slotCount));
+      return;
+    }
+    int[] scanned = scanning.switches.stream().toArray();
+    toSwitchThread.execute(() -> Arrays.stream(scanned).forEach(switches::onRecordsLoaded));
+    if (unscanned.isEmpty()) {
+      scanScheduled = false;
+    } else {
+      startScan();
+    }
+  }
+
+  @Override
+  public void onRecordChanged(RecordChange change) {
+    if (!owned.hasChangedRule(change)) {
+      return;
+    }
+    ReservationRecord before = change.decodeBefore();
+    ReservationRecord after = change.decodeAfter();
+    if (before != null) {
+      sendRemovals(before, after);
+    }
+    if (after != null) {
+      sendAdditions(before, after, owned);
+    }
+  }
+
+  private void sendRemovals(ReservationRecord before, @Nullable ReservationRecord after) {
+    if (!isSameReservation(before, after) && owned.switches.get(before.demand().source())) {
+      toSwitchThread.execute(
+          () -> switches.getRules(before.demand().source()).removeIngress(before));
+    }
+    Inventory inventory = reservations.getInventory();
+    for (PathVersion path : before.paths()) {
+      if (isSameReservation(before, after) && hasPath(after, path)) {
+        continue;
+      }
+      for (int hop = 0; hop < path.links().length; hop++) {
+        int link = path.links()[hop];
+        if (owned.incomingLinks.get(link)) {
+          int switchIndex = inventory.getTarget(link);
+          long key = RuleLayout.getHopKey(inventory, link, path.labels()[hop]);
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(key));
+        }
+      }
+    }
+  }
+
+  private void sendAdditions(
+      @Nullable ReservationRecord before, ReservationRecord after, SwitchSelection selection) {
+    Inventory inventory = reservations.getInventory();
+    int source = after.demand().source();
+    for (PathVersion path : after.paths()) {
+      if (isSameReservation(after, before) && hasPath(before, path)) {
+        continue;
+      }
+      for (int hop = 0; hop < path.links().length; hop++) {
+        if (selection.incomingLinks.get(path.links()[hop])) {
+          int switchIndex = inventory.getTarget(path.links()[hop]);
+          HopRule rule = RuleLayout.getHopRule(inventory, after, path, hop);
+          boolean awaited = path.revision() > after.retiredRevision();
+          toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule, awaited));
+        }
+      }
+    }
+    if (selection.switches.get(source)) {
+      awaitVisibility(after.modifiedIndex());
+      long appliedTerm = log.getAppliedTerm();
+      toSwitchThread.execute(() -> switches.putIngress(after, appliedTerm));
+    }
+  }
+
+  private void awaitVisibility(long logIndex) {
+    if (logIndex > lastAwaitedIndex) {
+      lastAwaitedIndex = logIndex;
+      log.runWhenVisible(StateClass.RESERVATION, logIndex, () -> sendVisibleIndex(logIndex));
+      // Older records that a scan finds later must not wait for this one.
+      long visibleIndex = log.getVisibleIndex(StateClass.RESERVATION);
+      if (visibleIndex < logIndex) {
+        sendVisibleIndex(visibleIndex);
+      }
+    }
+  }
+
+  private void sendVisibleIndex(long index) {
+    toSwitchThread.execute(() -> switches.onVisible(index));
+  }
+
+  private static boolean isSameReservation(
+      ReservationRecord record, @Nullable ReservationRecord other) {
+    return other != null && other.createdRevision() == record.createdRevision();
+  }
+
+  private static boolean hasPath(@Nullable ReservationRecord record, PathVersion path) {
+    if (record != null) {
+      for (PathVersion candidate : record.paths()) {
+        if (candidate.revision() == path.revision()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

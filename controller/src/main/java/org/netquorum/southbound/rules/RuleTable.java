@@ -1,0 +1,264 @@
+package org.netquorum.southbound.rules;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.wire.HopId;
+
+/**
+ * The expected rules of one owned switch and, while a writer is attached, the rules that the switch
+ * is known to hold. Nothing is written or confirmed without a writer.
+ */
+public final class RuleTable {
+  private final SwitchContext context;
+  private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
+  private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
+  private IngressOrder ingressOrder = new IngressOrder();
+  private MeterTable meters;
+  private @Nullable CommandWriter writer;
+
+  public RuleTable(SwitchContext context) {
+    this.context = context;
+    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
+  }
+
+  /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
+  void putHop(HopRule rule, boolean awaited) {
+    HopEntry entry = getHopEntry(rule.getKey());
+    entry.setCommitted(rule, awaited);
+    enqueue(entry);
+  }
+
+  void removeHop(long key) {
+    HopEntry entry = hops.get(key);
+    if (entry != null) { // Otherwise the scan of the records has not reached this rule.
+      entry.setCommitted(null, false);
+      updateHop(key, entry);
+    }
+  }
+
+  /** Installs {@code earlyRule} if the switch is reconciled and nothing else uses the match. */
+  public void putEarlyRule(EarlyRule earlyRule) {
+    long key = earlyRule.rule().getKey();
+    if (writer != null && !hops.containsKey(key)) {
+      HopEntry entry = getHopEntry(key);
+      entry.setEarlyRule(earlyRule);
+      writer.enqueue(entry);
+    }
+  }
+
+  /** The log entry of {@code earlyRule} is decided, and its committed rules were put. */
+  public void removeEarlyRule(EarlyRule earlyRule) {
+    long key = earlyRule.rule().getKey();
+    HopEntry entry = hops.get(key);
+    if (entry != null && earlyRule.equals(entry.getEarlyRule())) {
+      entry.setEarlyRule(null);
+      updateHop(key, entry);
+    }
+  }
+
+  /** Keeps the early rules of a table of the same epoch, since they may be confirmed. */
+  public void copyEarlyRules(RuleTable previous) {
+    for (HopEntry entry : previous.hops.values()) {
+      EarlyRule earlyRule = entry.getEarlyRule();
+      if (earlyRule != null) {
+        getHopEntry(earlyRule.rule().getKey()).setEarlyRule(earlyRule);
+      }
+    }
+  }
+
+  public void putIngress(ReservationRecord record) {
+    FlowMatch match = RuleLayout.getIngressMatch(record);
+    IngressEntry entry = getIngressEntry(match);
+    entry.putRecord(record);
+    enqueue(entry);
+  }
+
+  void removeIngress(ReservationRecord record) {
+    FlowMatch match = RuleLayout.getIngressMatch(record);
+    IngressEntry entry = ingresses.get(match);
+    if (entry == null) {
+      return;
+    }
+    entry.removeRecord(record.slot());
+    if (writer == null && !entry.hasRecords()) {
+      ingresses.remove(match);
+    }
+    enqueue(entry);
+  }
+
+  /** Returns whether the switch is fenced and reconciled, and holds the rule of {@code hop}. */
+  public boolean isInstalled(long key, HopId hop) {
+    HopEntry entry = hops.get(key);
+    return writer != null && entry != null && entry.isInstalled(hop);
+  }
+
+  /**
+   * Returns whether our own deletion explains the removal, which a switch may report after the
+   * barrier reply.
+   */
+  public boolean isRemovalExpected(FlowMatch match) {
+    TableEntry entry =
+        isHopMatch(match) ? hops.get(HopRule.createKey(match)) : ingresses.get(match);
+    if (entry == null || entry.stage == TableEntry.Stage.DELETING) {
+      return true;
+    }
+    return writer != null && entry.stage != TableEntry.Stage.IN_FLIGHT && !entry.hasInstalledRule();
+  }
+
+  /** Records {@code actual} as the state of the switch, and queues the difference. */
+  public void attach(CommandWriter newWriter, TableContents actual) {
+    writer = newWriter;
+    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
+    actual.meters.forEach(meters::addListedMeter);
+    IntSet usedMeterIds = new IntOpenHashSet();
+    actual.foreignRules.forEach(rule -> usedMeterIds.add(rule.meterId()));
+    for (FlowRule rule : actual.rules) {
+      FlowMatch match = rule.match();
+      if (isHopMatch(match)) {
+        getHopEntry(HopRule.createKey(match)).setInstalled(rule);
+      } else {
+        getIngressEntry(match).addListedRule(rule);
+      }
+    }
+    ingresses.values().forEach(entry -> usedMeterIds.add(entry.getMeterId()));
+    actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
+    hops.values().forEach(newWriter::enqueue);
+    ingresses.values().forEach(newWriter::enqueue);
+    for (SwitchMessage.Meter meter : actual.meters) {
+      if (!usedMeterIds.contains(meter.meterId()) && meters.hasOwnFormat(meter)) {
+        releaseMeter(meter.meterId());
+      }
+    }
+  }
+
+  /** Forgets the state of the switch. */
+  public void detach() {
+    writer = null;
+    ingressOrder = new IngressOrder();
+    hops.values().forEach(HopEntry::reset);
+    hops.values().removeIf(entry -> entry.getTarget() == null);
+    ingresses.values().forEach(IngressEntry::reset);
+    ingresses.values().removeIf(entry -> !entry.hasRecords());
+  }
+
+  void enqueue(TableEntry entry) {
+    if (writer != null) {
+      writer.enqueue(entry);
+    }
+  }
+
+  /** Returns a new, mutable set of the installed rules that no command in flight changes. */
+  Set<FlowRule> collectInstalledRules() {
+    return Stream.<TableEntry>concat(hops.values().stream(), ingresses.values().stream())
+        .filter(entry ->
+            entry.stage != TableEntry.Stage.IN_FLIGHT && entry.stage != TableEntry.Stage.DELETING)
+        .map(TableEntry::getInstalledRule)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Returns the matches of the expected rules, and of those that await their deletion. */
+  List<FlowMatch> listMatches() {
+    return Stream.concat(
+            ingresses.keySet().stream(), hops.keySet().longStream().mapToObj(HopRule::createMatch))
+        .toList();
+  }
+
+  boolean isEmpty() {
+    return hops.isEmpty() && ingresses.isEmpty();
+  }
+
+  SwitchContext getContext() {
+    return context;
+  }
+
+  IngressOrder getIngressOrder() {
+    return ingressOrder;
+  }
+
+  public MeterTable getMeters() {
+    return meters;
+  }
+
+  /** Deletes a meter that no rule uses; its id is reused only after the switch has deleted it. */
+  void releaseMeter(int meterId) {
+    if (meters.getRate(meterId) == MeterTable.ABSENT) {
+      meters.free(meterId);
+    } else {
+      enqueue(new Deletion(new ControllerMessage.DeleteMeter(meterId)));
+    }
+  }
+
+  /** Removes an entry that has no expected and no installed rule. */
+  void removeHopEntry(long key, HopEntry entry) {
+    hops.remove(key, entry);
+  }
+
+  /** Removes an entry that has no record and no installed rule. */
+  void removeIngressEntry(FlowMatch match, IngressEntry entry) {
+    ingresses.remove(match, entry);
+  }
+
+  private static boolean isHopMatch(FlowMatch match) {
+    return match.isMpls() && match.inPort() != 0;
+  }
+
+  private void updateHop(long key, HopEntry entry) {
+    if (writer == null && entry.getTarget() == null) {
+      hops.remove(key);
+    }
+    enqueue(entry);
+  }
+
+  private HopEntry getHopEntry(long key) {
+    return hops.computeIfAbsent(key, _ -> new HopEntry(this, key));
+  }
+
+  private IngressEntry getIngressEntry(FlowMatch match) {
+    return ingresses.computeIfAbsent(match, key -> new IngressEntry(this, key));
+  }
+
+  /** The deletion of a meter or of an unrecognized rule. */
+  private final class Deletion extends TableEntry {
+    private @Nullable Command command;
+
+    Deletion(Command command) {
+      this.command = command;
+    }
+
+    @Override
+    boolean needsGracePeriod() {
+      return command instanceof ControllerMessage.DeleteMeter;
+    }
+
+    @Override
+    @Nullable Command getNextCommand() {
+      return command;
+    }
+
+    @Override
+    void onSucceeded(Command executed) {
+      command = null;
+      if (executed instanceof ControllerMessage.DeleteMeter deletion) {
+        meters.free(deletion.meterId());
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package org.netquorum.southbound.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.SwitchMessage;
+
+/** The rules and meters that a switch listed, collected from the parts of its replies. */
+public final class TableContents {
+  public static final int MAX_ENTRY_COUNT = 4_000_000;
+
+  final List<FlowRule> rules = new ArrayList<>();
+  final List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
+  public final List<ForeignRule> foreignRules = new ArrayList<>();
+  final List<SwitchMessage.Meter> meters = new ArrayList<>();
+
+  /** Whether a rule was removed during the listing. */
+  public boolean outdated;
+
+  public void add(SwitchMessage.Rules part) {
+    rules.addAll(part.rules());
+    unrecognizedRules.addAll(part.unrecognizedRules());
+    foreignRules.addAll(part.foreignRules());
+  }
+
+  public void add(SwitchMessage.Meters part) {
+    meters.addAll(part.meters());
+  }
+
+  public int getEntryCount() {
+    return rules.size() + unrecognizedRules.size() + foreignRules.size() + meters.size();
+  }
+}

@@ -1,0 +1,57 @@
+package org.netquorum.southbound.rules;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.FlowRule;
+
+/**
+ * A rule or meter that converges to its expected state one command at a time. Its next command is
+ * chosen only after the outcome of the previous one is known, so a switch that reorders the
+ * commands of a batch, or refuses some of them, cannot break a dependency.
+ */
+abstract class TableEntry {
+  /** Where the entry is in its {@link CommandWriter}. */
+  enum Stage {
+    IDLE,
+    DEFERRED,
+    QUEUED,
+    IN_FLIGHT,
+    /** In flight, and the command deletes a rule. */
+    DELETING,
+    REFUSED
+  }
+
+  Stage stage = Stage.IDLE;
+
+  /** The end of the grace period, while the stage is {@code DEFERRED}. */
+  long dueNanos;
+
+  /** Returns whether the next command deletes something that packets in flight may still use. */
+  boolean needsGracePeriod() {
+    return false;
+  }
+
+  /** Returns whether the switch is known to hold a rule of this entry. */
+  boolean hasInstalledRule() {
+    return false;
+  }
+
+  /**
+   * Returns the rule that the switch is known to hold, or null if it holds none or its content is
+   * unknown.
+   */
+  @Nullable FlowRule getInstalledRule() {
+    return null;
+  }
+
+  /** Returns the next command, or null if the entry has converged or is waiting. */
+  abstract @Nullable Command getNextCommand();
+
+  /** The switch has executed {@code command}. */
+  abstract void onSucceeded(Command command);
+
+  /** The switch has refused the command. Returns whether another command must follow at once. */
+  boolean onRefused() {
+    return false;
+  }
+}

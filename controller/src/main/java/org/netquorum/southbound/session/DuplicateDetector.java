@@ -1,0 +1,238 @@
+package org.netquorum.southbound.session;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Member;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.confirmation.HopExchange;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.Role;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.wire.IdentityCheck;
+import org.netquorum.southbound.wire.IdentityCheck.Step;
+
+/**
+ * Detects two switches with one dpid, also if they connect to different controllers.
+ *
+ * <p>Addresses prove nothing, since one switch may connect through a load balancer too. Instead,
+ * all connections of one switch read the same <em>fingerprint</em>: its generation and the hardware
+ * addresses of its ports. The owner reads it on its own connection, then on the other one, and then
+ * on its own again. If only the middle value differs, two switches are alive at the same time. A
+ * switch that restarts or changes meanwhile gives no such result.
+ */
+public final class DuplicateDetector {
+  /**
+   * How long a duplicate outlasts its last evidence. It covers a reconnect backoff of 8 s, the
+   * default of Open vSwitch, so that a reconnection of one switch gives no rule to the other.
+   */
+  private static final long HOLD_DOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record Duplicate(String detail, long lastSeenNanos) {}
+
+  private final Scheduler scheduler;
+  private final HopExchange exchange;
+  private final OwnerTable owners;
+  private final int localId;
+  private final Int2ObjectOpenHashMap<Duplicate> duplicates = new Int2ObjectOpenHashMap<>();
+  private IntFunction<List<SwitchSession>> sessionsBySwitch = _ -> List.of();
+  private IntConsumer duplicateListener = _ -> {};
+
+  public DuplicateDetector(
+      Scheduler scheduler, HopExchange exchange, OwnerTable owners, int localId) {
+    this.scheduler = scheduler;
+    this.exchange = exchange;
+    this.owners = owners;
+    this.localId = localId;
+  }
+
+  /** {@code sessionsBySwitch} lists first the session that an owner uses. */
+  void start(IntFunction<List<SwitchSession>> sessionsBySwitch, IntConsumer duplicateListener) {
+    this.sessionsBySwitch = sessionsBySwitch;
+    this.duplicateListener = duplicateListener;
+  }
+
+  /**
+   * Returns a description with both addresses if the switch has a duplicate, and otherwise null.
+   */
+  @Nullable String findDuplicate(int switchIndex) {
+    Duplicate duplicate = duplicates.get(switchIndex);
+    return duplicate == null || scheduler.getNanos() - duplicate.lastSeenNanos() > HOLD_DOWN_NANOS
+        ? null
+        : duplicate.detail();
+  }
+
+  /** Starts or extends the hold-down of the switch. */
+  void addDuplicate(int switchIndex, String detail) {
+    duplicates.put(switchIndex, new Duplicate(detail, scheduler.getNanos()));
+  }
+
+  /** Runs {@code equalAction} once all local connections have proved to lead to one switch. */
+  void compareLocalConnections(int switchIndex, Runnable equalAction) {
+    List<SwitchSession> unverified = new ArrayList<>(sessionsBySwitch.apply(switchIndex));
+    if (unverified.size() < 2) {
+      equalAction.run();
+      return;
+    }
+    SwitchSession primary = unverified.removeFirst();
+    readFingerprint(
+        primary,
+        fingerprint -> {
+          IdentityCheck check = createComparison(switchIndex, primary, fingerprint).build();
+          for (SwitchSession other : unverified) {
+            compareConnection(
+                other,
+                check,
+                localId,
+                () -> {
+                  unverified.remove(other);
+                  if (unverified.isEmpty()) {
+                    equalAction.run();
+                  }
+                });
+          }
+        });
+  }
+
+  /**
+   * Called every second. The owner's switch holds the epoch as its generation, so only a connection
+   * with another generation needs a comparison. A known duplicate is compared again regardless.
+   */
+  void checkConnections(int switchIndex, List<SwitchSession> sessions) {
+    Owner owner = owners.getOwner(switchIndex);
+    if (owner.controllerId() == 0) {
+      return;
+    }
+    Runnable reportSuspect =
+        () ->
+            exchange.sendIdentityCheck(
+                owner.controllerId(),
+                IdentityCheck.newBuilder().setStep(Step.SUSPECT).setSwitchIndex(switchIndex));
+    if (findDuplicate(switchIndex) != null) {
+      reportSuspect.run();
+    } else {
+      sessions.forEach(session -> session.runIfGenerationDiffers(owner.epoch(), reportSuspect));
+    }
+  }
+
+  void onMessage(IdentityCheck check, int senderId) {
+    int switchIndex = check.getSwitchIndex();
+    List<SwitchSession> sessions = sessionsBySwitch.apply(switchIndex);
+    if (sessions.isEmpty()) {
+      return;
+    }
+    SwitchSession primary = sessions.getFirst();
+    switch (check.getStep()) {
+      case SUSPECT -> {
+        // Before the fencing, every standby connection has another generation.
+        if (primary.wasFenced() || findDuplicate(switchIndex) != null) {
+          readFingerprint(
+              primary,
+              fingerprint ->
+                  exchange.sendIdentityCheck(
+                      senderId, createComparison(switchIndex, primary, fingerprint)));
+        }
+      }
+      case COMPARE ->
+          sessions.forEach(session -> compareConnection(session, check, senderId, () -> {}));
+      case MISMATCH ->
+          readFingerprint(
+              primary,
+              fingerprint -> {
+                if (fingerprint == check.getFingerprint()
+                    && describeConnection(primary).equals(check.getOwnerConnection())) {
+                  recordDuplicate(check);
+                  exchange.sendIdentityCheck(senderId, check.toBuilder().setStep(Step.DUPLICATE));
+                }
+              });
+      case DUPLICATE -> recordDuplicate(check);
+      case UNRECOGNIZED -> {}
+    }
+  }
+
+  private IdentityCheck.Builder createComparison(
+      int switchIndex, SwitchSession primary, long fingerprint) {
+    return IdentityCheck.newBuilder()
+        .setStep(Step.COMPARE)
+        .setSwitchIndex(switchIndex)
+        .setFingerprint(fingerprint)
+        .setOwnerConnection(describeConnection(primary));
+  }
+
+  private void compareConnection(
+      SwitchSession session, IdentityCheck check, int ownerId, Runnable equalAction) {
+    readFingerprint(
+        session,
+        fingerprint -> {
+          if (fingerprint == check.getFingerprint()) {
+            equalAction.run();
+          } else {
+            exchange.sendIdentityCheck(
+                ownerId,
+                check.toBuilder()
+                    .setStep(Step.MISMATCH)
+                    .setOtherConnection(describeConnection(session)));
+          }
+        });
+  }
+
+  private String describeConnection(SwitchSession session) {
+    return session.getRemoteAddress() + " to " + Member.formatId(localId);
+  }
+
+  /** Keeps the first description, since each controller sees other source ports. */
+  private void recordDuplicate(IdentityCheck check) {
+    int switchIndex = check.getSwitchIndex();
+    String detail =
+        Objects.requireNonNullElse(
+            findDuplicate(switchIndex),
+            "is not programmed, because two switches connect with its dpid: from %s, and from %s"
+                .formatted(check.getOwnerConnection(), check.getOtherConnection()));
+    addDuplicate(switchIndex, detail);
+    duplicateListener.accept(switchIndex);
+  }
+
+  /** Does not call {@code consumer} if the switch refuses a request or the connection closes. */
+  private static void readFingerprint(SwitchSession session, LongConsumer consumer) {
+    FingerprintReader reader = new FingerprintReader(consumer);
+    session.bufferRequest(new ControllerMessage.RoleRequest(Role.NO_CHANGE, 0), reader::addReply);
+    session.sendRequest(ControllerMessage.Request.PORTS, reader::addReply);
+  }
+
+  /** Sums the hashes of the generation and the ports, so that their order does not matter. */
+  private static final class FingerprintReader {
+    private final LongConsumer consumer;
+    private int missingReplyCount = 2;
+    private long fingerprint;
+
+    FingerprintReader(LongConsumer consumer) {
+      this.consumer = consumer;
+    }
+
+    void addReply(SwitchMessage message) {
+      switch (message) {
+        case SwitchMessage.RoleReply reply -> fingerprint += HashCommon.mix(reply.generation());
+        case SwitchMessage.Ports part ->
+            part.ports()
+                .forEach(port ->
+                    fingerprint +=
+                        HashCommon.murmurHash3(port.hardwareAddress() << 16 ^ port.number()));
+        default -> {
+          return;
+        }
+      }
+      if (message.last() && --missingReplyCount == 0) {
+        consumer.accept(fingerprint);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.netquorum.southbound.session;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.netquorum.model.Member;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports that this controller has heard no majority for several seconds, so that switches can use
+ * their connections to reach one that has (journal/minority-connections.md). Log thread only.
+ */
+public final class IsolationDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(IsolationDetector.class);
+  private static final long TICK_NANOS = 250_000_000L;
+
+  /** Counted in ticks, so that a pause of this process is no isolation. */
+  private static final int TIMEOUT_TICKS = 12;
+
+  private final Supplier<List<Member>> members;
+  private final PeerHealth health;
+  private final Consumer<Boolean> listener;
+  private int minorityTicks;
+
+  public IsolationDetector(
+      Supplier<List<Member>> members, PeerHealth health, Consumer<Boolean> listener) {
+    this.members = members;
+    this.health = health;
+    this.listener = listener;
+  }
+
+  public void start(Scheduler scheduler) {
+    scheduler.execute(() -> scheduler.repeat(TICK_NANOS, this::checkMajority));
+  }
+
+  private void checkMajority() {
+    List<Member> current = members.get();
+    long liveCount = current.stream().filter(member -> health.isAlive(member.id())).count();
+    if (liveCount > current.size() / 2) {
+      if (minorityTicks == TIMEOUT_TICKS) {
+        LOG.info("Accepting switches again: a majority answers");
+        listener.accept(false);
+      }
+      minorityTicks = 0;
+    } else if (minorityTicks < TIMEOUT_TICKS && ++minorityTicks == TIMEOUT_TICKS) {
+      LOG.warn(
+          "Closing standby switch connections: only {} of {} controllers answer",
+          liveCount,
+          current.size());
+      listener.accept(true);
+    }
+  }
+}

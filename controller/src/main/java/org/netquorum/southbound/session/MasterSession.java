@@ -1,0 +1,387 @@
+package org.netquorum.southbound.session;
+
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.consensus.ReplicatedLog.ReadCallback;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.Role;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
+import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+import org.netquorum.southbound.rules.CommandWriter;
+import org.netquorum.southbound.rules.ForeignRuleAudit;
+import org.netquorum.southbound.rules.MeterAudit;
+import org.netquorum.southbound.rules.RuleAudit;
+import org.netquorum.southbound.rules.TableContents;
+
+/**
+ * Fences one (connection, epoch), and then lets a {@link CommandWriter} program the switch.
+ *
+ * <p>The states follow in the order of {@link State}. A failed read, a refused request, a duplicate
+ * dpid and a demotion restart from {@code CONFIRMING_OWNERSHIP} after a delay. Commands are sent in
+ * {@code WRITING} only.
+ */
+final class MasterSession {
+  private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long REFUSAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A further connection with the same dpid that is silent for this long is taken as half-open. */
+  private static final long COMPARISON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The time for which a switch may be silent while it lists its tables, in commands' worth. */
+  private static final int TABLE_READ_COMMAND_COUNT = 400;
+
+  private enum State {
+    /** A restarted switch accepts any generation, so the read starts after the connection. */
+    CONFIRMING_OWNERSHIP,
+    /** A refused request leaves write access, so nothing is pipelined behind it. */
+    REQUESTING_ROLE,
+    /** Other connections with the same dpid must lead to the same switch. */
+    COMPARING_CONNECTIONS,
+    READING_TABLES,
+    WRITING,
+    STOPPED
+  }
+
+  private final SwitchContext context;
+  private final OwnedSwitch owned;
+  private final SwitchSession session;
+  private final SwitchMonitor monitor;
+  private final ForeignRuleAudit foreignAudit;
+  private State state = State.STOPPED;
+
+  /** Increases with each state change, which invalidates earlier callbacks and timers. */
+  private int transitionCount;
+
+  private boolean wasFenced;
+  private int roleXid;
+  private int rulesXid;
+  private int metersXid;
+
+  /** Whether no rule of the previous owner can be newer than the local state. */
+  private boolean barrierPassed;
+
+  private TableContents contents = new TableContents();
+  private @Nullable CommandWriter writer;
+  private @Nullable MeterAudit audit;
+  private @Nullable Runnable handoverFinishAction;
+  private @Nullable RuleAudit ruleAudit;
+
+  MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+    this.context = context;
+    this.owned = owned;
+    this.session = session;
+    monitor = new SwitchMonitor(context, owned, session);
+    foreignAudit = new ForeignRuleAudit(owned, session);
+  }
+
+  void start() {
+    session.setMaster(this);
+    restart();
+  }
+
+  /** Fences the switch from the first step, unless another switch has the same dpid. */
+  void restart() {
+    String duplicate = context.duplicates().findDuplicate(owned.getIndex());
+    if (duplicate == null) {
+      owned.clearCondition(SwitchCondition.DUPLICATE_DPID);
+      confirmOwnership();
+    } else {
+      suspendSession(SwitchCondition.DUPLICATE_DPID, duplicate);
+    }
+  }
+
+  void close() {
+    enterState(State.STOPPED);
+    monitor.stopReporting();
+    // The other conditions stay until a later connection disproves them.
+    owned.clearCondition(SwitchCondition.DUPLICATE_DPID);
+    owned.clearCondition(SwitchCondition.REFUSED_MASTER);
+    owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
+    session.setMaster(null);
+  }
+
+  /**
+   * Stops writing, and vouches for the switch until {@link #close}. A port change runs {@code
+   * finishAction} and is left to the successor, since changes reported in two epochs delay the
+   * readers that hold session tokens.
+   */
+  void startHandover(Runnable finishAction) {
+    handoverFinishAction = finishAction;
+    enterState(State.STOPPED);
+    context.observer().onDemoted(owned.getIndex());
+  }
+
+  boolean isReconciled() {
+    return writer != null && writer.hasWrittenDifference() && monitor.isReporting();
+  }
+
+  /** Returns whether the switch has accepted this session as its master, even if demoted since. */
+  boolean wasFenced() {
+    return wasFenced;
+  }
+
+  void requestPortStatistics() {
+    monitor.requestPortStatistics();
+  }
+
+  /** Returns the time until which ticks may be skipped. */
+  long tick(long nowNanos, int elapsedTicks) {
+    int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
+    if (writer != null) {
+      writer.tick(nowNanos, elapsedTicks);
+      commandCount = writer.getInFlightCount();
+    }
+    if (audit != null && ruleAudit != null) {
+      audit.tick(elapsedTicks);
+      ruleAudit.tick(elapsedTicks);
+      foreignAudit.tick(elapsedTicks);
+      commandCount += ruleAudit.isListing() ? TABLE_READ_COMMAND_COUNT : 0;
+    }
+    long nextProbeNanos =
+        monitor.tick(nowNanos, elapsedTicks, commandCount, state != State.REQUESTING_ROLE);
+    return isReconciled() ? nextProbeNanos : nowNanos;
+  }
+
+  void onMessage(int xid, SwitchMessage message) {
+    if (handoverFinishAction != null && message instanceof SwitchMessage.PortStatus) {
+      handoverFinishAction.run();
+      return;
+    }
+    monitor.onMessage(xid, message);
+    switch (message) {
+      case Signal signal when signal == Signal.BARRIER_REPLY && writer != null ->
+          Objects.requireNonNull(writer).onBarrierReply(xid);
+      case SwitchMessage.RoleReply reply when state == State.REQUESTING_ROLE && xid == roleXid ->
+          onRoleReply(reply);
+      case SwitchMessage.RoleStatus status when isMaster() && status.role() != Role.MASTER ->
+          onDemoted();
+      case SwitchMessage.Rules part when isTableReply(xid, rulesXid) -> {
+        contents.add(part);
+        rulesXid = part.last() ? SwitchSession.NO_XID : rulesXid;
+        owned.recordStep(Takeover.Step.TABLES_READ);
+        reconcileIfReady();
+      }
+      case SwitchMessage.Meters part when isTableReply(xid, metersXid) -> {
+        contents.add(part);
+        metersXid = part.last() ? SwitchSession.NO_XID : metersXid;
+        reconcileIfReady();
+      }
+      case SwitchMessage.Meters part -> {
+        if (audit != null && audit.findDifference(xid, part)) {
+          readTables();
+        }
+      }
+      case SwitchMessage.Rules part -> {
+        if (ruleAudit != null && ruleAudit.findDifference(xid, part)) {
+          readTables();
+        }
+      }
+      case SwitchMessage.RuleCount reply -> {
+        if (ruleAudit != null && foreignAudit.findDifference(xid, reply.count())) {
+          ruleAudit.startListing();
+        }
+      }
+      case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed.match());
+      case ErrorReply error -> onError(xid, error);
+      default -> {}
+    }
+  }
+
+  private void confirmOwnership() {
+    enterState(State.CONFIRMING_OWNERSHIP);
+    context
+        .fencingReads()
+        .confirmOwnership(
+            owned.getIndex(),
+            owned.getEpoch(),
+            createReadCallback(this::requestRole, this::confirmOwnership));
+  }
+
+  private void requestRole() {
+    enterState(State.REQUESTING_ROLE);
+    roleXid = session.sendRequest(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
+  }
+
+  private void onRoleReply(SwitchMessage.RoleReply reply) {
+    if (reply.role() != Role.MASTER) {
+      suspendSession(
+          SwitchCondition.REFUSED_MASTER, "answered the MASTER request with role " + reply.role());
+      return;
+    }
+    wasFenced = true;
+    owned.recordStep(Takeover.Step.FENCED);
+    owned.clearCondition(SwitchCondition.REFUSED_MASTER);
+    enterState(State.COMPARING_CONNECTIONS);
+    context
+        .duplicates()
+        .compareLocalConnections(owned.getIndex(), bindToState(this::onIdentityVerified));
+    if (state == State.COMPARING_CONNECTIONS) {
+      scheduleInState(COMPARISON_TIMEOUT_NANOS, this::onIdentityVerified);
+    }
+  }
+
+  private void onIdentityVerified() {
+    monitor.stopReporting();
+    monitor.startReporting();
+    barrierPassed = false;
+    readTables();
+  }
+
+  /** Only this connection can change the tables, so they are listed while the barrier is passed. */
+  private void passBarrier() {
+    context
+        .fencingReads()
+        .passReservationBarrier(createReadCallback(this::onBarrierPassed, this::passBarrier));
+  }
+
+  private void onBarrierPassed() {
+    barrierPassed = true;
+    owned.recordStep(Takeover.Step.RECORDS_LOADED);
+    reconcileIfReady();
+  }
+
+  private void readTables() {
+    enterState(State.READING_TABLES);
+    rulesXid = session.bufferRequest(Request.RULES, null);
+    metersXid = session.sendRequest(Request.METERS);
+    if (!barrierPassed) {
+      passBarrier();
+    }
+  }
+
+  /** Starts writing the difference once both the switch's tables and the records are complete. */
+  void reconcileIfReady() {
+    if (contents.getEntryCount() > TableContents.MAX_ENTRY_COUNT) {
+      session.close(
+          "the switch lists more than " + TableContents.MAX_ENTRY_COUNT + " rules and meters");
+    } else if (state == State.READING_TABLES
+        && rulesXid == SwitchSession.NO_XID
+        && metersXid == SwitchSession.NO_XID
+        && barrierPassed
+        && owned.hasRecords()) {
+      if (contents.outdated) {
+        readTables();
+        return;
+      }
+      TableContents actual = contents;
+      enterState(State.WRITING);
+      owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
+      writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
+      owned.getRules().attach(writer, actual);
+      writer.scheduleFlush();
+      audit = new MeterAudit(session, writer, owned.getRules().getMeters(), owned.getIndex());
+      ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
+      foreignAudit.setListedRules(actual.foreignRules);
+    }
+  }
+
+  /**
+   * Reconciles again after another writer, such as an operator's tool, deleted one of our rules.
+   */
+  private void onRuleRemoved(FlowMatch match) {
+    // Before the records are loaded, the rule may be expected although the table lacks its entry.
+    if (barrierPassed && owned.hasRecords() && owned.getRules().isRemovalExpected(match)) {
+      return;
+    }
+    if (state == State.WRITING) {
+      readTables();
+    } else if (state == State.READING_TABLES) {
+      contents.outdated = true;
+    }
+  }
+
+  private void onError(int xid, ErrorReply error) {
+    if (state == State.REQUESTING_ROLE && xid == roleXid) {
+      suspendSession(
+          SwitchCondition.REFUSED_MASTER,
+          "refused the MASTER request of epoch "
+              + owned.getEpoch()
+              + (error.isStaleGeneration() ? ": it holds a higher generation" : " with " + error));
+    } else if (isMaster() && error.isSlaveWrite()) {
+      onDemoted();
+    } else if (isTableReply(xid, metersXid) && error.isUnsupportedRequest()) {
+      metersXid = SwitchSession.NO_XID; // A switch without meters can still be a transit switch.
+      reconcileIfReady();
+    } else if (isTableReply(xid, rulesXid) || isTableReply(xid, metersXid)) {
+      suspendSession(SwitchCondition.REFUSED_REQUEST, "refused to list its tables with " + error);
+    } else if (writer != null) {
+      writer.onError(xid, error);
+    }
+  }
+
+  private void suspendSession(SwitchCondition condition, String detail) {
+    owned.raiseCondition(condition, detail);
+    restartAfterDelay();
+    monitor.stopReporting();
+    context.observer().onUnreachable(owned.getIndex(), owned.getEpoch());
+  }
+
+  private void onDemoted() {
+    restartAfterDelay();
+    context.observer().onDemoted(owned.getIndex());
+  }
+
+  private void restartAfterDelay() {
+    enterState(State.STOPPED);
+    scheduleInState(REFUSAL_RETRY_NANOS, this::restart);
+  }
+
+  private boolean isMaster() {
+    return state == State.COMPARING_CONNECTIONS
+        || state == State.READING_TABLES
+        || state == State.WRITING;
+  }
+
+  private boolean isTableReply(int xid, int requestXid) {
+    return state == State.READING_TABLES && xid == requestXid && xid != SwitchSession.NO_XID;
+  }
+
+  private void enterState(State next) {
+    owned.cancelSkippedTicks();
+    state = next;
+    transitionCount++;
+    contents = new TableContents();
+    if (writer != null) {
+      owned.getRules().detach();
+      writer.close();
+      writer = null;
+      audit = null;
+      ruleAudit = null;
+    }
+  }
+
+  private ReadCallback createReadCallback(Runnable nextStep, Runnable retry) {
+    int expectedCount = transitionCount;
+    return confirmed -> {
+      if (transitionCount != expectedCount) {
+        return;
+      }
+      if (confirmed) {
+        nextStep.run();
+      } else {
+        scheduleInState(READ_RETRY_NANOS, retry);
+      }
+    };
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, unless the state changes first. */
+  private void scheduleInState(long delayNanos, Runnable task) {
+    context.scheduler().schedule(delayNanos, bindToState(task));
+  }
+
+  /** Returns a task that runs {@code task} only if the state has not changed since this call. */
+  private Runnable bindToState(Runnable task) {
+    int expectedCount = transitionCount;
+    return () -> {
+      if (transitionCount == expectedCount) {
+        task.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,171 @@
+package org.netquorum.southbound.session;
+
+import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.rules.RuleTable;
+
+/** One switch in one epoch: its expected rules, which outlast connections, and its fencing. */
+public final class OwnedSwitch {
+  private final SwitchContext context;
+  private final int switchIndex;
+  private final long epoch;
+  private final EnumSet<SwitchCondition> conditions = EnumSet.noneOf(SwitchCondition.class);
+  private final RuleTable rules;
+  private @Nullable MasterSession master;
+  private @Nullable Takeover takeover;
+  private boolean recordsLoaded;
+  private boolean reconciled;
+  private boolean handingOver;
+  private int elapsedTicks;
+  private long nextTickNanos;
+
+  OwnedSwitch(SwitchContext context, int switchIndex, long epoch) {
+    this.context = context;
+    this.switchIndex = switchIndex;
+    this.epoch = epoch;
+    rules = new RuleTable(context);
+  }
+
+  public int getIndex() {
+    return switchIndex;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  public RuleTable getRules() {
+    return rules;
+  }
+
+  /** Drops all queued commands, and fences {@code session} unless it is null. */
+  void setSession(@Nullable SwitchSession session) {
+    close();
+    if (session == null) {
+      context.observer().onUnreachable(switchIndex, epoch);
+    } else {
+      master = new MasterSession(context, this, session);
+      master.start();
+    }
+  }
+
+  /** Stops writing to the switch. */
+  void close() {
+    if (master != null) {
+      master.close();
+      master = null;
+    }
+    leaveTakeover();
+  }
+
+  /** Stops writing but keeps monitoring. Does nothing and returns false unless it is reconciled. */
+  boolean startHandover(Runnable finishAction) {
+    if (master == null || !master.isReconciled()) {
+      return false;
+    }
+    master.startHandover(finishAction);
+    handingOver = true;
+    reconciled = false;
+    return true;
+  }
+
+  boolean isHandingOver() {
+    return handingOver;
+  }
+
+  /** A switch without a connection is not part of a takeover. */
+  void joinTakeover(Takeover joined, int previousOwnerId) {
+    if (master != null) {
+      takeover = joined;
+      joined.addSwitch(previousOwnerId);
+    }
+  }
+
+  public void recordStep(Takeover.Step step) {
+    if (takeover != null) {
+      takeover.recordStep(step);
+    }
+    if (step == Takeover.Step.RECONCILED) {
+      leaveTakeover();
+    }
+  }
+
+  private void leaveTakeover() {
+    if (takeover != null) {
+      takeover.removeSwitch();
+      takeover = null;
+    }
+  }
+
+  void onRecordsLoaded() {
+    recordsLoaded = true;
+    recordStep(Takeover.Step.RECORDS_LOADED);
+    if (master != null) {
+      master.reconcileIfReady();
+    }
+  }
+
+  boolean hasRecords() {
+    return recordsLoaded;
+  }
+
+  /** Returns the state at the last {@link #tick}. */
+  boolean isReconciled() {
+    return reconciled;
+  }
+
+  /**
+   * Between probes, this touches no other object; with thousands of switches each is a cache miss.
+   */
+  void tick(long nowNanos) {
+    elapsedTicks++;
+    if (nowNanos >= nextTickNanos) {
+      nextTickNanos = master == null ? 0 : master.tick(nowNanos, elapsedTicks);
+      reconciled = master != null && master.isReconciled();
+      elapsedTicks = 0;
+    }
+  }
+
+  void cancelSkippedTicks() {
+    nextTickNanos = 0;
+  }
+
+  void requestPortStatistics() {
+    if (master != null && !handingOver) {
+      master.requestPortStatistics();
+    }
+  }
+
+  void onDuplicateFound() {
+    if (master != null && !handingOver && !hasCondition(SwitchCondition.DUPLICATE_DPID)) {
+      master.restart();
+    }
+  }
+
+  /** {@code detail} is a predicate whose subject is the switch. */
+  public void raiseCondition(SwitchCondition condition, String detail) {
+    conditions.add(condition);
+    context.observer().onConditionRaised(switchIndex, condition, detail);
+  }
+
+  public void clearCondition(SwitchCondition condition) {
+    if (conditions.remove(condition)) {
+      context.observer().onConditionCleared(switchIndex, condition);
+    }
+  }
+
+  public boolean hasCondition(SwitchCondition condition) {
+    return conditions.contains(condition);
+  }
+
+  void clearConditions() {
+    conditions.clone().forEach(this::clearCondition);
+  }
+
+  /** Takes over the conditions that this controller has raised for the same switch. */
+  void copyConditions(OwnedSwitch previous) {
+    conditions.addAll(previous.conditions);
+  }
+}

@@ -1,0 +1,190 @@
+package org.netquorum.southbound.session;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.rules.EarlyRule;
+import org.netquorum.southbound.rules.RuleLayout;
+import org.netquorum.southbound.rules.RuleTable;
+import org.netquorum.southbound.wire.HopQuery;
+
+/** The switches that this controller owns, and the session through which it programs each. */
+public final class OwnedSwitches {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Covers the successor's fencing, so that the view of a moved switch does not age meanwhile. */
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  private final SwitchContext context;
+  private final IntFunction<Map<SwitchCondition, String>> publishedConditions;
+  private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<SwitchSession> sessions = new Int2ObjectOpenHashMap<>();
+  private volatile int reconciledCount;
+
+  public OwnedSwitches(
+      SwitchContext context, IntFunction<Map<SwitchCondition, String>> publishedConditions) {
+    this.context = context;
+    this.publishedConditions = publishedConditions;
+  }
+
+  public void start() {
+    context.ingressGate().start();
+    context
+        .hopExchange()
+        .start(this::isInstalled, context.ingressGate(), context.duplicates()::onMessage);
+    context.scheduler().repeat(TICK_NANOS, this::tick);
+  }
+
+  /** Starts {@code epoch} with no rules; the records follow until {@link #onRecordsLoaded}. */
+  public void acquire(int switchIndex, long epoch) {
+    OwnedSwitch owned = new OwnedSwitch(context, switchIndex, epoch);
+    OwnedSwitch previous = switches.put(switchIndex, owned);
+    if (previous != null) {
+      previous.close();
+      owned.copyConditions(previous);
+      if (previous.getEpoch() == epoch) {
+        owned.getRules().copyEarlyRules(previous.getRules());
+      }
+    } else {
+      inheritConditions(owned);
+    }
+    owned.setSession(sessions.get(switchIndex));
+  }
+
+  /** Keeps those conditions of the previous owner that fencing does not detect, until disproved. */
+  private void inheritConditions(OwnedSwitch owned) {
+    publishedConditions
+        .apply(owned.getIndex())
+        .forEach((condition, detail) -> {
+          switch (condition) {
+            case REFUSED_RULE, REFUSED_METER, UNANSWERED_BARRIER ->
+                owned.raiseCondition(condition, detail);
+            case DUPLICATE_DPID -> context.duplicates().addDuplicate(owned.getIndex(), detail);
+            default -> {}
+          }
+        });
+  }
+
+  public void trackTakeover(int switchIndex, Takeover takeover, int previousOwnerId) {
+    Objects.requireNonNull(switches.get(switchIndex)).joinTakeover(takeover, previousOwnerId);
+  }
+
+  /** Stops writing at once. A reconciled switch is still monitored during the handover. */
+  public void release(int switchIndex) {
+    OwnedSwitch owned = Objects.requireNonNull(switches.get(switchIndex));
+    Runnable finishAction =
+        () -> {
+          if (owned.equals(switches.get(switchIndex))) {
+            finishRelease(switchIndex);
+          }
+        };
+    if (owned.startHandover(finishAction)) {
+      context.scheduler().schedule(HANDOVER_NANOS, finishAction);
+    } else {
+      finishRelease(switchIndex);
+    }
+  }
+
+  private void finishRelease(int switchIndex) {
+    OwnedSwitch owned = Objects.requireNonNull(switches.remove(switchIndex));
+    owned.close();
+    owned.clearConditions();
+    context.observer().onReleased(switchIndex);
+    SwitchSession session = sessions.get(switchIndex);
+    if (session != null) {
+      session.becomeStandby();
+    }
+  }
+
+  /** Sets the session to use for an inventory switch, owned or not; null if it has none. */
+  void setSession(int switchIndex, @Nullable SwitchSession session) {
+    if (session == null) {
+      sessions.remove(switchIndex);
+    } else {
+      sessions.put(switchIndex, session);
+      session.exemptFromEviction();
+    }
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null && owned.isHandingOver()) {
+      finishRelease(switchIndex);
+    } else if (owned != null) {
+      owned.setSession(session);
+    }
+  }
+
+  void onDuplicateFound(int switchIndex) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null) {
+      owned.onDuplicateFound();
+    }
+  }
+
+  public RuleTable getRules(int switchIndex) {
+    return Objects.requireNonNull(switches.get(switchIndex)).getRules();
+  }
+
+  public void putEarlyRule(EarlyRule earlyRule) {
+    getRules(context.inventory().get().getTarget(earlyRule.link())).putEarlyRule(earlyRule);
+  }
+
+  /** The switch may have been released since the rule was put. */
+  public void removeEarlyRule(EarlyRule earlyRule) {
+    OwnedSwitch owned = switches.get(context.inventory().get().getTarget(earlyRule.link()));
+    if (owned != null) {
+      owned.getRules().removeEarlyRule(earlyRule);
+    }
+  }
+
+  /** {@code appliedTerm} is the term at the log's applied index, which covers {@code record}. */
+  public void putIngress(ReservationRecord record, long appliedTerm) {
+    context.ingressGate().setAppliedTerm(appliedTerm);
+    getRules(record.demand().source()).putIngress(record);
+  }
+
+  public void onRecordsLoaded(int switchIndex) {
+    Objects.requireNonNull(switches.get(switchIndex)).onRecordsLoaded();
+  }
+
+  public void onVisible(long index) {
+    context.ingressGate().onVisible(index);
+  }
+
+  public void requestPortStatistics(int switchIndex) {
+    OwnedSwitch owned = switches.get(switchIndex);
+    if (owned != null) {
+      owned.requestPortStatistics();
+    }
+  }
+
+  /** Returns the count at the last tick. Callable from any thread. */
+  public int getReconciledCount() {
+    return reconciledCount;
+  }
+
+  private boolean isInstalled(HopQuery query) {
+    Inventory inventory = context.inventory().get();
+    if (query.getLink() < 0 || query.getLink() >= inventory.getDirectedLinkCount()) {
+      return false;
+    }
+    OwnedSwitch owned = switches.get(inventory.getTarget(query.getLink()));
+    long key = RuleLayout.getHopKey(inventory, query.getLink(), query.getLabel());
+    return owned != null && owned.getRules().isInstalled(key, query.getHop());
+  }
+
+  private void tick() {
+    long nowNanos = context.scheduler().getNanos();
+    int count = 0;
+    for (OwnedSwitch owned : switches.values()) {
+      owned.tick(nowNanos);
+      count += owned.isReconciled() ? 1 : 0;
+    }
+    reconciledCount = count;
+  }
+}

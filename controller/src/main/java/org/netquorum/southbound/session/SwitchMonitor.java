@@ -1,0 +1,324 @@
+package org.netquorum.southbound.session;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.inventory.SwitchPort;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchObserver;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+
+/**
+ * Probes an owned switch, and reports its liveness, ports and counters to the observer.
+ *
+ * <p>Silence is counted in ticks, not in elapsed time, so a pause of this process counts as one
+ * tick, and the replies that arrived meanwhile are read before any timeout.
+ */
+public final class SwitchMonitor {
+  private static final int PROBE_PERIOD_TICKS = 8;
+
+  /** Half a tick short of 120 ms, so that timer jitter does not add a tick to it. */
+  private static final long PROBE_PERIOD_NANOS = 11 * OwnedSwitches.TICK_NANOS / 2;
+
+  private static final int UNREACHABLE_TICKS = 50 + PROBE_PERIOD_TICKS;
+  private static final int DISCONNECT_TICKS = 150;
+
+  /** Both timeouts grow by one tick per this many unanswered commands: 200 commands/s suffice. */
+  private static final int COMMANDS_PER_TICK = 4;
+
+  private static final int MAX_EXTENSION_TICKS = 250;
+  private static final int PORT_CHECK_PERIOD_TICKS = 50;
+  private static final int MAX_PORT_COUNT = 65_536;
+
+  /** Counters are optional, so an unanswered request is repeated and the connection stays open. */
+  private static final long STATISTICS_TIMEOUT_NANOS =
+      SwitchSession.REQUEST_TIMEOUT_SECONDS * 1_000_000_000L;
+
+  private final SwitchContext context;
+  private final SwitchObserver observer;
+  private final OwnedSwitch owned;
+  private final int switchIndex;
+  private final SwitchSession session;
+  private final Map<Integer, Port> portsByNumber = new HashMap<>();
+  private final IntArrayList polledPorts = new IntArrayList();
+  private final LongArrayList polledBytes = new LongArrayList();
+
+  /** Whether the switch has accepted the epoch. */
+  private boolean fenced;
+
+  /** Whether the observer has the port list, and has not been told of silence since. */
+  private boolean reporting;
+
+  /** Whether the switch has set OFPPS_LIVE on any port. Its absence then means a failed link. */
+  private boolean reportsLiveness;
+
+  /** Whether the last statistics request got an error, or its reply after that of a later probe. */
+  private boolean needsEchoes;
+
+  private boolean unreachable;
+  private int silentTicks;
+  private int ticksUntilPortCheck;
+  private @Nullable Inventory checkedInventory;
+  private long nextProbeNanos;
+  private long vouchedNanos;
+  private int echoXid;
+  private long echoNanos;
+  private int portsXid;
+  private long portsNanos;
+  private int statisticsXid;
+  private long statisticsNanos;
+
+  SwitchMonitor(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+    this.context = context;
+    this.owned = owned;
+    this.session = session;
+    observer = context.observer();
+    switchIndex = owned.getIndex();
+    // Switches acquired together are probed in different ticks.
+    int phase = HashCommon.mix(switchIndex) & (PROBE_PERIOD_TICKS - 1);
+    nextProbeNanos = context.scheduler().getNanos() + phase * OwnedSwitches.TICK_NANOS;
+    // Any time more than a probe period ago, so that it postpones no probe.
+    statisticsNanos = nextProbeNanos - DISCONNECT_TICKS * OwnedSwitches.TICK_NANOS;
+  }
+
+  /** Returns the time by which {@code commandCount} unanswered commands extend a timeout. */
+  public static int getExtensionTicks(int commandCount) {
+    return Math.min(commandCount / COMMANDS_PER_TICK, MAX_EXTENSION_TICKS);
+  }
+
+  void startReporting() {
+    fenced = true;
+    portsByNumber.clear();
+    portsNanos = context.scheduler().getNanos();
+    // An owner keeps reporting after a demotion, which makes it a slave.
+    session.send(Request.ENABLE_SLAVE_PORT_STATUS);
+    portsXid = session.sendRequest(Request.PORTS);
+  }
+
+  void stopReporting() {
+    fenced = false;
+    reporting = false;
+    portsXid = SwitchSession.NO_XID;
+    checkedInventory = null;
+    owned.clearCondition(SwitchCondition.MISSING_PORTS);
+  }
+
+  boolean isReporting() {
+    return reporting;
+  }
+
+  public boolean isProbeDue(long nowNanos) {
+    return nowNanos - nextProbeNanos >= 0;
+  }
+
+  /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
+  public void onProbeSent(long nowNanos) {
+    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
+  }
+
+  public void onProbeAnswered(long requestNanos) {
+    if (reporting && requestNanos - vouchedNanos > 0) {
+      vouchedNanos = requestNanos;
+      observer.onVouched(switchIndex, requestNanos);
+    }
+  }
+
+  void requestPortStatistics() {
+    if (reporting
+        && (statisticsXid == SwitchSession.NO_XID
+            || context.scheduler().getNanos() - statisticsNanos > STATISTICS_TIMEOUT_NANOS)) {
+      polledPorts.clear();
+      polledBytes.clear();
+      statisticsNanos = context.scheduler().getNanos();
+      statisticsXid = session.sendNow(Request.PORT_STATISTICS);
+    }
+  }
+
+  /** Returns the time of the next probe, which is in the past while an echo is overdue. */
+  long tick(long nowNanos, int elapsedTicks, int unansweredCommandCount, boolean mayProbe) {
+    if (mayProbe && echoXid == SwitchSession.NO_XID && isProbeDue(nowNanos)) {
+      sendProbe(nowNanos);
+    }
+
+    silentTicks += elapsedTicks;
+    int overdueTicks = silentTicks - getExtensionTicks(unansweredCommandCount);
+    if (overdueTicks >= DISCONNECT_TICKS) {
+      session.close("an owned switch does not answer");
+    } else if (overdueTicks >= UNREACHABLE_TICKS && !unreachable) {
+      unreachable = true;
+      reporting = false;
+      portsXid = SwitchSession.NO_XID;
+      observer.onUnreachable(switchIndex, owned.getEpoch());
+    }
+    ticksUntilPortCheck -= elapsedTicks;
+    if (reporting && ticksUntilPortCheck <= 0) {
+      ticksUntilPortCheck = PORT_CHECK_PERIOD_TICKS;
+      checkPorts();
+    }
+    return nextProbeNanos;
+  }
+
+  void onMessage(int xid, SwitchMessage message) {
+    silentTicks = 0;
+    if (unreachable) {
+      unreachable = false;
+      if (fenced) {
+        startReporting();
+      }
+    }
+    if (message instanceof SwitchMessage.PortStatus status) {
+      onPortStatus(status);
+    } else if (xid == SwitchSession.NO_XID) {
+      return;
+    } else if (xid == echoXid && message == Signal.ECHO_REPLY) {
+      echoXid = SwitchSession.NO_XID;
+      onProbeAnswered(echoNanos);
+    } else if (xid == portsXid && message instanceof SwitchMessage.Ports part) {
+      onPorts(part);
+    } else if (xid == statisticsXid && message instanceof SwitchMessage.PortStatistics part) {
+      onPortStatistics(part);
+    } else if (xid == statisticsXid && message instanceof SwitchMessage.ErrorReply) {
+      statisticsXid = SwitchSession.NO_XID;
+      needsEchoes = true;
+    } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
+      session.close("the switch refused to list its ports with " + error);
+    }
+    if (Math.max(portsByNumber.size(), polledPorts.size()) > MAX_PORT_COUNT) {
+      session.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
+    }
+  }
+
+  /**
+   * A statistics request replaces the echo, so polling adds few round trips
+   * (journal/wide-reads.md). It postpones the probe only here, once that is due, because deferred
+   * commands wait for that. A handover uses echoes, since counters reported in two epochs delay the
+   * readers that hold session tokens.
+   */
+  private void sendProbe(long nowNanos) {
+    if (reporting && !needsEchoes && !owned.isHandingOver() && observer.isLoadPolled(switchIndex)) {
+      if (nowNanos - getProbeNanosAfterStatistics() >= 0) {
+        requestPortStatistics();
+      }
+      nextProbeNanos = getProbeNanosAfterStatistics();
+    }
+    if (isProbeDue(nowNanos)) {
+      onProbeSent(nowNanos);
+      echoNanos = nowNanos;
+      echoXid = session.sendNow(Request.ECHO);
+    }
+  }
+
+  /** An unanswered request gets no extension, since the switch may answer an echo sooner. */
+  private long getProbeNanosAfterStatistics() {
+    boolean answered = statisticsXid == SwitchSession.NO_XID;
+    return statisticsNanos
+        + PROBE_PERIOD_NANOS
+        + (answered ? observer.getProbeExtensionNanos() : 0);
+  }
+
+  private void onPortStatus(SwitchMessage.PortStatus status) {
+    Port port = status.port();
+    if (port.live() && !reportsLiveness) {
+      reportsLiveness = true;
+      if (reporting) {
+        portsByNumber.values().stream()
+            .filter(other -> other.up() && other.number() != port.number())
+            .forEach(other -> observer.onPortChanged(switchIndex, convertPort(other)));
+      }
+    }
+    if (port.isReserved()) {
+      return;
+    }
+    int portCount = portsByNumber.size();
+    if (status.deleted()) {
+      portsByNumber.remove(port.number());
+    } else {
+      portsByNumber.put(port.number(), port);
+    }
+    if (portsByNumber.size() != portCount) {
+      checkedInventory = null;
+    }
+    if (reporting) {
+      observer.onPortChanged(switchIndex, convertPort(port));
+    }
+  }
+
+  private SwitchPort convertPort(Port port) {
+    PortState state = isUsable(port) ? PortState.UP : PortState.DOWN;
+    boolean exists = portsByNumber.containsKey(port.number());
+    return new SwitchPort(port.number(), exists ? state : PortState.ABSENT, port.speedMbps());
+  }
+
+  private boolean isUsable(Port port) {
+    return port.up() && (port.live() || !reportsLiveness);
+  }
+
+  private void onPorts(SwitchMessage.Ports part) {
+    for (Port port : part.ports()) {
+      reportsLiveness |= port.live();
+      if (!port.isReserved()) {
+        portsByNumber.put(port.number(), port);
+      }
+    }
+    if (part.last()) {
+      portsXid = SwitchSession.NO_XID;
+      reporting = true;
+      vouchedNanos = portsNanos;
+      checkedInventory = null;
+      List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
+      observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
+    }
+  }
+
+  private void onPortStatistics(SwitchMessage.PortStatistics part) {
+    polledPorts.addElements(polledPorts.size(), part.ports());
+    polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
+    if (part.last()) {
+      statisticsXid = SwitchSession.NO_XID;
+      needsEchoes = reporting && vouchedNanos - statisticsNanos > 0;
+      onProbeAnswered(statisticsNanos);
+      if (reporting) {
+        observer.onPortStatistics(
+            switchIndex, statisticsNanos, polledPorts.toIntArray(), polledBytes.toLongArray());
+      }
+    }
+  }
+
+  /** Compares the ports with the inventory. */
+  @SuppressWarnings("ReferenceEquality")
+  private void checkPorts() {
+    Inventory inventory = context.inventory().get();
+    if (inventory == checkedInventory) {
+      return;
+    }
+    checkedInventory = inventory;
+    List<String> missingPorts =
+        IntStream.of(inventory.getOutgoingLinks(switchIndex))
+            .map(inventory::getSourcePort)
+            .filter(port -> !portsByNumber.containsKey(port))
+            .sorted()
+            .mapToObj(Integer::toUnsignedString)
+            .toList();
+    if (missingPorts.isEmpty()) {
+      owned.clearCondition(SwitchCondition.MISSING_PORTS);
+      return;
+    }
+    String listed = String.join(", ", missingPorts.subList(0, Math.min(missingPorts.size(), 16)));
+    owned.raiseCondition(
+        SwitchCondition.MISSING_PORTS,
+        "lacks ports that the inventory lists: "
+            + listed
+            + (missingPorts.size() > 16 ? ", ..." : ""));
+  }
+}

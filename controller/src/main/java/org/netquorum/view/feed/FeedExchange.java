@@ -1,0 +1,163 @@
+package org.netquorum.view.feed;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.netquorum.view.Peers;
+import org.netquorum.view.ViewClock;
+import org.netquorum.view.wire.FeedCursor;
+import org.netquorum.view.wire.Subscription;
+import org.netquorum.view.wire.ViewMessage;
+
+/**
+ * Spreads the feeds: from an owner to its region's relay, to the other relays, to their regions.
+ *
+ * <p>A controller subscribes to all feeds at its region's relay and sends its own feed there. A
+ * relay subscribes to the regional feeds at every other relay and sends its region's feeds there.
+ * Each message carries all watermarks of its scope, and whatever the receiver lacks, so nothing is
+ * queued and a storm increases only the size of messages.
+ */
+public final class FeedExchange {
+  private static final int SUBSCRIPTION_TICKS = 12;
+  private static final int RESYNCHRONIZATION_TICKS = 6;
+
+  /** The exchange with one peer. */
+  private static final class Route {
+    Subscription outgoing = Subscription.NONE;
+    Subscription incoming = Subscription.NONE;
+    long subscribedTick = ViewClock.NEVER;
+    long sentNanos = ViewClock.NEVER;
+    long resynchronizedTick = ViewClock.NEVER;
+    boolean cursorsSent;
+  }
+
+  private final Peers peers;
+  private final ViewClock clock;
+  private final FeedStore store;
+  private final RelaySelector selector;
+  private final Map<Integer, Route> routes = new TreeMap<>();
+  private boolean relaying;
+
+  public FeedExchange(Peers peers, ViewClock clock, FeedStore store) {
+    this.peers = peers;
+    this.clock = clock;
+    this.store = store;
+    selector = new RelaySelector(peers, clock);
+  }
+
+  /** Returns whether this controller forwards feeds other than its own. */
+  public boolean isRelaying() {
+    return relaying
+        || routes.values().stream().anyMatch(route -> route.incoming != Subscription.NONE);
+  }
+
+  /** Applies the feed part of {@code message}. */
+  public void receiveFeeds(int senderId, ViewMessage message, long echoNanos) throws IOException {
+    selector.clearSuspicion(senderId);
+    List<FeedCursor> gaps = new ArrayList<>();
+    for (ByteString encoded : message.getDeltasList()) {
+      Delta delta = new Delta(encoded);
+      if (!store.applyDelta(senderId, delta, echoNanos)) {
+        gaps.add(Objects.requireNonNull(store.findFeed(delta.stream)).createCursor());
+      }
+    }
+    message.getCursorsList().forEach(cursor -> store.applyCursor(senderId, cursor));
+    Route route = routes.get(senderId);
+    if (message.getSubscription() != Subscription.NONE) {
+      route = routes.computeIfAbsent(senderId, _ -> new Route());
+      route.incoming = message.getSubscription();
+      route.subscribedTick = clock.getTick();
+      if (!route.cursorsSent) {
+        sendFeeds(senderId, route);
+      }
+    }
+    if (route != null
+        && !gaps.isEmpty()
+        && clock.getTicksSince(route.resynchronizedTick) >= RESYNCHRONIZATION_TICKS) {
+      route.resynchronizedTick = clock.getTick();
+      peers.send(senderId, ViewMessage.newBuilder().addAllCursors(gaps));
+    }
+  }
+
+  /** Updates the routes, and sends on those that were idle for {@code idleNanos}. */
+  public void sendHeartbeats(long idleNanos) {
+    updateRoutes();
+    long nowNanos = clock.getNanos();
+    routes.forEach((peerId, route) -> {
+      if (nowNanos - route.sentNanos >= idleNanos) {
+        sendFeeds(peerId, route);
+      }
+    });
+  }
+
+  /** Returns whether any peer lacked a change. */
+  public boolean sendChanges() {
+    boolean sent = false;
+    for (Map.Entry<Integer, Route> entry : routes.entrySet()) {
+      if (store.hasChanges(entry.getKey(), getFeedFilter(entry.getValue()))) {
+        sendFeeds(entry.getKey(), entry.getValue());
+        sent = true;
+      }
+    }
+    return sent;
+  }
+
+  private void updateRoutes() {
+    int localRelayId = selector.selectRelay(peers.getLocalRegion());
+    relaying = localRelayId == peers.getLocalId() || localRelayId == 0;
+    for (Route route : routes.values()) {
+      route.outgoing = Subscription.NONE;
+      if (clock.getTicksSince(route.subscribedTick) > SUBSCRIPTION_TICKS) {
+        route.incoming = Subscription.NONE;
+      }
+      relaying |= route.incoming == Subscription.ALL;
+    }
+    subscribeTo(localRelayId, Subscription.ALL);
+    for (String region : peers.getIdsByRegion().keySet()) {
+      if (region.equals(peers.getLocalRegion())) {
+        continue;
+      }
+      if (relaying) {
+        subscribeTo(selector.selectRelay(region), Subscription.REGION);
+      } else {
+        selector.clearSelection(region);
+      }
+    }
+    routes
+        .values()
+        .removeIf(
+            route -> route.outgoing == Subscription.NONE && route.incoming == Subscription.NONE);
+  }
+
+  private void subscribeTo(int relayId, Subscription subscription) {
+    if (relayId != 0 && relayId != peers.getLocalId()) {
+      routes.computeIfAbsent(relayId, _ -> new Route()).outgoing = subscription;
+    }
+  }
+
+  private IntPredicate getFeedFilter(Route route) {
+    if (route.incoming == Subscription.ALL) {
+      return _ -> true;
+    }
+    return relaying || route.incoming == Subscription.REGION
+        ? peers::isInLocalRegion
+        : id -> id == peers.getLocalId();
+  }
+
+  private void sendFeeds(int peerId, Route route) {
+    ViewMessage.Builder message = ViewMessage.newBuilder().setSubscription(route.outgoing);
+    if (!route.cursorsSent) {
+      // Saves the round trip of a gap after a change of relay.
+      store.addCursors(message);
+      route.cursorsSent = true;
+    }
+    store.addDeltas(message, peerId, getFeedFilter(route));
+    route.sentNanos = clock.getNanos();
+    peers.send(peerId, message);
+  }
+}

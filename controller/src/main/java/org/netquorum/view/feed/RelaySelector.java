@@ -1,0 +1,76 @@
+package org.netquorum.view.feed;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.netquorum.view.Peers;
+import org.netquorum.view.ViewClock;
+import org.netquorum.view.wire.ViewMessage;
+
+/**
+ * Chooses the relay of each region: its controller with the highest id that is not suspected.
+ * Controllers need not agree, since each one serves whoever subscribes to it.
+ *
+ * <p>The cluster's failure detector is too slow for the age bound, so a relay is suspected after a
+ * few missing heartbeats. Timeouts are in ticks, so that a local pause suspects nobody.
+ */
+final class RelaySelector {
+  private static final int TIMEOUT_TICKS = 5;
+  private static final int PING_PERIOD_TICKS = 16;
+
+  private record Selection(int controllerId, long firstReplyTick) {}
+
+  private final Peers peers;
+  private final ViewClock clock;
+  private final BitSet suspectedIds = new BitSet();
+  private final Map<String, Selection> selectionsByRegion = new HashMap<>();
+
+  RelaySelector(Peers peers, ViewClock clock) {
+    this.peers = peers;
+    this.clock = clock;
+  }
+
+  void clearSuspicion(int controllerId) {
+    suspectedIds.clear(controllerId);
+  }
+
+  /** Must be called when this controller stops subscribing to {@code region}. */
+  void clearSelection(String region) {
+    selectionsByRegion.remove(region);
+  }
+
+  /** Returns the relay of {@code region}, or 0 if all are suspected. Called once per tick. */
+  int selectRelay(String region) {
+    Selection previous = selectionsByRegion.remove(region);
+    if (previous != null && hasTimedOut(previous)) {
+      suspectedIds.set(previous.controllerId());
+    }
+    for (int id : peers.getIdsByRegion().getOrDefault(region, List.of())) {
+      if (id == peers.getLocalId()) {
+        return id;
+      }
+      if (!suspectedIds.get(id) && (peers.isAlive(id) || wasHeardRecently(id))) {
+        selectionsByRegion.put(
+            region,
+            previous != null && previous.controllerId() == id
+                ? previous
+                : new Selection(id, clock.getTick() + peers.getRoundTripTicks(id)));
+        return id;
+      }
+      if (clock.getTick() % PING_PERIOD_TICKS == 0) {
+        peers.send(id, ViewMessage.newBuilder().setPing(true));
+      }
+    }
+    return 0;
+  }
+
+  private boolean hasTimedOut(Selection selection) {
+    return clock.getTicksSince(selection.firstReplyTick()) > TIMEOUT_TICKS
+        && !wasHeardRecently(selection.controllerId());
+  }
+
+  private boolean wasHeardRecently(int controllerId) {
+    return clock.getTicksSince(peers.getReceivedTick(controllerId)) <= TIMEOUT_TICKS;
+  }
+}

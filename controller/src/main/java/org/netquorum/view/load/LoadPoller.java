@@ -1,0 +1,131 @@
+package org.netquorum.view.load;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.view.ViewClock;
+import org.netquorum.view.wire.LoadSample;
+
+/**
+ * Polls the port counters of the owned switches that someone has read recently. The probes of such
+ * a switch also request them, so a poll is sent only when no probe has done so in time.
+ *
+ * <p>Periods are not counted in ticks, which take several times as long on a busy thread.
+ */
+public final class LoadPoller {
+  /** Half a tick short of 160 ms, so that timer jitter does not add a tick to it. */
+  private static final long POLL_PERIOD_NANOS = 152 * ViewClock.MILLISECOND_NANOS;
+
+  /** A rate needs two readings, so the second poll follows sooner. */
+  private static final long SECOND_POLL_NANOS = 88 * ViewClock.MILLISECOND_NANOS;
+
+  private static final long INTEREST_NANOS = 6 * ViewClock.MAX_AGE_NANOS;
+
+  /** Readings closer than this give no usable rate. */
+  private static final long MINIMUM_INTERVAL_NANOS = 20 * ViewClock.MILLISECOND_NANOS;
+
+  private record Reading(long requestNanos, Int2LongMap bytesByPort) {}
+
+  private static final class Poll {
+    long interestNanos;
+    long dueNanos;
+    @Nullable Reading previous;
+  }
+
+  private final ViewClock clock;
+  private final IntConsumer statisticsRequester;
+  private final Int2LongOpenHashMap epochsBySwitch = new Int2LongOpenHashMap();
+  private final Int2ObjectOpenHashMap<Poll> pollsBySwitch = new Int2ObjectOpenHashMap<>();
+  private final Map<Integer, TimedSample> newSamples = new LinkedHashMap<>();
+
+  public LoadPoller(ViewClock clock, IntConsumer statisticsRequester) {
+    this.clock = clock;
+    this.statisticsRequester = statisticsRequester;
+  }
+
+  public void addSwitch(int switchIndex, long epoch) {
+    removeSwitch(switchIndex);
+    epochsBySwitch.put(switchIndex, epoch);
+  }
+
+  public void removeSwitch(int switchIndex) {
+    epochsBySwitch.remove(switchIndex);
+    pollsBySwitch.remove(switchIndex);
+  }
+
+  public boolean isPolled(int switchIndex) {
+    return pollsBySwitch.containsKey(switchIndex);
+  }
+
+  void recordInterest(int switchIndex) {
+    if (!epochsBySwitch.containsKey(switchIndex)) {
+      return;
+    }
+    Poll poll = pollsBySwitch.get(switchIndex);
+    if (poll == null) {
+      poll = new Poll();
+      poll.dueNanos = clock.getNanos() + SECOND_POLL_NANOS;
+      pollsBySwitch.put(switchIndex, poll);
+      statisticsRequester.accept(switchIndex);
+    }
+    poll.interestNanos = clock.getNanos();
+  }
+
+  public void recordStatistics(
+      int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes) {
+    Poll poll = pollsBySwitch.get(switchIndex);
+    if (poll == null) {
+      return;
+    }
+    Reading previous = poll.previous;
+    if (previous != null && requestNanos - previous.requestNanos() < MINIMUM_INTERVAL_NANOS) {
+      return;
+    }
+    poll.previous = new Reading(requestNanos, new Int2LongOpenHashMap(ports, transmittedBytes));
+    if (previous == null) {
+      return;
+    }
+    poll.dueNanos = requestNanos + POLL_PERIOD_NANOS;
+    double intervalMicros = (requestNanos - previous.requestNanos()) / 1e3;
+    LoadSample.Builder sample =
+        LoadSample.newBuilder()
+            .setSwitchIndex(switchIndex)
+            .setEpoch(epochsBySwitch.get(switchIndex));
+    for (int index = 0; index < ports.length; index++) {
+      long bytes = transmittedBytes[index];
+      long previousBytes = previous.bytesByPort().getOrDefault(ports[index], bytes);
+      // A smaller counter was reset, and has counted from 0 since.
+      long sentBytes = bytes >= previousBytes ? bytes - previousBytes : bytes;
+      sample
+          .addPorts(ports[index])
+          .addTransmittedBytes(bytes)
+          .addLoadMbps((float) (sentBytes * 8.0 / intervalMicros));
+    }
+    newSamples.put(switchIndex, new TimedSample(sample.build(), requestNanos));
+  }
+
+  /** Sends the polls that are due, and returns the samples taken since the last call. */
+  List<TimedSample> pollSwitches() {
+    if (pollsBySwitch.isEmpty() && newSamples.isEmpty()) {
+      return List.of();
+    }
+    long nowNanos = clock.getNanos();
+    pollsBySwitch.values().removeIf(poll -> nowNanos - poll.interestNanos > INTEREST_NANOS);
+    for (int switchIndex : pollsBySwitch.keySet().toIntArray()) {
+      Poll poll = pollsBySwitch.get(switchIndex);
+      if (poll != null && poll.dueNanos <= nowNanos) {
+        poll.dueNanos = nowNanos + POLL_PERIOD_NANOS;
+        statisticsRequester.accept(switchIndex);
+      }
+    }
+    List<TimedSample> samples =
+        newSamples.values().stream().filter(timed -> clock.isFresh(timed.requestNanos())).toList();
+    newSamples.clear();
+    return samples;
+  }
+}

@@ -1,0 +1,84 @@
+package org.netquorum.view.load;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import org.netquorum.api.LoadView;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.view.read.LinkWriter;
+import org.netquorum.view.read.ReplyLabel;
+import org.netquorum.view.read.ViewReply;
+import org.netquorum.view.read.ViewScope;
+import org.netquorum.view.wire.LoadSample;
+
+/** The samples of one load read. Immutable. */
+public final class LoadSnapshot implements ViewReply {
+  private final ViewScope scope;
+  private final Int2ObjectOpenHashMap<TimedSample> samplesBySwitch;
+  private final ReplyLabel label;
+
+  LoadSnapshot(
+      ViewScope scope, Int2ObjectOpenHashMap<TimedSample> samplesBySwitch, ReplyLabel label) {
+    this.scope = scope;
+    this.samplesBySwitch = samplesBySwitch;
+    this.label = label;
+  }
+
+  @Override
+  public Inventory getInventory() {
+    return scope.inventory();
+  }
+
+  @Override
+  public int getLinkCount() {
+    return 2 * scope.links().length;
+  }
+
+  @Override
+  public void writeLinks(LinkWriter writer) throws IOException {
+    for (int switchIndex : scope.switches()) {
+      TimedSample timed = samplesBySwitch.get(switchIndex);
+      if (timed != null) {
+        for (int link : scope.getLoadLinks(switchIndex)) {
+          writeLink(writer, link, timed.sample());
+        }
+      }
+    }
+  }
+
+  @Override
+  public LoadView buildOtherFields() {
+    return LoadView.newBuilder()
+        .addAllStaleSwitches(label.getStaleSwitchIds())
+        .setSessionToken(label.sessionToken())
+        .build();
+  }
+
+  @Override
+  public double checkAgeMillis() {
+    return label.checkAgeMillis();
+  }
+
+  @Override
+  public double getInventoryAgeMillis() {
+    return label.getInventoryAgeMillis();
+  }
+
+  @Override
+  public String getSessionToken() {
+    return label.sessionToken();
+  }
+
+  /** Writes nothing for a port that the switch does not have. */
+  private void writeLink(LinkWriter writer, int link, LoadSample sample) throws IOException {
+    Inventory inventory = scope.inventory();
+    int index = sample.getPortsList().indexOf(inventory.getSourcePort(link));
+    if (index >= 0) {
+      double loadMbps = sample.getLoadMbps(index);
+      writer.writeLoad(
+          link,
+          loadMbps,
+          loadMbps / Math.max(1, inventory.getCapacityMbps(link)),
+          sample.getTransmittedBytes(index));
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package org.netquorum.view.read;
+
+import java.io.IOException;
+import org.netquorum.api.LinkStatus;
+
+/** Encodes the {@code links} of one {@link ViewReply}; each call appends one element. */
+public interface LinkWriter {
+  void writeStatus(int directedLink, LinkStatus.State state, boolean damped) throws IOException;
+
+  void writeLoad(int directedLink, double loadMbps, double utilization, long transmittedBytes)
+      throws IOException;
+}

@@ -1,0 +1,84 @@
+package org.netquorum.view.topology;
+
+import java.util.Objects;
+import org.netquorum.model.LinkState;
+import org.netquorum.view.ReplicatedState;
+import org.netquorum.view.ViewClock;
+import org.netquorum.view.read.SessionToken;
+import org.netquorum.view.read.StateVerifier;
+
+/**
+ * Decides whether a read or watch may show the state that the topology table has for a link. Path
+ * computation uses the table directly, since it has no session and states no age.
+ */
+public final class LinkEvaluator {
+  private final ViewClock clock;
+  private final TopologyTable table;
+  private final ReplicatedState state;
+  private final StateVerifier verifier;
+
+  public LinkEvaluator(
+      ViewClock clock, TopologyTable table, ReplicatedState state, StateVerifier verifier) {
+    this.clock = clock;
+    this.table = table;
+    this.state = state;
+    this.verifier = verifier;
+  }
+
+  /** Returns whether a read with {@code token} must wait before it shows {@code linkState}. */
+  boolean needsConfirmation(int directedLink, LinkState linkState, SessionToken token) {
+    return switch (linkState) {
+      case UP, DAMPED -> mayRepeatOutage(directedLink, token);
+      case UNREACHABLE ->
+          clock.getNanos() - getUnreachableNanos(directedLink) > FreshnessGate.RECENT_AGE_NANOS
+              && !verifier.isOverdue();
+      case DOWN, STALE -> false;
+    };
+  }
+
+  /** Returns a time at or after which the link, which is reported as unreachable, was so. */
+  long getUnreachableNanos(int directedLink) {
+    verifier.requestShortPeriod();
+    return Math.max(
+        getSourceUnreachableNanos(directedLink), getSourceUnreachableNanos(directedLink ^ 1));
+  }
+
+  /**
+   * The ends of a link have different feeds, so one can report a whole outage before the other
+   * reports its start. A session that may have seen a failure is therefore shown the recovery only
+   * once both ends have confirmed their ports since (journal/view-sessions.md).
+   */
+  private boolean mayRepeatOutage(int directedLink, SessionToken token) {
+    RecentFailures.Failure failure = table.getRecentFailures().findLastFailure(directedLink);
+    while (failure != null
+        && token.getTopologySequence(failure.stream) <= failure.previousSequence) {
+      failure = failure.previous;
+    }
+    if (failure == null) {
+      return false;
+    }
+    long confirmedNanos =
+        Math.min(
+            getSourceEntry(directedLink).getVouchedNanos(),
+            getSourceEntry(directedLink ^ 1).getVouchedNanos());
+    // An upper bound is compared with a lower bound, so a clock step confirms nothing.
+    return clock.getAgeNanos(confirmedNanos)
+        > clock.getMinimumElapsedNanos(failure.receivedMonotonicNanos);
+  }
+
+  /**
+   * An owner that was replaced behind a partition keeps reporting its lost connection, so such a
+   * report is only as recent as the knowledge that its epoch is the newest.
+   */
+  private long getSourceUnreachableNanos(int directedLink) {
+    TopologyTable.Entry entry = getSourceEntry(directedLink);
+    if (entry.epoch >= state.getEpoch(table.getInventory().getSource(directedLink))) {
+      entry.epochVerifiedNanos = verifier.getVerifiedNanos();
+    }
+    return entry.isUnreachable() ? entry.epochVerifiedNanos : ViewClock.NEVER;
+  }
+
+  private TopologyTable.Entry getSourceEntry(int directedLink) {
+    return Objects.requireNonNull(table.findEntry(table.getInventory().getSource(directedLink)));
+  }
+}

@@ -1,0 +1,457 @@
+package org.netquorum.view.topology;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PortState;
+import org.netquorum.model.SwitchState;
+import org.netquorum.view.ViewClock;
+import org.netquorum.view.feed.Feed;
+import org.netquorum.view.feed.Report;
+
+/**
+ * The report of the highest epoch for each switch, and the link states that follow from them.
+ * Reports are kept by position, so they may describe switches and links that the local inventory
+ * does not have yet.
+ */
+public final class TopologyTable implements LinkStateTable {
+  public static final int MAX_FEED_COUNT = 4095;
+  private static final int FLAG_BITS = 4;
+  private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
+
+  /**
+   * How long an excluded report has a reported state. It exceeds the time after which an owner
+   * reports a silent switch as unreachable; a previous owner sends no further report.
+   */
+  private static final long EXCLUDED_REPORT_TICKS = 20 * ViewClock.MAX_AGE_TICKS;
+
+  /** The effective report of one switch. */
+  public static final class Entry {
+    public Feed feed;
+    long epoch;
+
+    /** The last time at which a read found {@link #epoch} to be the newest. */
+    long epochVerifiedNanos = ViewClock.NEVER;
+
+    private long sequence;
+    private boolean excluded;
+    private boolean overlapping;
+    private boolean unreachable;
+    private byte[] ports = ByteArrays.EMPTY_ARRAY;
+
+    /** The last watermark that covered the switch, if the report is excluded. */
+    private long excludedVouchedNanos = ViewClock.NEVER;
+
+    private boolean excludedFresh;
+    private long excludedTick;
+
+    private Entry(Feed feed) {
+      this.feed = feed;
+    }
+
+    boolean isFresh() {
+      return excluded ? excludedFresh : feed.fresh;
+    }
+
+    public boolean isUnreachable() {
+      return unreachable;
+    }
+
+    long getVouchedNanos() {
+      return excluded ? excludedVouchedNanos : feed.vouchedNanos;
+    }
+  }
+
+  private final ViewClock clock;
+  private final RecentFailures recentFailures;
+  private final IntOpenHashSet freshExcludedSwitches = new IntOpenHashSet();
+
+  /** The excluded switches that still have a reported state, oldest report first. */
+  private final IntLinkedOpenHashSet reportedExcludedSwitches = new IntLinkedOpenHashSet();
+
+  private final AtomicLong changeCount = new AtomicLong();
+  private final AtomicLong failureCount = new AtomicLong();
+  private final AtomicIntegerArray recentFailedLinks = new AtomicIntegerArray(1 << 14);
+  private volatile Inventory inventory = Inventory.EMPTY;
+  private @Nullable Entry[] entries = new Entry[0];
+
+  /**
+   * By directed link: the {@link PortFlags}, and above them the slot of their feed. An excluded
+   * switch has slot 0 while it is fresh, and then the flag {@code STALE}. A feed thus becomes stale
+   * or fresh at no cost per link, which overload would multiply. An increment of {@link
+   * #changeCount} publishes each change.
+   */
+  private volatile char[] ends = new char[0];
+
+  /** By switch index, in the format of {@link #ends}. */
+  private volatile char[] switchFlags = new char[0];
+
+  private final boolean[] staleBySlot = new boolean[MAX_FEED_COUNT + 1];
+
+  /** Whether the ends of a slot have a {@linkplain #getReportedState reported state} when stale. */
+  private final boolean[] liveBySlot = new boolean[MAX_FEED_COUNT + 1];
+
+  private final BitSet usedSlots = new BitSet();
+  private volatile long oldestVouchedNanos;
+  private long portEventCount;
+
+  public TopologyTable(ViewClock clock) {
+    this.clock = clock;
+    recentFailures = new RecentFailures(clock);
+    oldestVouchedNanos = clock.getNanos();
+  }
+
+  @Override
+  public LinkState getState(int directedLink) {
+    return PortFlags.getLinkState(getLinkFlags(directedLink));
+  }
+
+  @Override
+  public LinkState getReportedState(int directedLink) {
+    return PortFlags.getLinkState(getReportedLinkFlags(directedLink));
+  }
+
+  @Override
+  public boolean isDamped(int directedLink) {
+    return (getReportedLinkFlags(directedLink) & PortFlags.DAMPED) != 0;
+  }
+
+  private int getReportedLinkFlags(int directedLink) {
+    char[] current = ends;
+    return directedLink < current.length
+        ? getReportedFlags(current[directedLink]) | getReportedFlags(current[directedLink ^ 1])
+        : PortFlags.STALE;
+  }
+
+  @Override
+  public long getChangeCount() {
+    return changeCount.get();
+  }
+
+  @Override
+  public long getFailureCount() {
+    return failureCount.get();
+  }
+
+  @Override
+  public int getFailedLink(long failureNumber) {
+    int link = recentFailedLinks.get((int) (failureNumber % recentFailedLinks.length()));
+    return failureCount.get() - failureNumber < recentFailedLinks.length() ? link : -1;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return getAgeNanos() <= ViewClock.MAX_AGE_NANOS;
+  }
+
+  public long getPortEventCount() {
+    return portEventCount;
+  }
+
+  /** Returns the age of the oldest value that is not marked stale. Any thread. */
+  public long getAgeNanos() {
+    return clock.getAgeNanos(oldestVouchedNanos);
+  }
+
+  /** Any thread. */
+  public int getFreshLinkCount() {
+    char[] current = ends;
+    int count = 0;
+    for (int link = 0; link < current.length; link += 2) {
+      int flags = getEndFlags(current[link]) | getEndFlags(current[link + 1]);
+      LinkState state = PortFlags.getLinkState(flags);
+      count += state.isUncertain() || inventory.isLinkRemoved(link) ? 0 : 1;
+    }
+    return count;
+  }
+
+  byte getLinkFlags(int directedLink) {
+    char[] current = ends;
+    return directedLink < current.length
+        ? (byte) (getEndFlags(current[directedLink]) | getEndFlags(current[directedLink ^ 1]))
+        : PortFlags.STALE;
+  }
+
+  /** Any thread. */
+  SwitchState getSwitchState(int switchIndex) {
+    return switch (getFlags(switchFlags, switchIndex)) {
+      case PortFlags.STALE -> SwitchState.STALE;
+      case PortFlags.UNREACHABLE -> SwitchState.UNREACHABLE;
+      default -> SwitchState.REACHABLE;
+    };
+  }
+
+  /** Any thread. */
+  PortState getSourcePortState(int directedLink) {
+    return switch (PortFlags.getLinkState(getFlags(ends, directedLink))) {
+      case UP, DAMPED -> PortState.UP;
+      case DOWN -> PortState.DOWN;
+      case STALE, UNREACHABLE -> PortState.UNKNOWN;
+    };
+  }
+
+  void recordChange() {
+    changeCount.incrementAndGet();
+  }
+
+  private int getFlags(char[] elements, int index) {
+    return index < elements.length ? getEndFlags(elements[index]) : PortFlags.STALE;
+  }
+
+  private int getEndFlags(char end) {
+    return staleBySlot[end >> FLAG_BITS] || (end & PortFlags.STALE) != 0
+        ? PortFlags.STALE
+        : end & FLAG_MASK;
+  }
+
+  private int getReportedFlags(char end) {
+    return liveBySlot[end >> FLAG_BITS] ? end & FLAG_MASK & ~PortFlags.STALE : getEndFlags(end);
+  }
+
+  public RecentFailures getRecentFailures() {
+    return recentFailures;
+  }
+
+  public Inventory getInventory() {
+    return inventory;
+  }
+
+  @Nullable Entry findEntry(int switchIndex) {
+    return switchIndex < entries.length ? entries[switchIndex] : null;
+  }
+
+  public @Nullable Entry findFreshEntry(int switchIndex) {
+    Entry entry = findEntry(switchIndex);
+    return entry != null && entry.isFresh() ? entry : null;
+  }
+
+  public void setInventory(Inventory grown) {
+    int previousCount = ends.length;
+    inventory = grown;
+    char[] grownEnds = padWithStale(ends, grown.getDirectedLinkCount());
+    ends = grownEnds;
+    BitSet affectedSwitches = new BitSet();
+    for (int link = previousCount; link < grownEnds.length; link++) {
+      affectedSwitches.set(grown.getSource(link));
+    }
+    affectedSwitches.stream().forEach(this::updateLinks);
+  }
+
+  /** Must precede the watermark that arrives with {@code report}. */
+  public void applyReport(Feed feed, Report report) {
+    int switchIndex = report.switchIndex;
+    if (switchIndex >= entries.length) {
+      entries = Arrays.copyOf(entries, Math.max(switchIndex + 1, 2 * entries.length));
+      char[] grownFlags = padWithStale(switchFlags, entries.length);
+      switchFlags = grownFlags;
+    }
+    Entry entry = entries[switchIndex];
+    recordFailures(
+        feed,
+        report,
+        entry != null && entry.epoch == report.epoch ? entry.ports : ByteArrays.EMPTY_ARRAY);
+    if (entry == null) {
+      entry = new Entry(feed);
+      entries[switchIndex] = entry;
+    } else if (report.epoch > entry.epoch) {
+      recordSupersession(entry.feed, entry.overlapping);
+      entry.excludedVouchedNanos = ViewClock.NEVER;
+    } else if (report.epoch == entry.epoch && report.sequence >= entry.sequence) {
+      // A watermark that covered an unreachable switch says nothing about its ports.
+      entry.excludedVouchedNanos =
+          entry.isUnreachable() ? ViewClock.NEVER : entry.getVouchedNanos();
+    } else {
+      recordSupersession(feed, report.overlapping);
+      return;
+    }
+    boolean changesOnlyPorts =
+        entry.feed.equals(feed)
+            && !entry.excluded
+            && !report.excluded
+            && entry.unreachable == report.unreachable
+            && entry.sequence != 0
+            && entry.sequence < report.sequence
+            && entry.ports.length == report.portCount;
+    entry.epoch = report.epoch;
+    entry.sequence = report.sequence;
+    entry.overlapping = report.overlapping;
+    if (changesOnlyPorts) {
+      applyPortChanges(entry, report);
+      return;
+    }
+    entry.feed = feed;
+    entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
+    entry.unreachable = report.unreachable;
+    entry.excluded = report.excluded;
+    entry.excludedFresh = report.excluded && clock.isFresh(entry.excludedVouchedNanos);
+    if (entry.excludedFresh) {
+      freshExcludedSwitches.add(switchIndex);
+      oldestVouchedNanos = Math.min(oldestVouchedNanos, entry.excludedVouchedNanos);
+    } else {
+      freshExcludedSwitches.remove(switchIndex);
+    }
+    if (report.excluded) {
+      entry.excludedTick = clock.getTick();
+      reportedExcludedSwitches.addAndMoveToLast(switchIndex);
+    } else {
+      reportedExcludedSwitches.remove(switchIndex);
+    }
+    updateLinks(switchIndex);
+  }
+
+  public void setFeedFresh(Feed feed, boolean fresh) {
+    feed.fresh = fresh;
+    if (fresh) {
+      oldestVouchedNanos = Math.min(oldestVouchedNanos, feed.vouchedNanos);
+    }
+    staleBySlot[feed.slot] = !fresh;
+    changeCount.incrementAndGet();
+  }
+
+  public void setFeedLive(Feed feed, boolean live) {
+    if (liveBySlot[feed.slot] != live) {
+      liveBySlot[feed.slot] = live;
+      changeCount.incrementAndGet();
+    }
+  }
+
+  /** Requires fewer than {@link #MAX_FEED_COUNT} feeds. */
+  public void addFeed(Feed feed) {
+    feed.slot = usedSlots.nextClearBit(1);
+    usedSlots.set(feed.slot);
+    staleBySlot[feed.slot] = true;
+  }
+
+  /** Frees the slot of a stale feed. */
+  public void removeFeed(Feed feed) {
+    setFeedLive(feed, false);
+    usedSlots.clear(feed.slot);
+    feed.slot = 0;
+    feed.reports.getSwitchIndexes().stream().forEach(this::updateLinks);
+  }
+
+  /** Expires excluded switches; {@code oldestWatermarkNanos} is that of the fresh feeds. */
+  public void completeExpiry(long oldestWatermarkNanos) {
+    long oldestNanos = oldestWatermarkNanos;
+    for (var iterator = freshExcludedSwitches.iterator(); iterator.hasNext(); ) {
+      int switchIndex = iterator.nextInt();
+      Entry entry = Objects.requireNonNull(entries[switchIndex]);
+      if (clock.isFresh(entry.excludedVouchedNanos)) {
+        oldestNanos = Math.min(oldestNanos, entry.excludedVouchedNanos);
+      } else {
+        iterator.remove();
+        entry.excludedFresh = false;
+        updateLinks(switchIndex);
+      }
+    }
+    oldestVouchedNanos = oldestNanos;
+    expireExcludedReports();
+  }
+
+  private void expireExcludedReports() {
+    while (!reportedExcludedSwitches.isEmpty()) {
+      Entry oldest = Objects.requireNonNull(entries[reportedExcludedSwitches.firstInt()]);
+      if (clock.getTicksSince(oldest.excludedTick) <= EXCLUDED_REPORT_TICKS) {
+        return;
+      }
+      updateLinks(reportedExcludedSwitches.removeFirstInt());
+    }
+  }
+
+  /** Without {@code previousPorts}, every port that has failed in the epoch counts. */
+  private void recordFailures(Feed feed, Report report, byte[] previousPorts) {
+    long previousSequence = Math.min(feed.sequence, report.sequence - 1);
+    int[] links = getLinks(report.switchIndex);
+    for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
+      byte previous = position < previousPorts.length ? previousPorts[position] : 0;
+      byte flags = report.bytes[report.portsOffset + position];
+      if (PortFlags.getFailureNumber(flags) != PortFlags.getFailureNumber(previous)) {
+        recentFailures.recordFailure(links[position], feed.stream, previousSequence);
+      }
+    }
+  }
+
+  private void recordSupersession(Feed feed, boolean overlapping) {
+    if (overlapping) {
+      feed.supersededTick = clock.getTick();
+    }
+  }
+
+  /** In a storm nearly every report changes one port; the other links are not touched. */
+  private void applyPortChanges(Entry entry, Report report) {
+    int[] links = getLinks(report.switchIndex);
+    for (int position = 0; position < report.portCount; position++) {
+      byte flags = report.bytes[report.portsOffset + position];
+      if (flags != entry.ports[position]) {
+        portEventCount += (flags ^ entry.ports[position]) & PortFlags.DOWN;
+        entry.ports[position] = flags;
+        if (position < links.length) {
+          updateEnd(links[position], entry.feed.slot, flags);
+        }
+      }
+    }
+  }
+
+  private void updateLinks(int switchIndex) {
+    Entry entry = findEntry(switchIndex);
+    boolean isExpired =
+        entry != null && entry.excluded && !reportedExcludedSwitches.contains(switchIndex);
+    int slot = entry == null || entry.excludedFresh || isExpired ? 0 : entry.feed.slot;
+    byte staleFlag = entry != null && entry.excluded && !entry.excludedFresh ? PortFlags.STALE : 0;
+    byte[] ports = ByteArrays.EMPTY_ARRAY;
+    int flags = PortFlags.STALE;
+    if (entry != null && (slot != 0 || entry.isFresh())) {
+      ports = entry.ports;
+      flags = slot << FLAG_BITS | staleFlag | (entry.unreachable ? PortFlags.UNREACHABLE : 0);
+    }
+    if (entry != null && switchFlags[switchIndex] != flags) {
+      switchFlags[switchIndex] = (char) flags;
+      changeCount.incrementAndGet();
+    }
+    int[] links = getLinks(switchIndex);
+    for (int position = 0; position < links.length; position++) {
+      if (position < ports.length) {
+        updateEnd(links[position], slot, (byte) (ports[position] | staleFlag));
+      } else {
+        updateEnd(links[position], 0, PortFlags.STALE);
+      }
+    }
+  }
+
+  private void updateEnd(int link, int slot, byte flags) {
+    char[] current = ends;
+    char previous = current[link];
+    char end = (char) (slot << FLAG_BITS | (flags & FLAG_MASK));
+    if (end != previous) {
+      current[link] = end;
+      if ((end & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
+        recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
+        failureCount.incrementAndGet();
+      }
+      changeCount.incrementAndGet();
+    }
+  }
+
+  private static char[] padWithStale(char[] elements, int length) {
+    char[] padded = Arrays.copyOf(elements, length);
+    Arrays.fill(padded, elements.length, length, (char) PortFlags.STALE);
+    return padded;
+  }
+
+  /** Returns the links that a report describes; none if the inventory lacks the switch. */
+  public int[] getLinks(int switchIndex) {
+    return switchIndex < inventory.getSwitchCount()
+        ? inventory.getAllOutgoingLinks(switchIndex)
+        : IntArrays.EMPTY_ARRAY;
+  }
+}
