@@ -53,7 +53,8 @@ isolated. The last four rows still need hundreds of seeds, so the few seeds of `
 - `ExactAdmission` saw `OVERLOADED` from a healthy cluster in three runs. Each request came within 1 s of the end of a long
   pause, when a controller must assume that it was delayed. The liveness phase now starts after that second.
 - The linearizability search exceeded two million configurations in one run with 752 unknown outcomes. It now prunes a
-  configuration that has merely used up more of the optional writes.
+  configuration that has merely used up more of the optional writes. It exceeded the limit again with about 15 acknowledged writes of one id
+  that one outage had made concurrent, and now tries writes in the order of their revisions first.
 
 ## Fakes of the log
 

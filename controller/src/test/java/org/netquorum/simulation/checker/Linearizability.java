@@ -49,6 +49,7 @@ public final class Linearizability {
    * @param endTimestamp {@code Long.MAX_VALUE} for a step that may be omitted
    * @param abandonmentTimestamp no acknowledged write that starts after this may precede the step
    * @param predecessor the index of a step that must precede this one, or -1
+   * @param revision that of a write's reply, or 0; it only guides the search
    * @param effect null for a read
    */
   private record Step(
@@ -57,6 +58,7 @@ public final class Linearizability {
       long abandonmentTimestamp,
       int predecessor,
       Predicate<Value> precondition,
+      long revision,
       UnaryOperator<Value> effect) {}
 
   /** {@code finishedSteps} are those that are ordered, or that can no longer take effect. */
@@ -118,6 +120,7 @@ public final class Linearizability {
                 Long.MAX_VALUE,
                 -1,
                 Value.fromReservation(read.reservation())::equals,
+                0,
                 null));
       }
       checkCancellations(history.getWrites(id));
@@ -156,6 +159,9 @@ public final class Linearizability {
               write.isOutcomeUnknown() ? write.getAbandonmentTimestamp() : Long.MAX_VALUE,
               -1,
               precondition,
+              write.getLastAttempt().getResponse() instanceof Reservation reply
+                  ? reply.getRevision()
+                  : 0,
               effect));
     }
     ClientCall<?, ?> call = write.getLastAttempt();
@@ -180,6 +186,7 @@ public final class Linearizability {
               Long.MAX_VALUE,
               write.hasTakenEffect() ? steps.size() - 1 : -1,
               observation,
+              0,
               null));
     }
   }
@@ -220,8 +227,21 @@ public final class Linearizability {
           enabled.add(index);
         }
       }
-      // The step that ends first is the most likely next one, so it is pushed last.
-      enabled.sort(Comparator.comparingLong(index -> -steps.get(index).endTimestamp()));
+      // The most likely next step is pushed last: the write with the next revision, or else the
+      // write without one that ends first.
+      long nextRevision =
+          Arrays.stream(openIndexes)
+              .mapToLong(index -> steps.get(index).revision())
+              .filter(revision -> revision > 0)
+              .min()
+              .orElse(0);
+      enabled.sort(
+          Comparator.comparing(
+              steps::get,
+              Comparator.comparingLong(
+                      (Step step) -> step.revision() == nextRevision ? -1 : step.revision())
+                  .thenComparingLong(Step::endTimestamp)
+                  .reversed()));
       enabled.stream()
           .map(index -> applyStep(steps, current, index))
           .filter(visited::addConfiguration)
