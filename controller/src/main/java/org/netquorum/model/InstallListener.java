@@ -1,6 +1,6 @@
 package org.netquorum.model;
 
-/** Receives the progress of rule installation, on the log thread. */
+/** Receives the progress of rule installation, on the state thread. */
 public interface InstallListener {
   /**
    * A switch that this controller owns has confirmed that its ingress reflects {@code revision}.

@@ -14,7 +14,7 @@ public interface OwnerTable {
   int getFirstMeterId();
 
   /**
-   * Calls {@code listener} on the log thread with the switches that an entry or snapshot changed.
+   * Calls {@code listener} on the state thread with the switches that an entry or snapshot changed.
    */
   void addListener(Consumer<int[]> listener);
 }

@@ -10,7 +10,7 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
 
-/** Linearizable reads of a switch's owner, on the log thread. */
+/** Linearizable reads of a switch's owner, on the state thread. */
 public final class OwnerReader {
   private static final long VISIBILITY_TIMEOUT_NANOS = 3_000_000_000L;
 

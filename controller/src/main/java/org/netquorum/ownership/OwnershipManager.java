@@ -15,8 +15,8 @@ import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * This controller's part in assigning owners, on the log thread. It reports its switch connections
- * and suspected peers to the log's leader, whose {@link OwnerAssigner} decides.
+ * This controller's part in assigning owners, on the state thread. It reports its switch
+ * connections and suspected peers to the log's leader, whose {@link OwnerAssigner} decides.
  */
 public final class OwnershipManager implements ConnectionListener {
   static final long REPORT_INTERVAL_NANOS = 500_000_000;

@@ -6,7 +6,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 
-/** Counts the operations that pass through to the log. Log thread only. */
+/** Counts the operations that pass through to the log. State thread only. */
 public final class CountingLog implements ReplicatedLog {
   private final ReplicatedLog log;
   private final long[] readCounts = new long[StateClass.values().length];

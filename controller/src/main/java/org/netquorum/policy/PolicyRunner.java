@@ -33,9 +33,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the policy on the log thread. Every controller decides its own weak quorums; the leader also
- * decides the strong quorums and its own region, and ranks its successors. Pins of all classes are
- * stored in the log.
+ * Runs the policy on the state thread. Every controller decides its own weak quorums; the leader
+ * also decides the strong quorums and its own region, and ranks its successors. Pins of all classes
+ * are stored in the log.
  */
 public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
@@ -77,7 +77,7 @@ public final class PolicyRunner {
   private List<Member> groupedMembers = List.of();
   private List<List<Member>> membersByRegion = List.of();
 
-  /** {@code draining} tells, on the log thread, that this controller must not be the leader. */
+  /** {@code draining} tells, on the state thread, that this controller must not be the leader. */
   public PolicyRunner(
       ControllerConfig config,
       Scheduler scheduler,

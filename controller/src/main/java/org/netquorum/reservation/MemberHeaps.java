@@ -17,7 +17,7 @@ import org.netquorum.runtime.Scheduler;
 /**
  * Learns the smallest heap among the members. A heap changes only with a restart, so each process
  * asks every member until it has an answer, and tells its own size with the question. A member that
- * is down keeps its last known size. Log thread only.
+ * is down keeps its last known size. State thread only.
  */
 public final class MemberHeaps {
   private static final long QUERY_INTERVAL_NANOS = 100_000_000L;

@@ -40,7 +40,7 @@ import org.netquorum.runtime.WorkClass;
 import org.netquorum.runtime.WorkScheduler;
 
 /**
- * Assembles the reservation logic of one controller. Construct and call it on the log thread,
+ * Assembles the reservation logic of one controller. Construct and call it on the state thread,
  * unless a method says otherwise.
  */
 public final class ReservationManager {

@@ -35,7 +35,7 @@ public final class StateLimit {
     this.smallestHeap = smallestHeap;
   }
 
-  /** Returns how many reservations like the existing ones fit. Approximate off the log thread. */
+  /** Returns how many reservations like the existing ones fit. Approximate off the state thread. */
   public int getReservationLimit() {
     return computeReservationLimit(0);
   }

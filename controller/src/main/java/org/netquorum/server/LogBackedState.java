@@ -12,7 +12,7 @@ import org.netquorum.view.ReplicatedState;
 /** Gives the view the inventory and the epochs, and verifies them by linearizable reads. */
 record LogBackedState(
     String clusterId,
-    Scheduler logThread,
+    Scheduler stateThread,
     ReplicatedLog log,
     Supplier<Inventory> inventory,
     OwnerTable owners)
@@ -44,7 +44,7 @@ record LogBackedState(
             callback.run();
           }
         };
-    logThread.execute(() -> {
+    stateThread.execute(() -> {
       log.read(StateClass.RESERVATION, INVENTORY_KEY, readCallback);
       log.read(StateClass.OWNERSHIP, ReplicatedLog.ALL_KEYS, readCallback);
     });

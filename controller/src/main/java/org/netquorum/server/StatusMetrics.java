@@ -97,14 +97,14 @@ final class StatusMetrics {
   }
 
   static PrometheusMeterRegistry createRegistry(
-      Scheduler logThread,
+      Scheduler stateThread,
       StatusReporter reporter,
       NetworkMonitor network,
       Executor backgroundPool) {
     AtomicReference<ClusterStatus> latest =
         new AtomicReference<>(ClusterStatus.getDefaultInstance());
-    logThread.execute(
-        () -> logThread.repeat(REFRESH_PERIOD_NANOS, () -> latest.set(reporter.getStatus())));
+    stateThread.execute(
+        () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> latest.set(reporter.getStatus())));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     GAUGES.forEach((name, getValue) ->
         Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))
@@ -135,8 +135,8 @@ final class StatusMetrics {
                   network.getScan().getNames(fault, MAX_ELEMENTS_PER_FAULT).stream()
                       .map(name -> MultiGauge.Row.of(Tags.of("element", name), 1))
                       .toList());
-      logThread.execute(
-          () -> logThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refresh)));
+      stateThread.execute(
+          () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refresh)));
     }
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);

@@ -25,19 +25,19 @@ record TokenModule(@Nullable TokenSource source, TokenGrpcService service) {
   /** Runs before the log starts. {@code store} is null without credentials. */
   static TokenModule start(
       @Nullable TokenStore store,
-      Scheduler logThread,
+      Scheduler stateThread,
       ConsensusModule log,
       TokenStateMachine state,
       PeerChannel channel,
       PeerHealth health,
       RandomGenerator random) {
     if (store == null) {
-      return new TokenModule(null, new TokenGrpcService(logThread, null));
+      return new TokenModule(null, new TokenGrpcService(stateThread, null));
     }
     TokenLog tokenLog = new OwnershipTokenLog(log);
     TokenReplica replica =
         new TokenReplica(
-            log.getLocalId(), logThread, tokenLog, state, channel, health, store, random);
+            log.getLocalId(), stateThread, tokenLog, state, channel, health, store, random);
     replica.start();
     log.addListener(
         new ReplicatedLog.Listener() {
@@ -46,7 +46,7 @@ record TokenModule(@Nullable TokenSource source, TokenGrpcService service) {
             replica.onLogProgress();
           }
         });
-    TokenManager manager = new TokenManager(logThread, tokenLog, state, replica, health, random);
-    return new TokenModule(replica, new TokenGrpcService(logThread, manager));
+    TokenManager manager = new TokenManager(stateThread, tokenLog, state, replica, health, random);
+    return new TokenModule(replica, new TokenGrpcService(stateThread, manager));
   }
 }

@@ -60,7 +60,7 @@ public final class Southbound {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
     this.log = log;
-    Executor toLogThread = new ThreadHandoff(switchScheduler, logScheduler);
+    Executor toStateThread = new ThreadHandoff(switchScheduler, logScheduler);
     Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
     HopExchange hopExchange =
         new HopExchange(
@@ -68,22 +68,23 @@ public final class Southbound {
             hopChannel,
             owners,
             log.getLocalId(),
-            (slot, revision) -> toLogThread.execute(() -> noticeListener.onNotice(slot, revision)));
+            (slot, revision) ->
+                toStateThread.execute(() -> noticeListener.onNotice(slot, revision)));
     SwitchContext context =
         new SwitchContext(
             switchScheduler,
             reservations::getInventory,
             owners::getFirstMeterId,
             meterBurst,
-            new FencingReads(log, owners, logScheduler, toLogThread, toSwitchThread),
+            new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,
             (slot, revision) ->
-                toLogThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
+                toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
             observer,
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()));
     ownedSwitches = new OwnedSwitches(context, publishedConditions);
-    sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toLogThread);
+    sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);
     SwitchSelection owned = new SwitchSelection();
     log.addListener(
         new EarlyRuleFeed(log, reservations, owners, owned, toSwitchThread, ownedSwitches));

@@ -31,7 +31,7 @@ public final class FileTokenStore implements TokenStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileTokenStore.class);
 
   private final Path dataDirectory;
-  private final Executor logThread;
+  private final Executor stateThread;
   private final Executor fileThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tokens").daemon().factory());
   private final @Nullable TokenTable initialTable;
@@ -42,10 +42,10 @@ public final class FileTokenStore implements TokenStore {
    *
    * @param hadLog whether {@code dataDirectory} held a log before this process opened it
    */
-  public FileTokenStore(Path dataDirectory, boolean hadLog, Path tokenFile, Executor logThread)
+  public FileTokenStore(Path dataDirectory, boolean hadLog, Path tokenFile, Executor stateThread)
       throws IOException {
     this.dataDirectory = dataDirectory;
-    this.logThread = logThread;
+    this.stateThread = stateThread;
     Path file = dataDirectory.resolve(TABLE_FILE);
     if (Files.exists(file)) {
       initialTable = readStoredTable(file);
@@ -77,10 +77,10 @@ public final class FileTokenStore implements TokenStore {
     fileThread.execute(() -> {
       try {
         writeMessage(dataDirectory.resolve(TABLE_FILE), table.getState());
-        logThread.execute(onDurable);
+        stateThread.execute(onDurable);
       } catch (IOException failure) {
-        // An exception on the log thread stops the process, as any failed write does.
-        logThread.execute(() -> {
+        // An exception on the state thread stops the process, as any failed write does.
+        stateThread.execute(() -> {
           throw new UncheckedIOException(failure.getMessage(), failure);
         });
       }
@@ -95,7 +95,7 @@ public final class FileTokenStore implements TokenStore {
         if (Files.exists(file)) {
           try {
             TokenCommand command = readMessage(file, TokenCommand.parser());
-            logThread.execute(() -> consumer.accept(command));
+            stateThread.execute(() -> consumer.accept(command));
           } finally {
             Files.deleteIfExists(file);
           }

@@ -14,7 +14,7 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenRecord;
 
-/** Linearizable changes and reads of the tokens. Log thread only. */
+/** Linearizable changes and reads of the tokens. State thread only. */
 public final class TokenManager {
   private static final long TIMEOUT_NANOS = 5_000_000_000L;
   private static final long RESEND_INTERVAL_NANOS = 500_000_000L;

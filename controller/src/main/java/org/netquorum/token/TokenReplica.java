@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which tokens this controller accepts. Log thread only, except for {@link #getTable}.
+ * Decides which tokens this controller accepts. State thread only, except for {@link #getTable}.
  *
  * <p>A controller starts <em>unverified</em> and accepts no token, since its disk may predate a
  * revocation. It merges the tables of its peers into its own, and is <em>verified</em> once it has

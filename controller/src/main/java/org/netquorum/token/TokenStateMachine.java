@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The tokens as of the applied log index. Every command is a compare-and-set on the revision, so a
- * duplicated or delayed creation cannot undo a revocation. Log thread only.
+ * duplicated or delayed creation cannot undo a revocation. State thread only.
  */
 public final class TokenStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenStateMachine.class);

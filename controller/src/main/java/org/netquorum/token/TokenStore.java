@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.token.wire.TokenCommand;
 
-/** A controller's files of tokens. No method blocks, and callbacks run on the log thread. */
+/** A controller's files of tokens. No method blocks, and callbacks run on the state thread. */
 public interface TokenStore {
   /** Returns the tokens that the disk held at the start, or null if it held none. */
   @Nullable TokenTable getInitialTable();

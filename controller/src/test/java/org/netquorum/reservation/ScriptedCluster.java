@@ -80,7 +80,7 @@ final class ScriptedCluster {
   private int inlineTaskCount;
 
   /** Starts a write within {@code submit}, so that a test controls which events follow it. */
-  private final Scheduler logThread =
+  private final Scheduler stateThread =
       new Scheduler() {
         @Override
         public long getNanos() {
@@ -119,13 +119,13 @@ final class ScriptedCluster {
               this,
               this,
               state,
-              logThread,
+              stateThread,
               linkStates,
               new ReservationManager.Routing(
                   PathFinders::createUnindexed,
                   linkStates,
                   linkStates,
-                  logThread,
+                  stateThread,
                   task -> scheduler.schedule(longSearchDelayNanos, task)),
               () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
               scheduler,

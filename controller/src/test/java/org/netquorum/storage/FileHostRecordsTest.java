@@ -149,7 +149,7 @@ class FileHostRecordsTest {
   }
 
   @Test
-  void failedWriteOfTheMembershipRecordThrowsOnTheLogThread() throws Exception {
+  void failedWriteOfTheMembershipRecordThrowsOnTheConsensusThread() throws Exception {
     FileHostRecords records = openRecords("a", "membership.json");
     Files.createSymbolicLink(directory.resolve("membership.json"), Path.of("/dev/full"));
     records.writeMembership(MEMBERSHIP, () -> {});

@@ -104,7 +104,7 @@ class FileLogStorageTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void fullDiskThrowsOnTheLogThreadInsteadOfAcknowledging() throws Exception {
+  void fullDiskThrowsOnTheConsensusThreadInsteadOfAcknowledging() throws Exception {
     try (var harness = new StorageHarness(directory)) {
       Files.createSymbolicLink(directory.resolve("manifest.tmp"), Path.of("/dev/full"));
       harness.storage.saveVote(new Vote(2, 1, 7));

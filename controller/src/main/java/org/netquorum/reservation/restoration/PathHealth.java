@@ -81,7 +81,7 @@ public final class PathHealth {
 
   /**
    * Returns a test of whether a path that crosses a link may need a replacement. It is valid for
-   * one task of the log thread.
+   * one task of the state thread.
    */
   IntPredicate createFailureTest() {
     Inventory inventory = state.getInventory();

@@ -20,19 +20,19 @@ public final class BackupExporter {
   /** The approximate size of the copies of the request history and of the record addresses. */
   private static final int CAPTURE_BYTES = 48 << 20;
 
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final ReplicatedLog log;
   private final ReservationReader reader;
   private final ReservationStateMachine reservations;
   private final OwnershipStateMachine owners;
 
   public BackupExporter(
-      Scheduler logThread,
+      Scheduler stateThread,
       ReplicatedLog log,
       ReservationReader reader,
       ReservationStateMachine reservations,
       OwnershipStateMachine owners) {
-    this.logThread = logThread;
+    this.stateThread = stateThread;
     this.log = log;
     this.reader = reader;
     this.reservations = reservations;
@@ -40,13 +40,13 @@ public final class BackupExporter {
   }
 
   void exportBackup(ServerCallStreamObserver<BackupChunk> stream) {
-    BackupChunkStream chunks = new BackupChunkStream(stream, logThread::getNanos);
+    BackupChunkStream chunks = new BackupChunkStream(stream, stateThread::getNanos);
     ApiCall.getCurrent()
         .startLargeReply(
             CAPTURE_BYTES,
             () ->
                 Replies.<Backup>submit(
-                        logThread, reply -> reader.readRecords(this::captureBackup, reply))
+                        stateThread, reply -> reader.readRecords(this::captureBackup, reply))
                     .thenAcceptAsync(
                         backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {

@@ -23,14 +23,14 @@ import org.netquorum.server.status.StatusReporter;
 
 /** The API of the cluster's status and lifecycle. */
 public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final StatusReporter status;
   private final Lifecycle lifecycle;
   private final BackupExporter backups;
 
   public ClusterGrpcService(
-      Scheduler logThread, StatusReporter status, Lifecycle lifecycle, BackupExporter backups) {
-    this.logThread = logThread;
+      Scheduler stateThread, StatusReporter status, Lifecycle lifecycle, BackupExporter backups) {
+    this.stateThread = stateThread;
     this.status = status;
     this.lifecycle = lifecycle;
     this.backups = backups;
@@ -38,7 +38,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
-    Replies.reply(observer, () -> CompletableFuture.supplyAsync(status::getStatus, logThread));
+    Replies.reply(observer, () -> CompletableFuture.supplyAsync(status::getStatus, stateThread));
   }
 
   @Override
@@ -72,7 +72,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
         observer,
         () ->
             CompletableFuture.supplyAsync(
-                () -> lifecycle.setDraining(!request.getCancel()), logThread));
+                () -> lifecycle.setDraining(!request.getCancel()), stateThread));
   }
 
   @Override
@@ -85,7 +85,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
     Replies.reply(
         observer,
         () ->
-            CompletableFuture.supplyAsync(operation, logThread)
+            CompletableFuture.supplyAsync(operation, stateThread)
                 .thenCompose(Function.identity())
                 .thenApply(_ -> Done.getDefaultInstance()));
   }

@@ -27,18 +27,18 @@ import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
 
-/** The API of the inventory and its bookings. Large replies are built off the log thread. */
+/** The API of the inventory and its bookings. Large replies are built off the state thread. */
 public final class InventoryGrpcService extends InventoryServiceGrpc.InventoryServiceImplBase {
   /** The approximate size of one link or switch of a reply, as an object and as JSON. */
   private static final long ELEMENT_BYTES = 256;
 
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final ReservationManager manager;
   private final Executor backgroundPool;
 
   public InventoryGrpcService(
-      Scheduler logThread, ReservationManager manager, Executor backgroundPool) {
-    this.logThread = logThread;
+      Scheduler stateThread, ReservationManager manager, Executor backgroundPool) {
+    this.stateThread = stateThread;
     this.manager = manager;
     this.backgroundPool = backgroundPool;
   }
@@ -76,7 +76,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Replies.reply(
         observer,
         () ->
-            Replies.submit(logThread, change)
+            Replies.submit(stateThread, change)
                 .thenApplyAsync(InventoryUpdate::encodeResponse, backgroundPool));
   }
 
@@ -121,12 +121,12 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private <T> CompletableFuture<T> readBookings(
       Function<Inventory, int[]> selectLinks, Function<LinkBookings, T> query) {
     return Replies.submit(
-        logThread, reply -> manager.getReader().readBookings(selectLinks, query, reply));
+        stateThread, reply -> manager.getReader().readBookings(selectLinks, query, reply));
   }
 
   private CompletableFuture<LinkBookings> copyBookings() {
     return Replies.submit(
-        logThread, reply -> manager.getReader().readAllBookings(LinkBookings::copy, reply));
+        stateThread, reply -> manager.getReader().readAllBookings(LinkBookings::copy, reply));
   }
 
   /** Returns no link for an unknown {@code switchId}, which {@link #selectLinks} then reports. */

@@ -15,7 +15,7 @@ import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.PeerHealth;
 
-/** Membership changes and draining. Log thread only. */
+/** Membership changes and draining. State thread only. */
 public final class Lifecycle {
   private final ReplicatedLog log;
   private final LogAdministration administration;

@@ -18,19 +18,19 @@ import org.netquorum.server.watch.OwnerFeed;
 
 /** Serves reads and watches of switch owners. */
 public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipServiceImplBase {
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final OwnerReader reader;
   private final OwnerFeed feed;
 
   public OwnershipGrpcService(
-      Scheduler logThread,
+      Scheduler stateThread,
       ReplicatedLog log,
       OwnerTable owners,
       ReservationTable reservations,
       OwnerFeed feed) {
-    this.logThread = logThread;
+    this.stateThread = stateThread;
     this.feed = feed;
-    reader = new OwnerReader(logThread, log, owners, reservations);
+    reader = new OwnerReader(stateThread, log, owners, reservations);
   }
 
   @Override
@@ -39,7 +39,7 @@ public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipSe
         observer,
         () -> {
           String switchId = Arguments.checkName("id", request.getId());
-          return Replies.<Owner>submit(logThread, reply -> reader.readOwner(switchId, reply))
+          return Replies.<Owner>submit(stateThread, reply -> reader.readOwner(switchId, reply))
               .thenApply(owner -> encodeOwner(switchId, owner));
         });
   }

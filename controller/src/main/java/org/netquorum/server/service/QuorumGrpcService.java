@@ -17,17 +17,17 @@ import org.netquorum.runtime.Scheduler;
 
 /** Shows the quorums, and pins and unpins them. The log refuses unsafe sizes. */
 public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImplBase {
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final PolicyRunner policy;
 
-  public QuorumGrpcService(Scheduler logThread, PolicyRunner policy) {
-    this.logThread = logThread;
+  public QuorumGrpcService(Scheduler stateThread, PolicyRunner policy) {
+    this.stateThread = stateThread;
     this.policy = policy;
   }
 
   @Override
   public void getQuorums(GetQuorumsRequest request, StreamObserver<Quorums> observer) {
-    Replies.reply(observer, () -> CompletableFuture.supplyAsync(policy::getQuorums, logThread));
+    Replies.reply(observer, () -> CompletableFuture.supplyAsync(policy::getQuorums, stateThread));
   }
 
   @Override
@@ -36,7 +36,7 @@ public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImpl
         observer,
         () ->
             CompletableFuture.completedFuture(request)
-                .thenComposeAsync(this::applyRequest, logThread));
+                .thenComposeAsync(this::applyRequest, stateThread));
   }
 
   private CompletableFuture<Quorum> applyRequest(SetQuorumRequest request) {

@@ -37,7 +37,7 @@ public final class ReservationGrpcService
   /** Ends a page of long paths early, within the default receive limit of gRPC clients. */
   private static final int MAX_PAGE_BYTES = 4_000_000;
 
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final ReservationManager manager;
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
@@ -45,12 +45,12 @@ public final class ReservationGrpcService
   private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
   public ReservationGrpcService(
-      Scheduler logThread,
+      Scheduler stateThread,
       ReservationManager manager,
       ReservationFeed feed,
       ReservationEncoder encoder,
       Executor backgroundPool) {
-    this.logThread = logThread;
+    this.stateThread = stateThread;
     this.manager = manager;
     this.feed = feed;
     this.encoder = encoder;
@@ -113,7 +113,7 @@ public final class ReservationGrpcService
                   RESERVATION_BYTES * pageSize,
                   () ->
                       Replies.<ReservationReader.Page>submit(
-                              logThread,
+                              stateThread,
                               reply ->
                                   manager.getReader().listReservations(firstSlot, pageSize, reply))
                           .thenApplyAsync(this::encodePage, backgroundPool));
@@ -134,7 +134,7 @@ public final class ReservationGrpcService
         reply.whenCompleteAsync(
             (_, _) -> {},
             handoffsByEventLoop.computeIfAbsent(
-                call.getEventLoop(), eventLoop -> new ThreadHandoff(logThread, eventLoop)));
+                call.getEventLoop(), eventLoop -> new ThreadHandoff(stateThread, eventLoop)));
     manager.submitWrite(call.getClient(), write, reply);
     return handedReply;
   }

@@ -25,12 +25,12 @@ import org.netquorum.token.TokenTable;
 
 /** Creates, lists and revokes tokens. A secret exists only in the reply to its creation. */
 public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBase {
-  private final Executor logThread;
+  private final Executor stateThread;
   private final @Nullable TokenManager manager;
 
   /** {@code manager} is null in a cluster without credentials. */
-  public TokenGrpcService(Executor logThread, @Nullable TokenManager manager) {
-    this.logThread = logThread;
+  public TokenGrpcService(Executor stateThread, @Nullable TokenManager manager) {
+    this.stateThread = stateThread;
     this.manager = manager;
   }
 
@@ -83,7 +83,8 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
           if (manager == null) {
             throw Arguments.createError("this cluster has no credentials, so it uses no tokens");
           }
-          return CompletableFuture.completedFuture(manager).thenComposeAsync(operation, logThread);
+          return CompletableFuture.completedFuture(manager)
+              .thenComposeAsync(operation, stateThread);
         });
   }
 

@@ -11,7 +11,9 @@ import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.PeerHealth;
 
-/** Says what keeps this controller from serving writes and linearizable reads. Log thread only. */
+/**
+ * Says what keeps this controller from serving writes and linearizable reads. State thread only.
+ */
 public final class QuorumProblems {
   private final ConsensusModule log;
   private final PeerHealth health;

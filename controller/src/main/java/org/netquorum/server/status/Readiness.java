@@ -12,8 +12,8 @@ public final class Readiness {
   private volatile boolean ready;
   private volatile boolean caughtUp;
 
-  public Readiness(ReplicatedLog log, QuorumProblems quorum, Scheduler logThread) {
-    logThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
+  public Readiness(ReplicatedLog log, QuorumProblems quorum, Scheduler stateThread) {
+    stateThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
     log.addListener(
         new ReplicatedLog.Listener() {
           @Override

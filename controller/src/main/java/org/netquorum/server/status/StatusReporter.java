@@ -18,7 +18,7 @@ import org.netquorum.southbound.Southbound;
 import org.netquorum.view.NetworkView;
 
 /**
- * Describes the cluster as this controller sees it, with its problems in words. Log thread only.
+ * Describes the cluster as this controller sees it, with its problems in words. State thread only.
  */
 public final class StatusReporter {
   private final ControllerConfig config;
@@ -33,7 +33,7 @@ public final class StatusReporter {
   private final QuorumProblems quorum;
   private final StateLimit stateLimit;
   private final Readiness readiness;
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final long startNanos;
 
   public StatusReporter(
@@ -47,7 +47,7 @@ public final class StatusReporter {
       StateLimit stateLimit,
       NetworkMonitor network,
       Readiness readiness,
-      Scheduler logThread) {
+      Scheduler stateThread) {
     this.config = config;
     this.log = log;
     this.peers = peers;
@@ -58,9 +58,9 @@ public final class StatusReporter {
     this.southbound = southbound;
     this.network = network;
     this.readiness = readiness;
-    this.logThread = logThread;
+    this.stateThread = stateThread;
     this.stateLimit = stateLimit;
-    startNanos = logThread.getNanos();
+    startNanos = stateThread.getNanos();
     quorum = new QuorumProblems(log, health);
   }
 
@@ -149,7 +149,7 @@ public final class StatusReporter {
     long staleSinceNanos = hasCaughtUp() ? scan.staleSinceNanos() : startNanos;
     return hasCaughtUp() && scan.getCount(NetworkFault.SWITCH_STALE) == 0
         ? view.getAgeMillis()
-        : (NetworkView.MAX_AGE_NANOS + logThread.getNanos() - staleSinceNanos) / 1e6;
+        : (NetworkView.MAX_AGE_NANOS + stateThread.getNanos() - staleSinceNanos) / 1e6;
   }
 
   private void addNetworkProblems(ClusterStatus.Builder status, NetworkMonitor.Scan scan) {

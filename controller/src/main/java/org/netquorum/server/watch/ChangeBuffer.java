@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent changes of one class, in log order. They are encoded in arrays that are reused,
- * so the garbage collector need not copy them. Log thread only.
+ * so the garbage collector need not copy them. State thread only.
  */
 final class ChangeBuffer<T> {
   /** The changes after some index, complete through {@code throughIndex}. */

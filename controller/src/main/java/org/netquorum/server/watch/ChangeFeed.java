@@ -43,7 +43,7 @@ public abstract class ChangeFeed<T, M> {
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
 
-  private final Scheduler logThread;
+  private final Scheduler stateThread;
   private final ReplicatedLog log;
   private final StateClass stateClass;
   private final ChangeBuffer<T> buffer;
@@ -52,14 +52,14 @@ public abstract class ChangeFeed<T, M> {
 
   /** {@code decoder} is that of the {@link ChangeBuffer}. */
   ChangeFeed(
-      Scheduler logThread, ReplicatedLog log, StateClass stateClass, Function<int[], T> decoder) {
+      Scheduler stateThread, ReplicatedLog log, StateClass stateClass, Function<int[], T> decoder) {
     buffer = new ChangeBuffer<>(BUFFER_CAPACITY, decoder);
-    this.logThread = logThread;
+    this.stateThread = stateThread;
     this.log = log;
     this.stateClass = stateClass;
   }
 
-  /** Captures the full state on the log thread; the watcher's thread reads it. */
+  /** Captures the full state on the state thread; the watcher's thread reads it. */
   abstract Stream<T> captureState();
 
   /** Runs {@code capture} once the local state contradicts no reply that preceded the last read. */
@@ -82,7 +82,7 @@ public abstract class ChangeFeed<T, M> {
   /** Makes all watchers start again from the full state, after the change that is being applied. */
   final void resetWatchers() {
     hasGap = true;
-    logThread.execute(() -> {
+    stateThread.execute(() -> {
       hasGap = false;
       buffer.discardThrough(log.getAppliedIndex());
     });
@@ -118,13 +118,13 @@ public abstract class ChangeFeed<T, M> {
   private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
       throws InterruptedException {
     long index = resumeIndex;
-    long progressNanos = logThread.getNanos();
+    long progressNanos = stateThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
-    while (!stream.isCancelled() && logThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
+    while (!stream.isCancelled() && stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
       long afterIndex = index;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
-      boolean mayWait = logThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
-      logThread.execute(() -> readUpdate(afterIndex, mayWait, pending));
+      boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
+      stateThread.execute(() -> readUpdate(afterIndex, mayWait, pending));
       Update<T> update =
           pending
               .completeOnTimeout(
@@ -134,14 +134,14 @@ public abstract class ChangeFeed<T, M> {
       if (update.throughIndex() > 0) {
         if (update.reset()
             || update.changes().hasNext()
-            || logThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
+            || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
           call.addBytes(update.copyBytes());
           sentCount = sendUpdate(update, stream);
           call.addBytes(-update.copyBytes());
-          sendNanos = logThread.getNanos();
+          sendNanos = stateThread.getNanos();
         }
         index = update.throughIndex();
-        progressNanos = logThread.getNanos();
+        progressNanos = stateThread.getNanos();
       }
       if (sentCount < MESSAGE_CHANGE_COUNT) {
         Thread.sleep(POLL_INTERVAL);
@@ -154,7 +154,7 @@ public abstract class ChangeFeed<T, M> {
     Iterator<T> remaining = update.changes();
     int sentCount = 0;
     do {
-      StallTimeout.waitUntilReady(stream, logThread::getNanos);
+      StallTimeout.waitUntilReady(stream, stateThread::getNanos);
       List<T> changes = new ArrayList<>();
       while (remaining.hasNext() && (!update.reset() || changes.size() < MESSAGE_CHANGE_COUNT)) {
         changes.add(remaining.next());

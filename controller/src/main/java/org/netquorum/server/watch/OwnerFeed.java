@@ -15,7 +15,7 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
 
-/** The watch stream of switch owners. Construct it on the log thread. */
+/** The watch stream of switch owners. Construct it on the state thread. */
 public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   record Change(int switchIndex, int controllerId, long epoch) {
     Change(int switchIndex, Owner owner) {
@@ -37,8 +37,8 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   private final ReservationTable reservations;
 
   public OwnerFeed(
-      Scheduler logThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
-    super(logThread, log, StateClass.OWNERSHIP, Change::decode);
+      Scheduler stateThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
+    super(stateThread, log, StateClass.OWNERSHIP, Change::decode);
     this.owners = owners;
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {

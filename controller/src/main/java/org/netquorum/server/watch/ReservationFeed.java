@@ -24,7 +24,7 @@ import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.runtime.Scheduler;
 
-/** The watch stream of reservations. Construct it on the log thread. */
+/** The watch stream of reservations. Construct it on the state thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
   /**
    * The changes of one log entry share a message. If an inventory change affects more reservations,
@@ -38,13 +38,16 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   private Inventory lastInventory;
 
   public ReservationFeed(
-      Scheduler logThread,
+      Scheduler stateThread,
       ReplicatedLog log,
       ReservationTable table,
       NoticeBarrier barrier,
       Function<ReservationView, Reservation> encoder) {
     super(
-        logThread, log, StateClass.RESERVATION, data -> new EncodedRecord().wrap(data, 0).decode());
+        stateThread,
+        log,
+        StateClass.RESERVATION,
+        data -> new EncodedRecord().wrap(data, 0).decode());
     this.table = table;
     this.barrier = barrier;
     this.encoder = encoder;

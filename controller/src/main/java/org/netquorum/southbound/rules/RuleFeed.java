@@ -23,7 +23,7 @@ import org.netquorum.southbound.session.OwnedSwitches;
 import org.netquorum.southbound.session.Takeover;
 
 /**
- * Selects, on the log thread, the changes that concern the owned switches, and passes them to the
+ * Selects, on the state thread, the changes that concern the owned switches, and passes them to the
  * switch thread in log order. A deposed owner therefore learns of its deposition before any later
  * reservation change, and never writes a committed rule that its successor's state lacks.
  */

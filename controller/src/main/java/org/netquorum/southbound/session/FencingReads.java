@@ -11,9 +11,9 @@ import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * Runs the linearizable reads of fencing on the log thread; the switches of one batch share a read.
- * Methods are called on the switch thread, and callbacks run there after all changes that the read
- * covers.
+ * Runs the linearizable reads of fencing on the state thread; the switches of one batch share a
+ * read. Methods are called on the switch thread, and callbacks run there after all changes that the
+ * read covers.
  */
 public final class FencingReads {
   private record OwnershipCheck(int switchIndex, long epoch, ReadCallback callback) {}
@@ -21,7 +21,7 @@ public final class FencingReads {
   private final ReplicatedLog log;
   private final OwnerTable owners;
   private final Scheduler logScheduler;
-  private final Executor toLogThread;
+  private final Executor toStateThread;
   private final Executor toSwitchThread;
   private List<OwnershipCheck> ownershipChecks = new ArrayList<>();
   private List<ReadCallback> barrierCallbacks = new ArrayList<>();
@@ -30,23 +30,23 @@ public final class FencingReads {
       ReplicatedLog log,
       OwnerTable owners,
       Scheduler logScheduler,
-      Executor toLogThread,
+      Executor toStateThread,
       Executor toSwitchThread) {
     this.log = log;
     this.owners = owners;
     this.logScheduler = logScheduler;
-    this.toLogThread = toLogThread;
+    this.toStateThread = toStateThread;
     this.toSwitchThread = toSwitchThread;
   }
 
-  /** Returns whether {@code owner} is this boot of this controller. Log thread only. */
+  /** Returns whether {@code owner} is this boot of this controller. State thread only. */
   public static boolean isLocal(Owner owner, ReplicatedLog log) {
     return owner.controllerId() == log.getLocalId() && owner.incarnation() == log.getIncarnation();
   }
 
   /** Passes true if a read that starts after this call finds this controller the visible owner. */
   void confirmOwnership(int switchIndex, long epoch, ReadCallback callback) {
-    toLogThread.execute(() -> {
+    toStateThread.execute(() -> {
       if (ownershipChecks.isEmpty()) {
         logScheduler.execute(this::readOwnership);
       }
@@ -56,7 +56,7 @@ public final class FencingReads {
 
   /** Passes true once the switch thread has every reservation change visible before this call. */
   void passReservationBarrier(ReadCallback callback) {
-    toLogThread.execute(() -> {
+    toStateThread.execute(() -> {
       if (barrierCallbacks.isEmpty()) {
         logScheduler.execute(this::readReservations);
       }

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reports that this controller has heard no majority for several seconds, so that switches can use
- * their connections to reach one that has (journal/minority-connections.md). Log thread only.
+ * their connections to reach one that has (journal/minority-connections.md). State thread only.
  */
 public final class IsolationDetector {
   private static final Logger LOG = LoggerFactory.getLogger(IsolationDetector.class);

@@ -29,7 +29,7 @@ public final class SessionRegistry {
   private final SwitchContext context;
   private final OwnedSwitches ownedSwitches;
   private final ConnectionListener listener;
-  private final Executor toLogThread;
+  private final Executor toStateThread;
   private final Set<SwitchSession> sessions = new LinkedHashSet<>();
   private final Long2ObjectOpenHashMap<List<SwitchSession>> sessionsByDpid =
       new Long2ObjectOpenHashMap<>();
@@ -43,11 +43,11 @@ public final class SessionRegistry {
       SwitchContext context,
       OwnedSwitches ownedSwitches,
       ConnectionListener listener,
-      Executor toLogThread) {
+      Executor toStateThread) {
     this.context = context;
     this.ownedSwitches = ownedSwitches;
     this.listener = listener;
-    this.toLogThread = toLogThread;
+    this.toStateThread = toStateThread;
   }
 
   public void start() {
@@ -178,7 +178,7 @@ public final class SessionRegistry {
       int switchIndex = context.inventory().get().findSwitchByDpid(dpid);
       ownedSwitches.setSession(switchIndex, siblings.isEmpty() ? null : siblings.getFirst());
       if (siblings.isEmpty()) {
-        toLogThread.execute(() -> listener.onSwitchDisconnected(switchIndex));
+        toStateThread.execute(() -> listener.onSwitchDisconnected(switchIndex));
       }
     }
   }
@@ -191,7 +191,7 @@ public final class SessionRegistry {
     }
     ownedSwitches.setSession(
         switchIndex, Objects.requireNonNull(sessionsByDpid.get(dpid)).getFirst());
-    toLogThread.execute(() -> listener.onSwitchConnected(switchIndex));
+    toStateThread.execute(() -> listener.onSwitchConnected(switchIndex));
     return true;
   }
 }
