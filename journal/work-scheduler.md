@@ -1,0 +1,52 @@
+# One scheduler instead of limiters, windows and budgets
+
+## Problem
+
+Three adaptive limiters, a search scheduler, a restoration window and two time budgets each decided when work may start, and two of them
+read the host's load. A limiter refused at once above its limit, so the backlog of an election or a cold JVM could be refused although
+the cluster would have completed it a moment later. Elections needed an exemption, and stalls a rule of their own.
+
+## Design
+
+`WorkScheduler` queues the excess by class and client, and sheds by the time in its queue. That alone does nothing when the
+bottleneck is the log or a switch, since work would leave the queue at once. `InFlightWindow` therefore keeps it there.
+
+| Option | Result |
+|---|---|
+| Shed after a short delay, as CoDel does | Not built. After a gap of 0.5 s at 90% of the capacity, the queue needs 4.5 s to drain, and would shed for most of that time |
+| Always shed after 2 s | Not built. Every write of a lasting overload would wait 2 s |
+| **2 s, falling to 250 ms while shedding continues** | Chosen |
+| Window = base + completions of the last 500 ms | Built first; see below |
+| **The same, times 6 unless most recent items were late** | Chosen |
+
+## The first window was wrong
+
+I expected Little's law alone to suffice, with a base of 24,576 for restoration so that one round trip restores a spine's paths.
+A run with two failures of the busiest switch, each repaired after 5 s, was much worse than the old code. I changed two things together, so their
+separate effects are unknown. The window limited the *mean* latency, so the writes through the one remaining spine throttled all others. And the
+large base never shrank, so restorations kept arriving at switches that were already late.
+
+Five controllers, 3,000 switches, 100,000 reservations, 2,000 writes/s. The host was heavily oversubscribed (32 cores), and there is one run per row, in
+this order. Only large differences count, and the first row also had a higher load than the second.
+
+| Variant | Load average | Affected | Restored before the repair | Restored p50, ms | New requests: installed p99, ms | Failed requests |
+|---|---:|---:|---:|---:|---:|---:|
+| First window | 122 | 67,410 | 13,915 | 3,973 | 8,774 | 1,346 |
+| Old code | 83 | 77,658 | 50,259 | 2,562 | 4,563 | 0 |
+| Chosen window | 134 | 74,580 | 63,124 | 1,836 | 2,036 | 0 |
+| Old code | 96 | 78,374 | 70,180 | 2,046 | 2,282 | 0 |
+
+The build of the third row also had unrelated changes to consensus. These runs show no clear difference between it and the old code.
+
+## Overload
+
+In virtual time (`LoadSheddingTest`, a FIFO server), goodput equals the capacity at twice and ten times that load, and latency settles below 900 ms.
+The larger window delays the first refusal: with a warm-up of 10 s, the slowest call of one case still took 1,110 ms, so the test now measures after 15 s.
+
+The same local cluster, at a load average of about 100, completed 17,000 writes/s of 30,000 offered, and then 24,100 of 60,000. The benchmark sent only about
+29,000/s in the second run. Of over 350,000 failed requests, 16 had an unknown outcome. Capacity varied too much to measure a ceiling.
+
+## Lost proposals
+
+`ProposalTracker` applies the rule that writes had (overtaken, or no progress) to confirmations, restorations, inventory chunks and ownership too. It
+does so per class, since the leader reorders classes. It polls its proposers, because a confirmation has no result that could be reported to it.
