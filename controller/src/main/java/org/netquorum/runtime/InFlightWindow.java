@@ -33,7 +33,7 @@ public final class InFlightWindow {
   /** The late items minus the items that completed in time. */
   private final int[] lateSurpluses = new int[BUCKET_COUNT];
 
-  private long currentBucket;
+  private long currentBucket = Long.MIN_VALUE;
   private int position;
   private int gapBucketCount;
   private int recentCompletionCount;
@@ -82,6 +82,7 @@ public final class InFlightWindow {
       recentLateSurplus -= lateSurpluses[position];
       lateSurpluses[position] = 0;
     }
-    currentBucket = bucket;
+    // Threads read the clock before they take the scheduler's lock, so nowNanos can decrease.
+    currentBucket = Math.max(currentBucket, bucket);
   }
 }

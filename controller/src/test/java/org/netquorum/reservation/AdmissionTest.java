@@ -330,7 +330,7 @@ class AdmissionTest {
         .setKind(kind)
         .setId(id)
         .setRequestId(++lastProposalId)
-        .setCheckedIndex(state.getLastSequence())
+        .setCheckedSequence(state.getLastSequence())
         .setInventoryRevision(state.getInventory().getRevision());
   }
 

@@ -123,7 +123,7 @@ class PathChoiceTest {
     Request.Builder filler =
         Request.newBuilder()
             .setBandwidthMbps(1)
-            .setCheckedIndex(Long.MAX_VALUE)
+            .setCheckedSequence(Long.MAX_VALUE)
             .setDemand(WireValues.encodeDemand(cluster.getState().findRecord("first").demand()))
             .addCandidates(Route.newBuilder().addLinks(0).addLinks(2));
     for (int count = 1; count < LINK_LABEL_COUNT; count++) {

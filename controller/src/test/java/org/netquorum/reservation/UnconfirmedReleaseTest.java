@@ -93,13 +93,13 @@ class UnconfirmedReleaseTest {
             .setKind(Request.Kind.RESIZE)
             .setBandwidthMbps(100)
             .setId("small")
-            .setCheckedIndex(cluster.getState().getLastSequence()));
+            .setCheckedSequence(cluster.getState().getLastSequence()));
     cluster.commit(
         Request.newBuilder()
             .setKind(kind)
             .setBandwidthMbps(1)
             .setId("small")
-            .setCheckedIndex(cluster.getState().getLastSequence())
+            .setCheckedSequence(cluster.getState().getLastSequence())
             .setNotifyOrigin(true));
     cluster.advanceMillis(20);
     assertFalse(reply.isDone());

@@ -75,7 +75,9 @@ final class PathSearchQueue {
     ArrayDeque<Search<?>> queue =
         pending.proposal.hasRestore()
             ? waitingRestorations
-            : pending.proposal.getRequest().getAttempt() > 1 ? waitingRetries : waitingRequests;
+            : pending.proposal.getRequest().getFirstAttemptSequence() > 0
+                ? waitingRetries
+                : waitingRequests;
     if (queue.size() >= MAX_WAITING_COUNT) {
       pathSearch.recordSkippedSearch();
       return false;

@@ -65,7 +65,7 @@ final class RequestRules {
       }
       ReservationRecord record = state.findRecord(request.getId());
       long fenceSequence = state.getFenceSequence(idKey);
-      outcome = writeChange(pending, request, record, request.getCheckedIndex() < fenceSequence);
+      outcome = writeChange(pending, request, record, request.getCheckedSequence() < fenceSequence);
       if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
         return;
       }
@@ -88,7 +88,7 @@ final class RequestRules {
             pending.origin.id(),
             request.getRequestId(),
             request.getAttempt(),
-            request.getCheckedIndex(),
+            request.getCheckedSequence(),
             outcome);
     log.endDecision();
   }
@@ -105,14 +105,15 @@ final class RequestRules {
     if (outcome != null) {
       return outcome;
     }
-    return request.hasIndexBeforeRequest() && state.hasEvictedAfter(request.getIndexBeforeRequest())
+    return request.hasSequenceBeforeRequest()
+            && state.hasEvictedAfter(request.getSequenceBeforeRequest())
         ? Outcome.EXPIRED
         : state.findOutcome(computeAttemptKey(request));
   }
 
   private static long computeAttemptKey(Request request) {
     return ReservationKeys.hashValues(
-        request.getRequestId(), request.getAttempt(), request.getCheckedIndex());
+        request.getRequestId(), request.getAttempt(), request.getCheckedSequence());
   }
 
   private void writeHistory(Request request, Outcome outcome, long idKey, long fenceSequence) {
@@ -126,7 +127,9 @@ final class RequestRules {
     // A caller that still waited after this write's first attempt is concurrent with it. A fence at
     // the final attempt would let only one of many concurrent writes pass per commit.
     long firstSequence =
-        request.getFirstAttemptIndex() == 0 ? writer.getSequence() : request.getFirstAttemptIndex();
+        request.getFirstAttemptSequence() == 0
+            ? writer.getSequence()
+            : request.getFirstAttemptSequence();
     writer.addHistoryEntry(
         request.getRequestId(), idKey, Math.max(fenceSequence, firstSequence), outcome);
     if (request.getCancelRequestId() != 0 && outcome != Outcome.REVISION_MISMATCH) {

@@ -41,7 +41,7 @@ final class SupersededRetries {
 
   void recordOutcome(Request attempt, Outcome outcome) {
     String id = attempt.getId();
-    if (attempt.getFirstAttemptIndex() == 0) {
+    if (attempt.getFirstAttemptSequence() == 0) {
       return;
     }
     if (outcome == Outcome.SUPERSEDED) {
@@ -69,7 +69,7 @@ final class SupersededRetries {
   /** Returns whether {@code attempt} is the first of a write that must wait for a retry. */
   boolean mustDefer(Request attempt) {
     return !contentionsById.isEmpty()
-        && attempt.getFirstAttemptIndex() == 0
+        && attempt.getFirstAttemptSequence() == 0
         && deferredCount < MAX_DEFERRED_COUNT
         && contentionsById.containsKey(attempt.getId());
   }

@@ -256,7 +256,9 @@ final class Write implements ProposalTracker.Proposer {
               .getPositionBeforeRequest(earliestArrivalNanos, request.retryAgeMillis())
               .sequence();
     }
-    if (request.endpoints() != null && firstJob.search == null) {
+    if (request.endpoints() != null
+        && firstJob.search == null
+        && !request.isCancelled().getAsBoolean()) {
       readInventory();
     } else {
       startAttempt(firstJob);
@@ -469,14 +471,14 @@ final class Write implements ProposalTracker.Proposer {
             .setId(request.id())
             .setRequestId(historyKey)
             .setAttempt(dispatcher.allocateAttemptId())
-            .setCheckedIndex(checkedSequence)
-            .setFirstAttemptIndex(firstAttemptSequence)
+            .setCheckedSequence(checkedSequence)
+            .setFirstAttemptSequence(firstAttemptSequence)
             .setExpectedRevision(request.expectedRevision())
             .setCancelRequestId(request.cancelRequestId())
             .setBandwidthMbps(request.bandwidthMbps())
             .setNotifyOrigin(request.waitsForInstall());
     if (request.retryAgeMillis() > 0) {
-      attempt.setIndexBeforeRequest(sequenceBeforeRequest);
+      attempt.setSequenceBeforeRequest(sequenceBeforeRequest);
     }
     if (request.kind() == Request.Kind.RESERVE) {
       attempt
