@@ -26,7 +26,7 @@ import org.netquorum.api.GetStatusRequest;
  * probe finds it ready.
  */
 final class Endpoint {
-  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
 
   /** A program that makes fewer calls than this does not repay the set-up of a stream. */
@@ -87,7 +87,7 @@ final class Endpoint {
   }
 
   boolean isSilent() {
-    return !activeCalls.isEmpty() && System.nanoTime() - lastActivityNanos > SILENCE_NANOS;
+    return !activeCalls.isEmpty() && System.nanoTime() - lastActivityNanos > RESPONSE_TIMEOUT_NANOS;
   }
 
   void suspend() {

@@ -279,7 +279,7 @@ final class CandidateRole implements Role {
     ConfigurationHistory configurations = replica.configurations();
     long membershipIndex = configurations.getNewest().stored().getMembershipIndex();
     boolean removalPending =
-        membershipIndex > replica.frontiers().getCommitIndex()
+        membershipIndex > replica.commitTracker().getCommitIndex()
             && configurations.getAt(membershipIndex - 1).voters().contains(replica.getLocalId());
     boolean isReplica =
         configurations.getNewest().replicas().stream()

@@ -72,7 +72,7 @@ final class ConsensusCore {
   }
 
   void start(LogStorage.Recovery recovery) {
-    replica.frontiers().setListeners(this::handleProgress, () -> roles.getRole().onProgress());
+    replica.commitTracker().setListeners(this::handleProgress, () -> roles.getRole().onProgress());
     replica.log().setDurabilityListener(this::handleDurability);
     replica.log().setCommandListener(this::notifyAppended);
     replica.blocks().setBlockReceiver(this::receiveBlock);
@@ -170,7 +170,7 @@ final class ConsensusCore {
 
   private void resumeCommit(LogPosition committed) {
     if (replica.log().containsEntry(committed)) {
-      replica.frontiers().advanceCommitIndex(committed.getIndex());
+      replica.commitTracker().advanceCommitIndex(committed.getIndex());
     }
   }
 
@@ -206,12 +206,12 @@ final class ConsensusCore {
       LocalLog log = replica.log();
       log.onTick();
       replica.confirmation().onTick();
-      replica.frontiers().updateConfirmation();
+      replica.commitTracker().updateConfirmation();
       replica
           .confirmation()
           .recordCommit(
               log.getPosition(
-                  Math.min(replica.frontiers().getCommitIndex(), log.getDurableIndex())));
+                  Math.min(replica.commitTracker().getCommitIndex(), log.getDurableIndex())));
       roles.getRole().onTick(!tickSkipped);
       roles.getRouter().updateTarget();
       updateMembers();
@@ -229,7 +229,7 @@ final class ConsensusCore {
   }
 
   private void handleDurability() {
-    replica.frontiers().updateConfirmation();
+    replica.commitTracker().updateConfirmation();
     roles.getRole().onDurable();
   }
 
@@ -237,7 +237,7 @@ final class ConsensusCore {
     // A floor that contradicts the log must remain, so that the next tick reports the fork.
     if (!replica.contradictsFloor()) {
       Configuration committed =
-          replica.configurations().getAt(replica.frontiers().getCommitIndex());
+          replica.configurations().getAt(replica.commitTracker().getCommitIndex());
       replica.floor().raiseTo(committed.stored(), replica.log());
     }
     if (membersIndex != replica.getDeliveredConfiguration().index()) {
@@ -262,7 +262,7 @@ final class ConsensusCore {
         targetId,
         replica.hasCaughtUp() && targetId != 0 && !isDiskStalled(),
         StrongClasses.ALL.stream()
-            .map(stateClass -> replica.frontiers().getVisibleIndex(stateClass.ordinal()))
+            .map(stateClass -> replica.commitTracker().getVisibleIndex(stateClass.ordinal()))
             .toList(),
         members,
         replica.configurations().getNewest().stored().getMembersList().stream()

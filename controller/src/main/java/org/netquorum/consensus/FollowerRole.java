@@ -80,7 +80,7 @@ final class FollowerRole implements Role {
     followPlan(append, encoded);
     replica.lease().update(replica.log().getCurrentTerm(), append);
     LocalLog log = replica.log();
-    if (snapshotReceiver.isInstalling() || replica.frontiers().isBacklogged()) {
+    if (snapshotReceiver.isInstalling() || replica.commitTracker().isBacklogged()) {
       // The entries are dropped; the leader resends them once a later append is rejected.
       sendAck();
       return;
@@ -89,13 +89,13 @@ final class FollowerRole implements Role {
         append.getPreviousIndex(), append.getPreviousTerm(), append.getPreviousTermId())) {
       storeEntries(append, payloads);
     } else if (append.hasSnapshot()
-        && append.getPreviousIndex() > replica.frontiers().getCommitIndex()) {
+        && append.getPreviousIndex() > replica.commitTracker().getCommitIndex()) {
       snapshotReceiver.acceptOffer(leaderId, append.getSnapshot());
     } else {
       rejectAppend(append);
       return;
     }
-    learnFrontiers(append.getFrontiers());
+    learnIndexes(append.getIndexes());
     // New entries are acknowledged after their fsync, but a slow disk must not look like silence.
     if (verifiedIndex <= log.getDurableIndex()
         || lastAck.getControllerId() == 0
@@ -127,12 +127,12 @@ final class FollowerRole implements Role {
             relay.addAck(ack);
           }
         }
-        advanceFrontiers();
+        advanceIndexes();
       }
       case NOTICE -> {
         // Until an append has matched, the leader may belong to another history.
         if (verifiedIndex > 0) {
-          learnFrontiers(message.getNotice());
+          learnIndexes(message.getNotice());
         }
       }
 
@@ -224,7 +224,7 @@ final class FollowerRole implements Role {
         ackTargetId = group.getRelayId();
       }
     }
-    relay.setRoute(route, append.getFrontiers());
+    relay.setRoute(route, append.getIndexes());
   }
 
   private void storeEntries(Append append, List<EntryPayload> payloads) {
@@ -242,7 +242,7 @@ final class FollowerRole implements Role {
     }
     long newIndex = firstIndex + heldCount;
     if (heldCount < count) {
-      if (newIndex <= replica.frontiers().getCommitIndex()) {
+      if (newIndex <= replica.commitTracker().getCommitIndex()) {
         diverged = true;
         return;
       }
@@ -281,21 +281,21 @@ final class FollowerRole implements Role {
     replica.send(leaderId, replica.createMessage().setAcks(AckBatch.newBuilder().addAcks(ack)));
   }
 
-  private void learnFrontiers(FrontierNotice notice) {
+  private void learnIndexes(FrontierNotice notice) {
     announcedCommitIndex = Math.max(announcedCommitIndex, notice.getCommitIndex());
     for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
-      replica.frontiers().advanceVisibleIndex(stateClass, notice.getVisibleIndexes(stateClass));
+      replica.commitTracker().advanceVisibleIndex(stateClass, notice.getVisibleIndexes(stateClass));
     }
-    advanceFrontiers();
+    advanceIndexes();
   }
 
-  private void advanceFrontiers() {
-    replica.frontiers().advanceCommitIndex(Math.min(announcedCommitIndex, verifiedIndex));
+  private void advanceIndexes() {
+    replica.commitTracker().advanceCommitIndex(Math.min(announcedCommitIndex, verifiedIndex));
     if (ackTargetId == replica.getLocalId()) {
       if (!replica.options().commitNoticesOnly()) {
-        acks.advanceFrontiers(verifiedIndex, replica.options().toleratedRollbacks());
+        acks.advanceIndexes(verifiedIndex, replica.options().toleratedRollbacks());
       }
-      relay.announceFrontiers();
+      relay.announceIndexes();
     }
   }
 
@@ -304,7 +304,7 @@ final class FollowerRole implements Role {
     if (ackTargetId == replica.getLocalId()) {
       acks.record(lastAck);
       relay.addAck(lastAck);
-      advanceFrontiers();
+      advanceIndexes();
     } else {
       replica.send(
           ackTargetId,

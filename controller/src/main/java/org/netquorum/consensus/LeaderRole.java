@@ -190,7 +190,7 @@ public final class LeaderRole implements Role {
     countAcks();
     if (!newest.voters().contains(replica.getLocalId())
         && replica.hasCommittedInTerm()
-        && newest.index() <= replica.frontiers().getCommitIndex()) {
+        && newest.index() <= replica.commitTracker().getCommitIndex()) {
       transfer.appointSuccessor(this::canLead);
       sendBatch();
       transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
@@ -255,8 +255,8 @@ public final class LeaderRole implements Role {
   }
 
   private void countAcks() {
-    acks.advanceFrontiers(replica.log().getLastIndex(), toleratedRollbacks);
-    relay.announceFrontiers();
+    acks.advanceIndexes(replica.log().getLastIndex(), toleratedRollbacks);
+    relay.announceIndexes();
     advanceChanges();
   }
 
@@ -281,7 +281,7 @@ public final class LeaderRole implements Role {
         Append.newBuilder()
             .setLeaderId(replica.getLocalId())
             .setRound(++round)
-            .setFrontiers(replica.frontiers().createNotice(replica.log().getLastIndex()))
+            .setIndexes(replica.commitTracker().createNotice(replica.log().getLastIndex()))
             .setConfirmedIds(ByteString.copyFrom(getConfirmedIds().toByteArray()))
             .setStalledIds(ByteString.copyFrom(getStalledIds().toByteArray()));
     leases.addLeases(
@@ -332,12 +332,12 @@ public final class LeaderRole implements Role {
   /** Returns the size of the entries that cannot be evicted: the unapplied or unsynced ones. */
   private long getUnsettledBytes() {
     LocalLog log = replica.log();
-    long settledIndex = Math.min(replica.frontiers().getAppliedIndex(), log.getDurableIndex());
+    long settledIndex = Math.min(replica.commitTracker().getAppliedIndex(), log.getDurableIndex());
     return log.getCache().getBytesAfter(settledIndex);
   }
 
   private void updateReplicas() {
-    replicas = replica.configurations().getReplicas(replica.frontiers().getCommitIndex());
+    replicas = replica.configurations().getReplicas(replica.commitTracker().getCommitIndex());
     removalPending = replicas.size() > replica.configurations().getNewest().replicas().size();
     replicator.setReplicas(replicas);
   }
@@ -366,7 +366,7 @@ public final class LeaderRole implements Role {
     Ack ack = acks.getAck(controllerId);
     return peer != null
             && ack.hasStatus()
-            && replica.getNanos() - peer.getLastHeardNanos() < Timing.QUORUM_TIMEOUT_NANOS
+            && replica.getNanos() - peer.getLastReceivedNanos() < Timing.QUORUM_TIMEOUT_NANOS
         ? Confirmation.getParticipation(ack.getStatus())
         : Participation.ABSENT;
   }

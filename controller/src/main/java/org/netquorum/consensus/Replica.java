@@ -13,7 +13,7 @@ import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.read.KeyIndex;
 import org.netquorum.consensus.read.ReadLease;
-import org.netquorum.consensus.replication.Frontiers;
+import org.netquorum.consensus.replication.CommitTracker;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.Origin;
@@ -37,7 +37,7 @@ public record Replica(
     MembershipFloor floor,
     CandidateOrder candidates,
     Confirmation confirmation,
-    Frontiers frontiers,
+    CommitTracker commitTracker,
     ReadLease lease,
     BlockChannel blocks) {
   static Replica create(
@@ -70,7 +70,7 @@ public record Replica(
         new MembershipFloor(records),
         new CandidateOrder(),
         confirmation,
-        new Frontiers(scheduler, state, log, confirmation, options.limits()),
+        new CommitTracker(scheduler, state, log, confirmation, options.limits()),
         new ReadLease(options.localId(), incarnation, scheduler),
         new BlockChannel(scheduler));
   }
@@ -89,12 +89,12 @@ public record Replica(
   }
 
   public Configuration getDeliveredConfiguration() {
-    return configurations.getAt(frontiers.getDeliveredIndex());
+    return configurations.getAt(commitTracker.getDeliveredIndex());
   }
 
   /** Returns whether an entry of the current term is committed. */
   public boolean hasCommittedInTerm() {
-    return log.getTermAt(frontiers.getCommitIndex()) == log.getCurrentTerm();
+    return log.getTermAt(commitTracker.getCommitIndex()) == log.getCurrentTerm();
   }
 
   /**
@@ -104,7 +104,7 @@ public record Replica(
     long entryIndex = confirmation.getEntryIndex();
     return confirmation.isConfirmed()
         && entryIndex > 0
-        && frontiers.getDeliveredIndex() >= entryIndex;
+        && commitTracker.getDeliveredIndex() >= entryIndex;
   }
 
   /** Returns whether the local log has the newest membership that is known to be committed. */
@@ -123,7 +123,7 @@ public record Replica(
 
   /** Returns whether no log can contain both {@code committed} and the local committed entries. */
   boolean contradictsHistory(LogPosition committed) {
-    long commitIndex = frontiers.getCommitIndex();
+    long commitIndex = commitTracker.getCommitIndex();
     if (committed.getIndex() <= commitIndex) {
       return !log.containsEntry(committed);
     }
@@ -183,7 +183,7 @@ public record Replica(
             Origin.newBuilder()
                 .setControllerId(getLocalId())
                 .setStatus(confirmation.getStatus())
-                .setCommitted(log.getPosition(frontiers.getCommitIndex())))
+                .setCommitted(log.getPosition(commitTracker.getCommitIndex())))
         .build()
         .toByteArray();
   }

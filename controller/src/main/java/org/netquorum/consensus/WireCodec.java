@@ -137,7 +137,7 @@ public final class WireCodec {
     if (append.hasHandover()) {
       validateId(append.getHandover().getSuccessorId());
     }
-    validateClassCount(append.getFrontiers().getVisibleIndexesCount());
+    validateClassCount(append.getIndexes().getVisibleIndexesCount());
     validateClassCount(append.getLeasedWriteQuorumsCount());
     require(append.getPreviousIndex() >= 0, "previous_index", append.getPreviousIndex());
     require(append.getPreviousTerm() >= 0, "previous_term", append.getPreviousTerm());

@@ -35,7 +35,7 @@ public interface SwitchObserver {
    * The switch answered a request sent at {@code requestNanos}; all earlier port changes were
    * delivered.
    */
-  void onVouched(int switchIndex, long requestNanos);
+  void onVerified(int switchIndex, long requestNanos);
 
   /** This controller owns the switch in {@code epoch} and has no working connection to it. */
   void onUnreachable(int switchIndex, long epoch);

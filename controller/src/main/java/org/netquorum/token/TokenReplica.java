@@ -104,7 +104,7 @@ public final class TokenReplica implements TokenSource {
 
   public void start() {
     channel.setReceiver(this::receiveMessage);
-    stateMachine.addListener(this::adoptAppliedTable);
+    stateMachine.addListener(this::useAppliedTable);
     stateMachine.setIgnoredCommandListener(this::onIgnoredCommand);
     scheduler.repeat(TICK_NANOS, this::onTick);
   }
@@ -197,7 +197,7 @@ public final class TokenReplica implements TokenSource {
         return;
       }
       caughtUp = true;
-      adoptAppliedTable();
+      useAppliedTable();
       warnOfOmittedTokens();
       scheduler.execute(this::proposeImport);
     } else if (lostReadiness || nowNanos - lastReadyNanos >= MAX_AGE_NANOS) {
@@ -338,7 +338,7 @@ public final class TokenReplica implements TokenSource {
     return id == localId || mergedIds.contains(id);
   }
 
-  private void adoptAppliedTable() {
+  private void useAppliedTable() {
     if (!caughtUp) {
       return;
     }

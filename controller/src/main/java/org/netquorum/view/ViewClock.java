@@ -57,9 +57,9 @@ public final class ViewClock {
     tick++;
   }
 
-  /** Returns the age label of a value vouched for at {@code vouchedNanos}. Any thread. */
-  public long getAgeNanos(long vouchedNanos) {
-    return addDrift(getNanos() - vouchedNanos);
+  /** Returns the age label of a value verified at {@code lastVerifiedNanos}. Any thread. */
+  public long getAgeNanos(long lastVerifiedNanos) {
+    return addDrift(getNanos() - lastVerifiedNanos);
   }
 
   /** Returns an upper bound on the real duration of {@code elapsedNanos} on this clock. */
@@ -67,24 +67,24 @@ public final class ViewClock {
     return elapsedNanos + elapsedNanos / DRIFT_DIVISOR;
   }
 
-  public boolean isFresh(long vouchedNanos) {
-    return getAgeNanos(vouchedNanos) <= STALE_AGE_NANOS;
+  public boolean isFresh(long lastVerifiedNanos) {
+    return getAgeNanos(lastVerifiedNanos) <= STALE_AGE_NANOS;
   }
 
   /**
    * Returns the age to put in a peer message, rounded up. It saturates at 35 minutes, which is
    * stale for every receiver: a clock step or a pause can produce any age.
    */
-  public static int encodeAgeMicros(long nowNanos, long vouchedNanos) {
-    return Math.clamp(Math.ceilDiv(nowNanos - vouchedNanos, 1000), 0, Integer.MAX_VALUE);
+  public static int encodeAgeMicros(long nowNanos, long lastVerifiedNanos) {
+    return Math.clamp(Math.ceilDiv(nowNanos - lastVerifiedNanos, 1000), 0, Integer.MAX_VALUE);
   }
 
   /**
-   * Returns a local time no later than the vouch that a peer reported with {@code ageMicros}. The
-   * peer measured that age after it received the local timestamp {@code echoNanos}, so no two
-   * clocks are compared.
+   * Returns a local time no later than the verification that a peer reported with {@code
+   * ageMicros}. The peer measured that age after it received the local timestamp {@code echoNanos},
+   * so no two clocks are compared.
    */
-  public static long decodeVouchedNanos(long echoNanos, int ageMicros) {
+  public static long decodeVerifiedNanos(long echoNanos, int ageMicros) {
     return echoNanos == NEVER ? NEVER : echoNanos - 1000 * Integer.toUnsignedLong(ageMicros);
   }
 }

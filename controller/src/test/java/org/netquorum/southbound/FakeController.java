@@ -46,13 +46,13 @@ public final class FakeController
   final Southbound southbound;
   final Set<Integer> connectedSwitches = new HashSet<>();
 
-  /** The observer calls other than {@link #onVouched}, as text. */
+  /** The observer calls other than {@link #onVerified}, as text. */
   final List<String> observations = new ArrayList<>();
 
   /** The details of the raised conditions, by keys such as "s1 REFUSED_RULE". */
   final Map<String, String> conditions = new TreeMap<>();
 
-  final Map<Integer, Long> vouchedNanos = new HashMap<>();
+  final Map<Integer, Long> lastVerifiedNanos = new HashMap<>();
 
   /** While true, the replica applies nothing and its reads fail. */
   boolean partitioned;
@@ -362,8 +362,8 @@ public final class FakeController
   }
 
   @Override
-  public void onVouched(int switchIndex, long requestNanos) {
-    vouchedNanos.put(switchIndex, requestNanos);
+  public void onVerified(int switchIndex, long requestNanos) {
+    lastVerifiedNanos.put(switchIndex, requestNanos);
   }
 
   @Override

@@ -28,16 +28,16 @@ class FencingTest {
   }
 
   @Test
-  void previousOwnerVouchesButDoesNotWriteUntilTheHandoverEnds() {
+  void previousOwnerMonitorsButDoesNotWriteUntilTheHandoverEnds() {
     DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
     FakeController previous = fixture.getController(1);
     fixture.getController(3).partitioned = true;
     fixture.assignOwner(0, 3);
     fixture.reserve(null, 100, 1, 0);
     fixture.events.runFor(100);
-    previous.vouchedNanos.clear();
+    previous.lastVerifiedNanos.clear();
     fixture.events.runFor(300);
-    assertTrue(previous.vouchedNanos.containsKey(0));
+    assertTrue(previous.lastVerifiedNanos.containsKey(0));
     assertTrue(previous.observations.contains("demoted 0"));
     assertEquals(1, previous.southbound.getReconciledSwitchCount());
 

@@ -29,7 +29,7 @@ class MonitoringTest {
   }
 
   private long getAgeMillis() {
-    return (owner.scheduler.getNanos() - owner.vouchedNanos.get(2)) / MILLISECOND;
+    return (owner.scheduler.getNanos() - owner.lastVerifiedNanos.get(2)) / MILLISECOND;
   }
 
   private void assertAgeStaysWithin(long limitMillis) {
@@ -99,7 +99,7 @@ class MonitoringTest {
   }
 
   @Test
-  void pollsReplaceExtendedProbesAndVouchForTheTimeOfTheRequest() {
+  void pollsReplaceExtendedProbesAndVerifyAsOfTheTimeOfTheRequest() {
     owner.pollsLoad = true;
     owner.probeExtensionNanos = 140 * MILLISECOND;
     takeObservations(10);

@@ -42,7 +42,7 @@ class AgeTruthfulnessTest {
   }
 
   @Test
-  void checkFailsIfAnOwnerVouchesWithoutItsSwitch() {
+  void checkFailsIfAnOwnerVerifiesWithoutItsSwitch() {
     runSeeds(cluster ->
         cluster.network.repeatEvent(
             100 * MILLISECOND,
@@ -50,7 +50,7 @@ class AgeTruthfulnessTest {
               for (int index = 0; index < cluster.switchCount; index++) {
                 int id = cluster.getHomeId(index);
                 long nowNanos = cluster.network.getNode(id).getNanos();
-                cluster.getView(id).getObserver().onVouched(index, nowNanos);
+                cluster.getView(id).getObserver().onVerified(index, nowNanos);
               }
             }));
     assertTrue(violationCount > 0);

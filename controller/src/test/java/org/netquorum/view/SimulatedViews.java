@@ -324,7 +324,7 @@ final class SimulatedViews {
     Node owner = network.getNode(ownerIds[switchIndex]);
     long requestNanos = owner.getNanos();
     if (network.getTrueNanos() >= owner.pausedUntilNanos) {
-      deliverFromSwitch(switchIndex, observer -> observer.onVouched(switchIndex, requestNanos));
+      deliverFromSwitch(switchIndex, observer -> observer.onVerified(switchIndex, requestNanos));
     }
   }
 

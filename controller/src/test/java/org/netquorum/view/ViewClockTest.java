@@ -17,7 +17,7 @@ class ViewClockTest {
     for (long minutes : new long[] {36, 72, 1_000_000}) {
       int ageMicros = ViewClock.encodeAgeMicros(Duration.ofMinutes(minutes).toNanos(), 0);
       assertTrue(
-          ViewClock.decodeVouchedNanos(0, ageMicros) < -ViewClock.MAX_AGE_NANOS,
+          ViewClock.decodeVerifiedNanos(0, ageMicros) < -ViewClock.MAX_AGE_NANOS,
           "step of " + minutes + " minutes");
     }
   }

@@ -77,7 +77,7 @@ public final class Administration {
   public LogStatus getStatus() {
     Role role = roles.getRole();
     LocalLog log = replica.log();
-    long commitIndex = replica.frontiers().getCommitIndex();
+    long commitIndex = replica.commitTracker().getCommitIndex();
     BitSet confirmedIds = role.getConfirmedIds();
     confirmedIds.set(replica.getLocalId(), replica.confirmation().isConfirmed());
     return new LogStatus(
@@ -200,7 +200,8 @@ public final class Administration {
       } else if (replica.getNanos() >= call.deadlineNanos) {
         fail(call, Reason.OUTCOME_UNKNOWN, "the change did not take effect in time");
       } else if (replica.log().getCurrentTerm() > call.term && replica.hasCommittedInTerm()) {
-        if (replica.frontiers().getDeliveredIndex() == replica.frontiers().getCommitIndex()) {
+        if (replica.commitTracker().getDeliveredIndex()
+            == replica.commitTracker().getCommitIndex()) {
           fail(call, Reason.OUTCOME_UNKNOWN, "the leader changed");
         }
       }
@@ -214,7 +215,7 @@ public final class Administration {
     }
     return call.index == 0
         || (leaderId != 0 && call.request.getTransferTargetId() == leaderId)
-        || (call.index <= replica.frontiers().getDeliveredIndex()
+        || (call.index <= replica.commitTracker().getDeliveredIndex()
             && replica.log().getTermAt(call.index) == call.term);
   }
 

@@ -100,7 +100,7 @@ public final class MembershipChanger {
     Configuration newest = replica.configurations().getNewest();
     if (!isActive()
         || !replica.hasCommittedInTerm()
-        || newest.index() > replica.frontiers().getCommitIndex()) {
+        || newest.index() > replica.commitTracker().getCommitIndex()) {
       return;
     }
     ConfigurationRecord.Builder next = newest.stored().toBuilder();

@@ -84,7 +84,7 @@ public final class LeadershipTransfer {
               "Transferring leadership to {}: the local disk or a thread is stalled; the log is durable through index {} and applied through {}",
               Member.formatId(targetId),
               replica.log().getDurableIndex(),
-              replica.frontiers().getAppliedIndex());
+              replica.commitTracker().getAppliedIndex());
           AdminRequest request = AdminRequest.newBuilder().setTransferTargetId(targetId).build();
           start(new AdminCall(request, _ -> {}), readyReplica);
         });

@@ -106,7 +106,7 @@ public final class LeaseGrantor {
     QuorumSize size = configuration.getSize(stateClass);
     long raiseIndex = configuration.stored().getQuorums(stateClass).getIndex();
     boolean needed = size.read() < QuorumRules.getMajority(configuration.getMemberCount());
-    boolean visible = replica.frontiers().getKnownVisibleIndex(stateClass) >= raiseIndex;
+    boolean visible = replica.commitTracker().getKnownVisibleIndex(stateClass) >= raiseIndex;
     return needed && visible && replica.hasCommittedInTerm() ? size.write() : 0;
   }
 

@@ -139,7 +139,7 @@ public final class QuorumReader {
             stateClass,
             reads,
             configuration,
-            replica.frontiers().getDeliveredIndex(),
+            replica.commitTracker().getDeliveredIndex(),
             replica.lease().getWriteQuorum(stateClass, configuration));
     roundsByNonce.put(round.request.getNonce(), round);
     PeerHealth health = replica.health();
@@ -224,7 +224,7 @@ public final class QuorumReader {
       return false;
     }
     roundsByNonce.remove(round.request.getNonce());
-    long visibleIndex = replica.frontiers().getVisibleIndex(stateClass);
+    long visibleIndex = replica.commitTracker().getVisibleIndex(stateClass);
     for (int position = 0; position < round.reads.size(); position++) {
       ReadRound.Read read = round.reads.get(position);
       var waiting =
@@ -240,7 +240,7 @@ public final class QuorumReader {
 
   /** A visible entry of a higher term follows every entry of a lower term that ever commits. */
   private boolean isSatisfied(WaitingRead waiting) {
-    long visibleIndex = replica.frontiers().getVisibleIndex(waiting.stateClass());
+    long visibleIndex = replica.commitTracker().getVisibleIndex(waiting.stateClass());
     for (Map.Entry<Long, Long> entry : waiting.indexByTerm().entrySet()) {
       if (entry.getValue() > visibleIndex
           && replica.log().getTermAt(visibleIndex) <= entry.getKey()) {

@@ -13,8 +13,8 @@ import org.netquorum.quorum.QuorumRules;
 import org.netquorum.quorum.VoterSet;
 
 /**
- * The newest acknowledgement of each controller in one term, and the frontiers that follow from
- * them. The leader and the relays count with the same rules.
+ * The newest acknowledgement of each controller in one term, and the commit and visible indexes
+ * that follow from them. The leader and the relays count with the same rules.
  */
 public final class AckTable {
   private final Replica replica;
@@ -53,18 +53,21 @@ public final class AckTable {
         id -> isConfirmed(id) ? acksById[id].getRound() : 0, QuorumRules::getMajority);
   }
 
-  /** Advances the frontiers within the prefix that is known to equal the leader's log. */
-  public void advanceFrontiers(long verifiedIndex, int toleratedRollbacks) {
-    Frontiers frontiers = replica.frontiers();
-    if (verifiedIndex > frontiers.getCommitIndex()) {
+  /**
+   * Advances the commit and visible indexes within the prefix that is known to equal the leader's
+   * log.
+   */
+  public void advanceIndexes(long verifiedIndex, int toleratedRollbacks) {
+    CommitTracker commitTracker = replica.commitTracker();
+    if (verifiedIndex > commitTracker.getCommitIndex()) {
       long index = findCommittedIndex(verifiedIndex, toleratedRollbacks);
       if (isInCurrentTerm(index)) {
-        frontiers.advanceCommitIndex(index);
+        commitTracker.advanceCommitIndex(index);
       }
     }
-    long endIndex = Math.min(verifiedIndex, frontiers.getCommitIndex());
+    long endIndex = Math.min(verifiedIndex, commitTracker.getCommitIndex());
     for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
-      frontiers.advanceVisibleIndex(stateClass, findVisibleIndex(stateClass, endIndex));
+      commitTracker.advanceVisibleIndex(stateClass, findVisibleIndex(stateClass, endIndex));
     }
   }
 
@@ -105,7 +108,7 @@ public final class AckTable {
   /** Each entry needs the write quorum of the last configuration at or before it. */
   private long findVisibleIndex(int stateClass, long commitIndex) {
     long endIndex = commitIndex;
-    while (endIndex > replica.frontiers().getKnownVisibleIndex(stateClass)) {
+    while (endIndex > replica.commitTracker().getKnownVisibleIndex(stateClass)) {
       Configuration configuration = replica.configurations().getAt(endIndex);
       long heldIndex =
           configuration

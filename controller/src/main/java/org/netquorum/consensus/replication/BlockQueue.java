@@ -38,7 +38,7 @@ public final class BlockQueue {
   public void beginSession() {
     lastBlockId = channel.beginSession();
     LocalLog log = replica.log();
-    long appliedIndex = replica.frontiers().getDeliveredIndex();
+    long appliedIndex = replica.commitTracker().getDeliveredIndex();
     var leadership =
         new BlockLog.Leadership(
             log.getCurrentTerm(),

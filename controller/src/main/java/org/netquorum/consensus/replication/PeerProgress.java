@@ -9,7 +9,7 @@ import org.netquorum.runtime.PeerHealth;
 /** What the leader has sent to one follower and heard from it. */
 public final class PeerProgress {
   private static final long UNREACHABLE_NANOS = 1000 * Timing.MILLISECOND;
-  private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND;
+  private static final long RESPONSE_TIMEOUT_NANOS = 100 * Timing.MILLISECOND;
   private static final long BYPASS_NANOS = 1000 * Timing.MILLISECOND;
   private static final int MAX_CATCH_UP_BATCHES = 4;
 
@@ -34,7 +34,7 @@ public final class PeerProgress {
   private long rewindIndex;
   private long rewindRound;
   private long lastSentNanos;
-  private long lastHeardNanos;
+  private long lastReceivedNanos;
   private long bypassUntilNanos;
   private long unansweredSinceNanos;
   private boolean unanswered;
@@ -44,7 +44,7 @@ public final class PeerProgress {
     this.nextIndex = nextIndex;
     startIndex = nextIndex - 1;
     lastSentNanos = nowNanos - Timing.HEARTBEAT_NANOS;
-    lastHeardNanos = nowNanos;
+    lastReceivedNanos = nowNanos;
     bypassUntilNanos = nowNanos;
   }
 
@@ -57,12 +57,12 @@ public final class PeerProgress {
     return Math.max(matchIndex, startIndex);
   }
 
-  public long getLastHeardNanos() {
-    return lastHeardNanos;
+  public long getLastReceivedNanos() {
+    return lastReceivedNanos;
   }
 
   boolean isReachable(long nowNanos, PeerHealth health) {
-    return health.isAlive(member.id()) && nowNanos - lastHeardNanos < UNREACHABLE_NANOS;
+    return health.isAlive(member.id()) && nowNanos - lastReceivedNanos < UNREACHABLE_NANOS;
   }
 
   boolean hasAnswered() {
@@ -78,7 +78,7 @@ public final class PeerProgress {
    * fault of either, so the leader then serves the follower directly for a while.
    */
   boolean canUseRelay(long nowNanos, PeerHealth health) {
-    long timeoutNanos = SILENCE_NANOS + 2 * health.getRoundTripNanos(member.id());
+    long timeoutNanos = RESPONSE_TIMEOUT_NANOS + 2 * health.getRoundTripNanos(member.id());
     if (unanswered && nowNanos - unansweredSinceNanos > timeoutNanos) {
       bypassUntilNanos = nowNanos + BYPASS_NANOS;
     }
@@ -103,7 +103,7 @@ public final class PeerProgress {
   }
 
   void recordAck(Ack ack, long nowNanos) {
-    lastHeardNanos = nowNanos;
+    lastReceivedNanos = nowNanos;
     unanswered = false;
     if (ack.getStatus().getIncarnation() != incarnation) {
       incarnation = ack.getStatus().getIncarnation();

@@ -22,7 +22,7 @@ public final class RegionRelay {
    * Whom a relay talks to.
    *
    * @param ackCount the acknowledgements, its own included, that complete a batch
-   * @param noticeIds the controllers that learn the frontiers from it
+   * @param noticeIds the controllers that learn the commit and visible indexes from it
    * @param relayIds the other relays that count acknowledgements
    * @param forwarderId the relay through which the leader reaches {@code relayIds}, or 0
    */
@@ -49,7 +49,10 @@ public final class RegionRelay {
         new Pacer(replica.scheduler(), () -> replica.getBatchIntervalNanos() / 3, this::sendNotice);
   }
 
-  /** Sets the route of a broadcast that itself carried the frontiers {@code carried}. */
+  /**
+   * Sets the route of a broadcast that itself carried the commit and visible indexes {@code
+   * carried}.
+   */
   public void setRoute(Route newRoute, FrontierNotice carried) {
     route = newRoute;
     if (carried.getCommitIndex() >= announced.getCommitIndex()) {
@@ -76,8 +79,8 @@ public final class RegionRelay {
     }
   }
 
-  /** Tells the region the current frontiers soon, unless it knows them. */
-  public void announceFrontiers() {
+  /** Tells the region the current indexes soon, unless it knows them. */
+  public void announceIndexes() {
     if (!route.noticeIds().isEmpty() && !createNotice().equals(announced)) {
       noticePacer.requestRun();
     }
@@ -122,6 +125,6 @@ public final class RegionRelay {
   }
 
   private FrontierNotice createNotice() {
-    return replica.frontiers().createNotice(verifiedIndex.getAsLong());
+    return replica.commitTracker().createNotice(verifiedIndex.getAsLong());
   }
 }

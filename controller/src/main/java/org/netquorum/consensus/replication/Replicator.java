@@ -132,7 +132,7 @@ public final class Replicator {
     replica.sendToAll(
         plan.getForwardEntries() ? adjacentIds : allIds,
         replica.createMessage().setAppend(append.setPlan(plan)));
-    relay.setRoute(createRoute(plan, adjacentIds), header.getFrontiers());
+    relay.setRoute(createRoute(plan, adjacentIds), header.getIndexes());
   }
 
   /** Relays that count acknowledgements themselves need no notice from the leader. */

@@ -51,13 +51,14 @@ public final class StallDetector {
   }
 
   public void onTick() {
-    commitLag.onTick(replica.frontiers().getCommitIndex());
+    commitLag.onTick(replica.commitTracker().getCommitIndex());
     appendLag.onTick(replica.log().getLastIndex());
-    Frontiers frontiers = replica.frontiers();
+    CommitTracker commitTracker = replica.commitTracker();
     boolean waiting =
-        appliedIndex == frontiers.getAppliedIndex() && appliedIndex < frontiers.getDeliveredIndex();
+        appliedIndex == commitTracker.getAppliedIndex()
+            && appliedIndex < commitTracker.getDeliveredIndex();
     applyWaitTicks = waiting ? applyWaitTicks + 1 : 0;
-    appliedIndex = frontiers.getAppliedIndex();
+    appliedIndex = commitTracker.getAppliedIndex();
     if (probeWaitTicks++ == 0) {
       replica.blocks().probeProducer(() -> probeWaitTicks = 0);
     }

@@ -9,7 +9,7 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.WireCodec;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogStorage;
-import org.netquorum.consensus.replication.Frontiers;
+import org.netquorum.consensus.replication.CommitTracker;
 import org.netquorum.consensus.wire.ChunkReply;
 import org.netquorum.consensus.wire.ChunkRequest;
 import org.netquorum.consensus.wire.LogPosition;
@@ -58,7 +58,7 @@ public final class SnapshotManager {
   /** Replaces the state with a fully received snapshot; reports false if it fails its checksum. */
   void installReceived(SnapshotInfo snapshot, Consumer<Boolean> callback) {
     busy = true;
-    replica.frontiers().suspend();
+    replica.commitTracker().suspend();
     truncateConflictingEntries(snapshot);
     storage.finishReceivedSnapshot(
         snapshot,
@@ -67,7 +67,7 @@ public final class SnapshotManager {
             loadSnapshot(snapshot, replica.log()::installSnapshot, () -> callback.accept(true));
           } else {
             busy = false;
-            replica.frontiers().resumeAfter(0);
+            replica.commitTracker().resumeAfter(0);
             callback.accept(false);
           }
         });
@@ -85,7 +85,7 @@ public final class SnapshotManager {
             newest == null ? 0 : 2 * newest.sizeBytes());
     int step = replica.getLocalId() * 7 % STAGGER_STEPS;
     intervalBytes += intervalBytes * step / (2 * STAGGER_STEPS);
-    if (replica.frontiers().getDeliveredBytes() - deliveredBytesAtSnapshot >= intervalBytes) {
+    if (replica.commitTracker().getDeliveredBytes() - deliveredBytesAtSnapshot >= intervalBytes) {
       takeSnapshot();
     }
   }
@@ -131,7 +131,7 @@ public final class SnapshotManager {
     LocalLog log = replica.log();
     long keptIndex =
         Math.max(
-            replica.frontiers().getCommitIndex(),
+            replica.commitTracker().getCommitIndex(),
             log.findLastIndex(snapshot.index() - 1, snapshot.term()));
     if (keptIndex < log.getLastIndex()) {
       log.truncateFrom(keptIndex + 1);
@@ -143,9 +143,9 @@ public final class SnapshotManager {
       return;
     }
     busy = true;
-    Frontiers frontiers = replica.frontiers();
-    deliveredBytesAtSnapshot = frontiers.getDeliveredBytes();
-    long index = frontiers.getDeliveredIndex();
+    CommitTracker commitTracker = replica.commitTracker();
+    deliveredBytesAtSnapshot = commitTracker.getDeliveredBytes();
+    long index = commitTracker.getDeliveredIndex();
     SnapshotHeader header =
         SnapshotHeader.newBuilder()
             .setConfiguration(replica.getDeliveredConfiguration().stored())
@@ -184,9 +184,9 @@ public final class SnapshotManager {
         logUpdate.accept(snapshot, header.getTermStartsList());
         replica.configurations().restore(snapshot.index(), header.getConfiguration());
         replica.incarnations().restore(snapshot.index(), header.getIncarnationsList());
-        replica.frontiers().resumeAfter(snapshot.index());
+        replica.commitTracker().resumeAfter(snapshot.index());
         replica.state().deliverSnapshot(snapshot, content.restorers());
-        deliveredBytesAtSnapshot = replica.frontiers().getDeliveredBytes();
+        deliveredBytesAtSnapshot = replica.commitTracker().getDeliveredBytes();
         newest = snapshot;
         // At most one parsed snapshot waits for the state thread.
         replica.state().runWhenProcessed(() -> busy = false);

@@ -88,7 +88,7 @@ public final class IngressGate implements HopExchange.Listener {
   public void onVisible(long index) {
     visibleIndex = Math.max(visibleIndex, index);
     while (!visibilityWaits.isEmpty() && visibilityWaits.element().logIndex() <= visibleIndex) {
-      visibilityWaits.remove().entry().wake();
+      visibilityWaits.remove().entry().resumeUpdate();
     }
   }
 
@@ -135,7 +135,7 @@ public final class IngressGate implements HopExchange.Listener {
     markConfirmed(hop.getSlot(), hop.getPathRevision(), hop.getIndex());
     HopWait wait = hopWaits.get(hop.getSlot());
     if (wait != null) {
-      wakeIfConfirmed(wait);
+      resumeIfConfirmed(wait);
     }
   }
 
@@ -146,7 +146,7 @@ public final class IngressGate implements HopExchange.Listener {
       earlyConfirmations.addConfirmation(confirmation);
     } else {
       acceptEarly(wait, confirmation);
-      wakeIfConfirmed(wait);
+      resumeIfConfirmed(wait);
     }
   }
 
@@ -167,9 +167,9 @@ public final class IngressGate implements HopExchange.Listener {
     }
   }
 
-  private void wakeIfConfirmed(HopWait wait) {
+  private void resumeIfConfirmed(HopWait wait) {
     if (isConfirmed(wait.record.slot(), wait.path)) {
-      wait.entry.wake();
+      wait.entry.resumeUpdate();
     }
   }
 
@@ -194,7 +194,7 @@ public final class IngressGate implements HopExchange.Listener {
         continue;
       }
       if (wait.queryPeriodNanos == FIRST_QUERY_NANOS) {
-        wait.entry.wake();
+        wait.entry.resumeUpdate();
       }
       wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
       wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;

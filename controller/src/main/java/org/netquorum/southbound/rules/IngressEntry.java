@@ -131,7 +131,7 @@ public final class IngressEntry extends TableEntry {
   }
 
   /** A condition for which this entry waited may now hold. */
-  public void wake() {
+  public void resumeUpdate() {
     table.enqueue(this);
   }
 
@@ -270,7 +270,7 @@ public final class IngressEntry extends TableEntry {
             context.meterBurst().computeKilobits(actualKbps),
             rateKbps);
     if (delayNanos > 0) {
-      context.scheduler().schedule(delayNanos, this::wake);
+      context.scheduler().schedule(delayNanos, this::resumeUpdate);
     }
     return delayNanos == 0;
   }

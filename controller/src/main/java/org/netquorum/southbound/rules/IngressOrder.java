@@ -52,7 +52,7 @@ final class IngressOrder {
     Set<IngressEntry> waiters = entries == null ? null : entries.remove(entry);
     if (waiters != null) {
       uncovered.remove(priority, Map.of());
-      waiters.forEach(IngressEntry::wake);
+      waiters.forEach(IngressEntry::resumeUpdate);
     }
   }
 
@@ -69,7 +69,7 @@ final class IngressOrder {
           if (narrower.getValue().isEmpty()) {
             narrower
                 .getKey()
-                .wake(); // It may have omitted its drop rule for lack of a wider match.
+                .resumeUpdate(); // It may have omitted its drop rule for lack of a wider match.
           }
           narrower.getValue().add(entry);
           return false;

@@ -107,7 +107,7 @@ final class MasterSession {
   }
 
   /**
-   * Stops writing, and vouches for the switch until {@link #close}. A port change runs {@code
+   * Stops writing, and verifies the switch until {@link #close}. A port change runs {@code
    * finishAction} and is left to the successor, since changes reported in two epochs delay the
    * readers that hold session tokens.
    */

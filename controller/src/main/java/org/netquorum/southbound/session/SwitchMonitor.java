@@ -71,7 +71,7 @@ public final class SwitchMonitor {
   private int ticksUntilPortCheck;
   private @Nullable Inventory checkedInventory;
   private long nextProbeNanos;
-  private long vouchedNanos;
+  private long lastVerifiedNanos;
   private int echoXid;
   private long echoNanos;
   private int portsXid;
@@ -122,15 +122,15 @@ public final class SwitchMonitor {
     return nowNanos - nextProbeNanos >= 0;
   }
 
-  /** Records a request whose reply will vouch for the switch, which makes an echo unnecessary. */
+  /** Records a request whose reply will verify the switch, which makes an echo unnecessary. */
   public void onProbeSent(long nowNanos) {
     nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
   }
 
   public void onProbeAnswered(long requestNanos) {
-    if (reporting && requestNanos - vouchedNanos > 0) {
-      vouchedNanos = requestNanos;
-      observer.onVouched(switchIndex, requestNanos);
+    if (reporting && requestNanos - lastVerifiedNanos > 0) {
+      lastVerifiedNanos = requestNanos;
+      observer.onVerified(switchIndex, requestNanos);
     }
   }
 
@@ -274,7 +274,7 @@ public final class SwitchMonitor {
     if (part.last()) {
       portsXid = SwitchSession.NO_XID;
       reporting = true;
-      vouchedNanos = portsNanos;
+      lastVerifiedNanos = portsNanos;
       checkedInventory = null;
       List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
       observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
@@ -286,7 +286,7 @@ public final class SwitchMonitor {
     polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
     if (part.last()) {
       statisticsXid = SwitchSession.NO_XID;
-      needsEchoes = reporting && vouchedNanos - statisticsNanos > 0;
+      needsEchoes = reporting && lastVerifiedNanos - statisticsNanos > 0;
       onProbeAnswered(statisticsNanos);
       if (reporting) {
         observer.onPortStatistics(

@@ -18,11 +18,11 @@ public final class Feed {
   public long sequence;
 
   /**
-   * The local time by which every switch that is not excluded had vouched. An owner includes a
-   * switch only if it vouched after all earlier watermarks, so a watermark stays valid for later
-   * sequences.
+   * The local time by which every switch that is not excluded had been verified. An owner includes
+   * a switch only if it was verified after all earlier watermarks, so a watermark stays valid for
+   * later sequences.
    */
-  public long vouchedNanos = ViewClock.NEVER;
+  public long lastVerifiedNanos = ViewClock.NEVER;
 
   /** Whether the topology table currently treats the watermark as fresh. */
   public boolean fresh;
@@ -76,7 +76,7 @@ public final class Feed {
             .setStream(stream)
             .setFromSequence(Math.min(fromSequence, sequence))
             .setToSequence(sequence)
-            .setAgeMicros(ViewClock.encodeAgeMicros(ageReferenceNanos, vouchedNanos))
+            .setAgeMicros(ViewClock.encodeAgeMicros(ageReferenceNanos, lastVerifiedNanos))
             .setLoadWriteQuorum(loadWriteQuorum)
             .build()
             .toByteString();

@@ -18,7 +18,10 @@ import org.netquorum.view.wire.SwitchReport;
 
 /** Turns what the owned switches report into this controller's feed and its watermark. */
 public final class FeedPublisher implements SwitchObserver {
-  /** A switch that has not vouched for this long is excluded, so that it delays no other switch. */
+  /**
+   * A switch that has not been verified for this long is excluded, so that it delays no other
+   * switch.
+   */
   private static final long EXCLUSION_AGE_NANOS = 280 * ViewClock.MILLISECOND_NANOS;
 
   /** Keeps the watermark before the port request of a switch that is being taken over. */
@@ -65,7 +68,7 @@ public final class FeedPublisher implements SwitchObserver {
     OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
     owned.setEpoch(epoch);
     owned.reachable = true;
-    owned.vouchedNanos = requestNanos;
+    owned.lastVerifiedNanos = requestNanos;
     owned.excluded = isBehindWatermark(owned);
     owned.replacePorts(ports);
     owned.overlapping = owned.demoted;
@@ -112,12 +115,12 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
-  public void onVouched(int switchIndex, long requestNanos) {
+  public void onVerified(int switchIndex, long requestNanos) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned == null || !owned.reachable) {
       return;
     }
-    owned.vouchedNanos = Math.max(owned.vouchedNanos, requestNanos);
+    owned.lastVerifiedNanos = Math.max(owned.lastVerifiedNanos, requestNanos);
     if (owned.excluded && !isBehindWatermark(owned)) {
       owned.excluded = false;
       publishReport(owned);
@@ -203,7 +206,7 @@ public final class FeedPublisher implements SwitchObserver {
     }
   }
 
-  /** Moves the watermark to the oldest vouch, after excluding the switches that are late. */
+  /** Moves the watermark to the oldest verification, after excluding the switches that are late. */
   public void advanceWatermark() {
     publishDirtyDetails();
     long nowNanos = clock.getNanos();
@@ -214,13 +217,14 @@ public final class FeedPublisher implements SwitchObserver {
       if (!owned.reachable) {
         continue;
       }
-      if (!isAgeAdjusted && nowNanos - owned.vouchedNanos > EXCLUSION_AGE_NANOS) {
+      if (!isAgeAdjusted && nowNanos - owned.lastVerifiedNanos > EXCLUSION_AGE_NANOS) {
         isAgeAdjusted = true;
         exclusionAgeNanos = computeExclusionAgeNanos(nowNanos);
       }
-      if (nowNanos - owned.vouchedNanos <= exclusionAgeNanos) {
-        // An excluded switch also holds the watermark back, so that its next vouch includes it.
-        watermarkNanos = Math.min(watermarkNanos, owned.vouchedNanos);
+      if (nowNanos - owned.lastVerifiedNanos <= exclusionAgeNanos) {
+        // An excluded switch also holds the watermark back, so that its next verification includes
+        // it.
+        watermarkNanos = Math.min(watermarkNanos, owned.lastVerifiedNanos);
       } else if (!owned.excluded) {
         owned.excluded = true;
         publishReport(owned);
@@ -240,7 +244,7 @@ public final class FeedPublisher implements SwitchObserver {
     int lateCount = 0;
     for (OwnedSwitch owned : switches.values()) {
       if (owned.reachable && !owned.excluded) {
-        long ageNanos = nowNanos - owned.vouchedNanos;
+        long ageNanos = nowNanos - owned.lastVerifiedNanos;
         totalAgeNanos += ageNanos;
         includedCount++;
         if (ageNanos > EXCLUSION_AGE_NANOS) {
@@ -258,7 +262,7 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   private boolean isBehindWatermark(OwnedSwitch owned) {
-    return owned.vouchedNanos < store.getLocalFeed().vouchedNanos;
+    return owned.lastVerifiedNanos < store.getLocalFeed().lastVerifiedNanos;
   }
 
   private void markDirty(int switchIndex) {

@@ -64,11 +64,11 @@ public final class FeedStore {
     return ++localFeed.sequence;
   }
 
-  void advanceWatermark(Feed feed, long vouchedNanos) {
-    if (vouchedNanos > feed.vouchedNanos) {
-      feed.vouchedNanos = vouchedNanos;
+  void advanceWatermark(Feed feed, long lastVerifiedNanos) {
+    if (lastVerifiedNanos > feed.lastVerifiedNanos) {
+      feed.lastVerifiedNanos = lastVerifiedNanos;
       feed.refreshedTick = clock.getTick();
-      if (!feed.fresh && clock.isFresh(vouchedNanos)) {
+      if (!feed.fresh && clock.isFresh(lastVerifiedNanos)) {
         table.setFeedFresh(feed, true);
       }
     }
@@ -98,7 +98,7 @@ public final class FeedStore {
       feed.loadWriteQuorum = Math.max(1, delta.loadWriteQuorum);
     }
     feed.advancePeerSequence(senderId, delta.toSequence);
-    advanceWatermark(feed, ViewClock.decodeVouchedNanos(echoNanos, delta.ageMicros));
+    advanceWatermark(feed, ViewClock.decodeVerifiedNanos(echoNanos, delta.ageMicros));
     return true;
   }
 
@@ -148,15 +148,15 @@ public final class FeedStore {
     long oldestNanos = clock.getNanos();
     for (Iterator<Feed> iterator = feeds.iterator(); iterator.hasNext(); ) {
       Feed feed = iterator.next();
-      if (feed.fresh && !clock.isFresh(feed.vouchedNanos)) {
+      if (feed.fresh && !clock.isFresh(feed.lastVerifiedNanos)) {
         table.setFeedFresh(feed, false);
       }
       table.setFeedLive(
           feed,
-          feed.vouchedNanos > clock.getNanos() - LIVE_AGE_NANOS
+          feed.lastVerifiedNanos > clock.getNanos() - LIVE_AGE_NANOS
               && peers.isAlive(Peers.getControllerId(feed.stream)));
       if (feed.fresh) {
-        oldestNanos = Math.min(oldestNanos, feed.vouchedNanos);
+        oldestNanos = Math.min(oldestNanos, feed.lastVerifiedNanos);
       } else if (feed.stream != localFeed.stream
           && clock.getTicksSince(feed.refreshedTick) > RETENTION_TICKS) {
         iterator.remove();
@@ -171,7 +171,7 @@ public final class FeedStore {
   private static boolean isForwarded(Feed feed, int peerId, IntPredicate filter, long nowNanos) {
     int controllerId = Peers.getControllerId(feed.stream);
     return controllerId != peerId
-        && nowNanos - feed.vouchedNanos < FORWARDED_AGE_NANOS
+        && nowNanos - feed.lastVerifiedNanos < FORWARDED_AGE_NANOS
         && filter.test(controllerId);
   }
 

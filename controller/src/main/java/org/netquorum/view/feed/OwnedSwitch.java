@@ -26,7 +26,7 @@ final class OwnedSwitch {
   boolean excluded;
   boolean demoted;
   boolean overlapping;
-  long vouchedNanos = ViewClock.NEVER;
+  long lastVerifiedNanos = ViewClock.NEVER;
 
   private final Int2ObjectMap<SwitchPort> portsByNumber = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<FlapPenalty> penaltiesByPort = new Int2ObjectArrayMap<>();

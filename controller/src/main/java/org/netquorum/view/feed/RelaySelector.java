@@ -50,7 +50,7 @@ final class RelaySelector {
       if (id == peers.getLocalId()) {
         return id;
       }
-      if (!suspectedIds.get(id) && (peers.isAlive(id) || wasHeardRecently(id))) {
+      if (!suspectedIds.get(id) && (peers.isAlive(id) || hasRespondedRecently(id))) {
         selectionsByRegion.put(
             region,
             previous != null && previous.controllerId() == id
@@ -67,10 +67,10 @@ final class RelaySelector {
 
   private boolean hasTimedOut(Selection selection) {
     return clock.getTicksSince(selection.firstReplyTick()) > TIMEOUT_TICKS
-        && !wasHeardRecently(selection.controllerId());
+        && !hasRespondedRecently(selection.controllerId());
   }
 
-  private boolean wasHeardRecently(int controllerId) {
+  private boolean hasRespondedRecently(int controllerId) {
     return clock.getTicksSince(peers.getReceivedTick(controllerId)) <= TIMEOUT_TICKS;
   }
 }

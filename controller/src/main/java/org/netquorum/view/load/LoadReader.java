@@ -233,11 +233,11 @@ public final class LoadReader {
   private ReplyLabel createLabel(Attempt attempt) {
     ViewScope scope = attempt.read.scope();
     BitSet staleSwitches = new BitSet();
-    long vouchedNanos = clock.getNanos();
+    long lastVerifiedNanos = clock.getNanos();
     for (int switchIndex : scope.switches()) {
       TimedSample timed = attempt.samplesBySwitch.get(switchIndex);
       if (timed != null) {
-        vouchedNanos = Math.min(vouchedNanos, timed.requestNanos());
+        lastVerifiedNanos = Math.min(lastVerifiedNanos, timed.requestNanos());
       } else if (scope.getLoadLinks(switchIndex).length > 0) {
         staleSwitches.set(switchIndex);
       }
@@ -246,7 +246,7 @@ public final class LoadReader {
         clock,
         scope.inventory(),
         attempt.read.inventoryVerifiedNanos(),
-        vouchedNanos,
+        lastVerifiedNanos,
         staleSwitches,
         gate.encodeToken(attempt.read.token()));
   }

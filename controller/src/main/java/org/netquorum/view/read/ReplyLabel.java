@@ -13,14 +13,14 @@ public record ReplyLabel(
     ViewClock clock,
     Inventory inventory,
     long inventoryVerifiedNanos,
-    long vouchedNanos,
+    long lastVerifiedNanos,
     BitSet staleSwitches,
     String sessionToken) {
   private static final int NAMED_SWITCH_COUNT = 5;
 
   /** Returns the age now, or throws {@code STALE_VIEW} if it exceeds the bound. */
   public double checkAgeMillis() {
-    return checkAgeMillis(clock.getAgeNanos(vouchedNanos));
+    return checkAgeMillis(clock.getAgeNanos(lastVerifiedNanos));
   }
 
   public static double checkAgeMillis(long ageNanos) {

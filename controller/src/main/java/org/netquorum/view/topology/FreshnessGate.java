@@ -70,7 +70,7 @@ public final class FreshnessGate {
         int position = (waiter.position() + step) % switches.length;
         TopologyTable.Entry entry = table.findEntry(switches[position]);
         if (entry != null
-            && entry.getVouchedNanos() < oldestNanos
+            && entry.getVerifiedNanos() < oldestNanos
             && peers.isAlive(Peers.getControllerId(entry.feed.stream))) {
           waiters.add(new Waiter(waiter.scope(), position, waiter.arrivalTick(), waiter.action()));
           return;

@@ -59,8 +59,8 @@ public final class LinkEvaluator {
     }
     long confirmedNanos =
         Math.min(
-            getSourceEntry(directedLink).getVouchedNanos(),
-            getSourceEntry(directedLink ^ 1).getVouchedNanos());
+            getSourceEntry(directedLink).getVerifiedNanos(),
+            getSourceEntry(directedLink ^ 1).getVerifiedNanos());
     // An upper bound is compared with a lower bound, so a clock step confirms nothing.
     return clock.getAgeNanos(confirmedNanos)
         > clock.getMinimumElapsedNanos(failure.receivedMonotonicNanos);

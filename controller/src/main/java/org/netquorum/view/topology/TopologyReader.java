@@ -35,7 +35,7 @@ public final class TopologyReader {
   }
 
   /** The feeds that hold the fresh reports of a scope, and the oldest confirmation among those. */
-  private record Sources(List<Feed> feeds, long vouchedNanos) {}
+  private record Sources(List<Feed> feeds, long lastVerifiedNanos) {}
 
   private final Peers peers;
   private final ViewClock clock;
@@ -144,7 +144,7 @@ public final class TopologyReader {
     boolean isLate =
         !complete
             || (mayWait
-                && clock.getNanos() - sources.vouchedNanos() > FreshnessGate.RECENT_AGE_NANOS);
+                && clock.getNanos() - sources.lastVerifiedNanos() > FreshnessGate.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && (mayWait || retryMode == RetryMode.CONSULT_OWNERS)) {
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
@@ -171,7 +171,7 @@ public final class TopologyReader {
   private Sources collectSources(ViewScope scope, long verifiedNanos) {
     List<Feed> feeds = new ArrayList<>();
     LongOpenHashSet streams = new LongOpenHashSet();
-    long vouchedNanos = verifiedNanos;
+    long lastVerifiedNanos = verifiedNanos;
     for (int[] switches : List.of(scope.requiredSwitches(), scope.outsideSwitches())) {
       for (int switchIndex : switches) {
         TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
@@ -179,11 +179,11 @@ public final class TopologyReader {
           if (streams.add(entry.feed.stream)) {
             feeds.add(entry.feed);
           }
-          vouchedNanos = Math.min(vouchedNanos, entry.getVouchedNanos());
+          lastVerifiedNanos = Math.min(lastVerifiedNanos, entry.getVerifiedNanos());
         }
       }
     }
-    return new Sources(feeds, vouchedNanos);
+    return new Sources(feeds, lastVerifiedNanos);
   }
 
   /** Marks the source of {@code directedLink} if its port is unknown, and returns whether it is. */
@@ -215,7 +215,7 @@ public final class TopologyReader {
         clock,
         read.scope().inventory(),
         read.inventoryVerifiedNanos(),
-        sources.vouchedNanos(),
+        sources.lastVerifiedNanos(),
         staleSwitches,
         gate.encodeToken(read.token()));
   }

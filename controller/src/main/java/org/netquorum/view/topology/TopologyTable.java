@@ -50,7 +50,7 @@ public final class TopologyTable implements LinkStateTable {
     private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
     /** The last watermark that covered the switch, if the report is excluded. */
-    private long excludedVouchedNanos = ViewClock.NEVER;
+    private long excludedVerifiedNanos = ViewClock.NEVER;
 
     private boolean excludedFresh;
     private long excludedTick;
@@ -67,8 +67,8 @@ public final class TopologyTable implements LinkStateTable {
       return unreachable;
     }
 
-    long getVouchedNanos() {
-      return excluded ? excludedVouchedNanos : feed.vouchedNanos;
+    long getVerifiedNanos() {
+      return excluded ? excludedVerifiedNanos : feed.lastVerifiedNanos;
     }
   }
 
@@ -102,13 +102,13 @@ public final class TopologyTable implements LinkStateTable {
   private final boolean[] liveBySlot = new boolean[MAX_FEED_COUNT + 1];
 
   private final BitSet usedSlots = new BitSet();
-  private volatile long oldestVouchedNanos;
+  private volatile long oldestVerifiedNanos;
   private long portEventCount;
 
   public TopologyTable(ViewClock clock) {
     this.clock = clock;
     recentFailures = new RecentFailures(clock);
-    oldestVouchedNanos = clock.getNanos();
+    oldestVerifiedNanos = clock.getNanos();
   }
 
   @Override
@@ -160,7 +160,7 @@ public final class TopologyTable implements LinkStateTable {
 
   /** Returns the age of the oldest value that is not marked stale. Any thread. */
   public long getAgeNanos() {
-    return clock.getAgeNanos(oldestVouchedNanos);
+    return clock.getAgeNanos(oldestVerifiedNanos);
   }
 
   /** Any thread. */
@@ -265,11 +265,11 @@ public final class TopologyTable implements LinkStateTable {
       entries[switchIndex] = entry;
     } else if (report.epoch > entry.epoch) {
       recordSupersession(entry.feed, entry.overlapping);
-      entry.excludedVouchedNanos = ViewClock.NEVER;
+      entry.excludedVerifiedNanos = ViewClock.NEVER;
     } else if (report.epoch == entry.epoch && report.sequence >= entry.sequence) {
       // A watermark that covered an unreachable switch says nothing about its ports.
-      entry.excludedVouchedNanos =
-          entry.isUnreachable() ? ViewClock.NEVER : entry.getVouchedNanos();
+      entry.excludedVerifiedNanos =
+          entry.isUnreachable() ? ViewClock.NEVER : entry.getVerifiedNanos();
     } else {
       recordSupersession(feed, report.overlapping);
       return;
@@ -293,10 +293,10 @@ public final class TopologyTable implements LinkStateTable {
     entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
     entry.unreachable = report.unreachable;
     entry.excluded = report.excluded;
-    entry.excludedFresh = report.excluded && clock.isFresh(entry.excludedVouchedNanos);
+    entry.excludedFresh = report.excluded && clock.isFresh(entry.excludedVerifiedNanos);
     if (entry.excludedFresh) {
       freshExcludedSwitches.add(switchIndex);
-      oldestVouchedNanos = Math.min(oldestVouchedNanos, entry.excludedVouchedNanos);
+      oldestVerifiedNanos = Math.min(oldestVerifiedNanos, entry.excludedVerifiedNanos);
     } else {
       freshExcludedSwitches.remove(switchIndex);
     }
@@ -312,7 +312,7 @@ public final class TopologyTable implements LinkStateTable {
   public void setFeedFresh(Feed feed, boolean fresh) {
     feed.fresh = fresh;
     if (fresh) {
-      oldestVouchedNanos = Math.min(oldestVouchedNanos, feed.vouchedNanos);
+      oldestVerifiedNanos = Math.min(oldestVerifiedNanos, feed.lastVerifiedNanos);
     }
     staleBySlot[feed.slot] = !fresh;
     changeCount.incrementAndGet();
@@ -346,15 +346,15 @@ public final class TopologyTable implements LinkStateTable {
     for (var iterator = freshExcludedSwitches.iterator(); iterator.hasNext(); ) {
       int switchIndex = iterator.nextInt();
       Entry entry = Objects.requireNonNull(entries[switchIndex]);
-      if (clock.isFresh(entry.excludedVouchedNanos)) {
-        oldestNanos = Math.min(oldestNanos, entry.excludedVouchedNanos);
+      if (clock.isFresh(entry.excludedVerifiedNanos)) {
+        oldestNanos = Math.min(oldestNanos, entry.excludedVerifiedNanos);
       } else {
         iterator.remove();
         entry.excludedFresh = false;
         updateLinks(switchIndex);
       }
     }
-    oldestVouchedNanos = oldestNanos;
+    oldestVerifiedNanos = oldestNanos;
     expireExcludedReports();
   }
 

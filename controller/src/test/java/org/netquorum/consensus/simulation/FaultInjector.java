@@ -116,7 +116,7 @@ final class FaultInjector {
         scheduleRecovery(() -> network.setFaultProbability(0.002));
       }
       case LAGGING_REPLICAS -> {
-        // Heartbeats, and with them leases and frontiers, still arrive.
+        // Heartbeats, and with them leases and commit and visible indexes, still arrive.
         List<Integer> laggingIds =
             random.nextBoolean() ? List.of(target.getId()) : drawSide(target);
         network.setDropFilter((_, receiverId, message) ->

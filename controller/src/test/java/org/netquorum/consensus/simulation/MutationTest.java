@@ -52,7 +52,7 @@ class MutationTest {
           ~ execute(() -> { var snapshots ~ consensusThread.execute(() -> { var snapshots \
           ~ ThreadStallScenarioTest.snapshotThatIsDueDuringAStallHoldsEveryDeliveredEntry ~ Register
           store entries without regard to the apply lag ~ FollowerRole \
-          ~ replica.frontiers().isBacklogged() ~ false \
+          ~ replica.commitTracker().isBacklogged() ~ false \
           ~ ThreadStallScenarioTest.followerStopsStoringEntriesAtTheApplyLagBoundAndThenCatchesUp ~ unbounded
           elect without waiting for a preferred candidate ~ CandidateRole \
           ~ countPreferredPeers() == 0 ~ true \
@@ -93,9 +93,9 @@ class MutationTest {
           vote twice in a term ~ RoleManager \
           ~ log.getVote().candidateId() == 0 ~ true \
           ~ ElectionScenarioTest.onlyOneOfTwoConcurrentCandidatesWinsATerm ~ SingleLeader
-          move a visible index backward ~ replication/Frontiers \
+          move a visible index backward ~ replication/CommitTracker \
           ~ index > knownVisibleIndexes[stateClass] ~ index > 0 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MonotonicFrontiers
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MonotonicIndexes
           never confirm after a snapshot ~ LeaderRole \
           ~ ack.getVerifiedIndex() >= peer.confirmationIndex ~ peer.confirmationIndex == 0 \
           ~ RestartScenarioTest.bootWhoseEntryIsCoveredByASnapshotGetsAnother ~ Liveness

@@ -40,7 +40,7 @@ public final class SimulatedCluster {
             new SingleLeader(),
             new NoFalseAlarms(),
             new RecordedPromises(),
-            new MonotonicFrontiers(),
+            new MonotonicIndexes(),
             committedLog,
             new MajorityDurability(committedLog, copies),
             new LeaseIntersection(committedLog, copies));

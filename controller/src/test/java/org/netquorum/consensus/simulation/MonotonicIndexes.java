@@ -7,7 +7,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.StateClass;
 
 /** Within one boot, the applied and visible indexes never decrease, and visible is applied. */
-final class MonotonicFrontiers implements Invariant {
+final class MonotonicIndexes implements Invariant {
   private final Map<Long, long[]> indexesByIncarnation = new HashMap<>();
 
   @Override

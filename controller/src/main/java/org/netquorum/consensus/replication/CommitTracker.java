@@ -19,7 +19,7 @@ import org.netquorum.runtime.Scheduler;
  * <p>The commit index always needs a majority and decides what is applied. A visible index needs
  * the class's write quorum and decides what may be answered.
  */
-public final class Frontiers {
+public final class CommitTracker {
   private final StateChannel state;
   private final LocalLog log;
   private final Confirmation confirmation;
@@ -34,7 +34,7 @@ public final class Frontiers {
   private long appliedIndex;
   private boolean suspended;
 
-  public Frontiers(
+  public CommitTracker(
       Scheduler scheduler,
       StateChannel state,
       LocalLog log,
@@ -89,7 +89,10 @@ public final class Frontiers {
     return knownVisibleIndexes[stateClass];
   }
 
-  /** Returns the frontiers for a peer; {@code verifiedIndex} ends what equals the leader's log. */
+  /**
+   * Returns the commit and visible indexes for a peer; {@code verifiedIndex} ends what equals the
+   * leader's log.
+   */
   public FrontierNotice createNotice(long verifiedIndex) {
     FrontierNotice.Builder notice =
         FrontierNotice.newBuilder().setCommitIndex(Math.min(commitIndex, verifiedIndex));
