@@ -39,6 +39,12 @@ public abstract class ChangeFeed<T, M> {
   private static final int MESSAGE_CHANGE_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 1, 2000);
 
+  /**
+   * Bounds a message of incremental changes, of which one log entry can have any number. It is
+   * higher, since a watcher that disconnects within an entry needs the full state.
+   */
+  private static final int MAX_INCREMENTAL_CHANGE_COUNT = 4000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
@@ -149,14 +155,15 @@ public abstract class ChangeFeed<T, M> {
     }
   }
 
-  /** Returns the number of changes sent. Only a full state is split into several messages. */
+  /** Returns the number of changes sent. Only the last message has a resume index. */
   private int sendUpdate(Update<T> update, ServerCallStreamObserver<M> stream) {
     Iterator<T> remaining = update.changes();
+    int maxChangeCount = update.reset() ? MESSAGE_CHANGE_COUNT : MAX_INCREMENTAL_CHANGE_COUNT;
     int sentCount = 0;
     do {
       StallTimeout.waitUntilReady(stream, stateThread::getNanos);
       List<T> changes = new ArrayList<>();
-      while (remaining.hasNext() && (!update.reset() || changes.size() < MESSAGE_CHANGE_COUNT)) {
+      while (remaining.hasNext() && changes.size() < maxChangeCount) {
         changes.add(remaining.next());
       }
       stream.onNext(

@@ -27,8 +27,8 @@ import org.netquorum.runtime.Scheduler;
 /** The watch stream of reservations. Construct it on the state thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
   /**
-   * The changes of one log entry share a message. If an inventory change affects more reservations,
-   * watchers get the full state instead, which is split into messages.
+   * If an inventory change affects more reservations, watchers get the full state instead, which
+   * their own threads decode.
    */
   private static final int MAX_DELAY_CHANGES = 2000;
 
