@@ -256,6 +256,28 @@ class AdmissionTest {
   }
 
   @Test
+  void queueThatIsFullOfRequestsAcceptsConfirmationsReleasesAndRestorations() {
+    sendRequest(createReserve("moved", 10));
+    sendRequest(createReserve("released", 10));
+    assertOutcomes(Outcome.APPLIED, Outcome.APPLIED);
+    leader.setWritable(false);
+    IntStream.range(0, 70_000).forEach(_ -> sendRequest(createRequest(Request.Kind.RESIZE, "r")));
+    scheduler.advanceMillis(1);
+    assertEquals(lastProposalId, shedIds.getLast());
+    long revision = state.findRecord("moved").revision();
+    sendConfirmation(revision);
+    sendProposal(
+        WorkClass.RELEASE,
+        Proposal.newBuilder().setRequest(createRequest(Request.Kind.RELEASE, "released")));
+    sendProposal(WorkClass.RESTORATION, createRestoration(revision));
+    leader.setWritable(true);
+    leader.commitAllEntries();
+    assertEquals(revision, state.findRecord("moved").retiredRevision());
+    assertNull(state.findRecord("released"));
+    assertArrayEquals(new int[] {2}, state.findRecord("moved").getCurrentPath().links());
+  }
+
+  @Test
   void controllerThatDoesNotLeadKeepsProposalsOnlyForATransfer() {
     leader.endLeadership();
     sendRequest(createReserve("expired", 10));

@@ -62,7 +62,7 @@ public final class DataPlaneInvariants {
 
   /**
    * No command may disturb a hop that an ingress rule leads to. Without early rules, no rule of a
-   * committed path is deleted at all; with them, a lagging owner may delete a earlyRule rule whose
+   * committed path is deleted at all; with them, a lagging owner may delete an early rule whose
    * label is committed.
    */
   private void checkHopChange(FlowMatch match, Command command) {

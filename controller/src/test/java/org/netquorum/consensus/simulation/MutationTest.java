@@ -77,10 +77,10 @@ class MutationTest {
           ~ MembershipScenarioTest.laggingReaderDoesNotApplyANewLeaseToItsOldMembers ~ LinearizableRegisters
           count copies of an earlier term ~ replication/AckTable \
           ~ replica.log().getTermAt(index) == replica.log().getCurrentTerm() ~ true \
-          ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters|NoFalseAlarms
+          ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters|reports a fork
           count an unconfirmed vote ~ CandidateRole \
           ~ Confirmation.getParticipation(status) ~ Participation.CONFIRMED \
-          ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>|NoFalseAlarms
+          ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>
           answer reads while unconfirmed ~ read/QuorumReader \
           ~ if (!replica.confirmation().isConfirmed()) ~ if (false) \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ LinearizableRegisters
