@@ -70,6 +70,43 @@ class LoadSheddingTest {
   }
 
   @Test
+  void stepToASustainableRateOfLateCallsIsNotShed() {
+    baseLatencyMillis = 500;
+    runLoad(3000, 30_000);
+    assertEquals(0, shedCount);
+  }
+
+  @Test
+  void standingBacklogOfASlowServerIsNotShed() {
+    capacityPerSecond = 100;
+    submitCalls(ClientId.LOCAL, 200);
+    runLoad(100, 20_000);
+    assertEquals(0, shedCount);
+  }
+
+  @Test
+  void burstsAtASlowServerAreNotShed() {
+    capacityPerSecond = 2000;
+    for (int burst = 0; burst < 3; burst++) {
+      submitCalls(ClientId.LOCAL, 4096);
+      runLoad(0, 3000);
+    }
+    assertEquals(0, shedCount);
+  }
+
+  @Test
+  void overloadOfASlowServerIsBoundedWithin8Seconds() {
+    capacityPerSecond = 400;
+    runLoad(1200, 8000);
+    completedCount = 0;
+    maxLatencyMillis = 0;
+    runLoad(1200, 10_000);
+    assertEquals(4000, completedCount);
+    // 250 ms in the queue, the target latency of 500 ms, and 320 ms for the base window of 128.
+    assertTrue(maxLatencyMillis <= 1100, "maxLatencyMillis " + maxLatencyMillis);
+  }
+
+  @Test
   void minorityOfSlowCallsDelaysNoOthers() {
     baseLatencyMillis = 100;
     for (int step = 0; step < 1000; step++) {
