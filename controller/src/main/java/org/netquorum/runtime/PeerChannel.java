@@ -5,8 +5,8 @@ import java.io.IOException;
 /**
  * One protocol's messages between controllers, bound to the thread that runs that protocol.
  *
- * <p>Messages to one peer arrive in order, but any may be lost when a connection closes or its
- * bounded send queue is full. Messages sent in one batch of events share one flush.
+ * <p>Messages to one peer arrive in order and at most once, but any may be lost when a connection
+ * closes or its bounded send queue is full. Messages sent in one batch of events share one flush.
  */
 public interface PeerChannel {
   int MAX_MESSAGE_BYTES = 16 << 20;

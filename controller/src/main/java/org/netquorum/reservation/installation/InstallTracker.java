@@ -215,8 +215,7 @@ public final class InstallTracker implements ReservationTable.Listener, NoticeLi
       return completeWaiter(waiter, false);
     }
     // A confirmation keeps the confirmed path as the first. If a later resize created that path,
-    // the
-    // ingress may never have used the waiter's.
+    // the ingress may never have used the waiter's.
     return after.retiredRevision() >= waiter.record.revision()
         && completeWaiter(waiter, after.paths().getFirst().revision() <= waiter.record.revision());
   }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
@@ -38,7 +39,9 @@ public final class ReplicaState {
   private final BlockPrefetcher prefetcher;
   private final BlockReader blockReader = new BlockReader();
   private final EncodedRecord view = new EncodedRecord();
-  private long lastSequence;
+
+  /** Other threads read it. Release stores avoid a memory fence per decision. */
+  private final AtomicLong lastSequence = new AtomicLong();
 
   ReplicaState(DecisionApplier.Observer observer) {
     this(
@@ -75,7 +78,7 @@ public final class ReplicaState {
             new CancelledReserves(cancelledReserves),
             copyUploads(),
             new DecisionApplier.Observer() {});
-    copy.lastSequence = lastSequence;
+    copy.lastSequence.setRelease(getLastSequence());
     return copy;
   }
 
@@ -86,7 +89,7 @@ public final class ReplicaState {
       if (count % BlockPrefetcher.BATCH_DECISION_COUNT == 0) {
         prefetcher.prefetchBatch(blockReader);
       }
-      requireSequence(blockReader, lastSequence + 1);
+      requireSequence(blockReader, getLastSequence() + 1);
       applyDecision(blockReader, logIndex);
     }
   }
@@ -98,21 +101,21 @@ public final class ReplicaState {
    * @throws IllegalStateException if an operation is invalid; the state is then unusable
    */
   public void applyDecision(BlockReader reader, long logIndex) {
-    requireSequence(reader, lastSequence);
-    lastSequence = reader.getSequence();
+    requireSequence(reader, getLastSequence());
+    lastSequence.setRelease(reader.getSequence());
     try {
       applier.applyDecision(reader, logIndex);
     } catch (RuntimeException e) {
       throw new IllegalStateException(
           "applying decision %d of log entry %d failed: %s"
-              .formatted(lastSequence, logIndex, e.getMessage()),
+              .formatted(getLastSequence(), logIndex, e.getMessage()),
           e);
     }
   }
 
   /** Returns the sequence number of the decision that is being applied or was applied last. */
   public long getLastSequence() {
-    return lastSequence;
+    return lastSequence.getAcquire();
   }
 
   public Inventory getInventory() {
@@ -239,7 +242,9 @@ public final class ReplicaState {
     Supplier<StoredHistory> capturedHistory = history.capture();
     long[] cancelledKeys = cancelledReserves.copyKeys();
     SnapshotHeader.Builder header =
-        SnapshotHeader.newBuilder().addAllUploads(uploads.capture()).setLastSequence(lastSequence);
+        SnapshotHeader.newBuilder()
+            .addAllUploads(uploads.capture())
+            .setLastSequence(getLastSequence());
     return output -> {
       header
           .setInventoryRevision(inventory.getRevision())
@@ -280,7 +285,7 @@ public final class ReplicaState {
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
     // A snapshot of release 0.1.0 has no last_sequence, and gets the highest one that it contains.
-    lastSequence =
+    long maxSequence =
         Math.max(
             header.getLastSequence(),
             Math.max(header.getInventoryRevision(), history.getLastSequence()));
@@ -288,7 +293,8 @@ public final class ReplicaState {
     for (int count = header.getRecordCount(); count > 0; count--) {
       StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);
       store.loadRecord(record.encode(WireValues.decodeRecord(stored)));
-      lastSequence = Math.max(lastSequence, stored.getRevision());
+      maxSequence = Math.max(maxSequence, stored.getRevision());
     }
+    lastSequence.setRelease(maxSequence);
   }
 }

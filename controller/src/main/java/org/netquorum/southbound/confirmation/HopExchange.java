@@ -79,7 +79,7 @@ public final class HopExchange {
         .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
   }
 
-  /** Tells the owner of the path's ingress that the {@code earlyRule} rule is installed. */
+  /** Tells the owner of the path's ingress that {@code earlyRule} is installed. */
   public void sendEarlyConfirmation(EarlyRule earlyRule) {
     HopRule rule = earlyRule.rule();
     getBatch(owners.getOwner(rule.source()).controllerId())
