@@ -114,7 +114,7 @@ public final class InstallTracker implements ReservationTable.Listener, NoticeLi
           }
         };
     if (record.phase() == Phase.RELEASED) {
-      barrier.awaitReleases(slot, slot + 1, _ -> true, resumeReply);
+      barrier.awaitReleases(slot, slot + 1, resumeReply);
     } else {
       barrier.awaitStates(slot, slot + 1, () -> scheduler.getNanos() >= deadlineNanos, resumeReply);
     }

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -147,24 +146,35 @@ public final class NoticeBarrier implements ReservationTable.Listener {
         retiringLinks.add(link);
       }
     }
-    if (retiringLinks.isEmpty()) {
-      action.run();
-    } else {
-      awaitReleases(0, state.getSlotLimit(), retiringLinks::contains, action);
+    ReleaseWait wait = new ReleaseWait(action);
+    if (!retiringLinks.isEmpty()) {
+      state
+          .getState()
+          .forEachRetiringRecord(
+              retiringLinks,
+              record -> {
+                if (hasRecentRelease(record)) {
+                  wait.addRecord(record);
+                }
+              });
     }
+    startWait(wait);
   }
 
   /** Like {@link #awaitReleases(int[], Runnable)}, for the records of a range of slots. */
-  void awaitReleases(int firstSlot, int endSlot, IntPredicate links, Runnable action) {
+  void awaitReleases(int firstSlot, int endSlot, Runnable action) {
     ReleaseWait wait = new ReleaseWait(action);
-    wait.addRecords(
-        new SlotRange(firstSlot, endSlot),
-        record ->
-            record.hasRetiringBandwidth()
-                && record.getNoticeRevision() > expiredSequence
-                && record.usesAny(_ -> false, links));
+    wait.addRecords(new SlotRange(firstSlot, endSlot), this::hasRecentRelease);
+    startWait(wait);
+  }
+
+  private boolean hasRecentRelease(EncodedRecord record) {
+    return record.hasRetiringBandwidth() && record.getNoticeRevision() > expiredSequence;
+  }
+
+  private void startWait(ReleaseWait wait) {
     if (wait.isComplete()) {
-      action.run();
+      wait.action.run();
     } else {
       scheduler.schedule(RELEASE_TIMEOUT_NANOS, wait::expireWait);
     }
@@ -172,7 +182,7 @@ public final class NoticeBarrier implements ReservationTable.Listener {
 
   /** Like {@link #awaitReleases(int[], Runnable)}, for all links. */
   public void awaitAllReleases(Runnable action) {
-    awaitReleases(0, state.getSlotLimit(), _ -> true, action);
+    awaitReleases(0, state.getSlotLimit(), action);
   }
 
   private void proposeSupersession(SlotRange range) {
@@ -239,10 +249,14 @@ public final class NoticeBarrier implements ReservationTable.Listener {
           slot = state.findNextNoticeSlot(slot + 1)) {
         EncodedRecord record = Objects.requireNonNull(state.getState().viewRecord(slot));
         if (isAwaited.test(record)) {
-          revisions.put(slot, record.getNoticeRevision());
-          waitsBySlot.computeIfAbsent(slot, _ -> new LinkedHashSet<>(1)).add(this);
+          addRecord(record);
         }
       }
+    }
+
+    final void addRecord(EncodedRecord record) {
+      revisions.put(record.getSlot(), record.getNoticeRevision());
+      waitsBySlot.computeIfAbsent(record.getSlot(), _ -> new LinkedHashSet<>(1)).add(this);
     }
 
     final void updateRecord(int slot, @Nullable ReservationRecord current) {

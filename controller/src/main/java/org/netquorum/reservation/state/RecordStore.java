@@ -33,6 +33,7 @@ final class RecordStore {
   final LabelAllocator bindingLabels =
       new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
   final StateSize size;
+  final RetiringLinkIndex retiringLinks;
 
   private final RecordPages records;
 
@@ -58,6 +59,7 @@ final class RecordStore {
   RecordStore() {
     size = new StateSize();
     records = new RecordPages();
+    retiringLinks = new RetiringLinkIndex(records);
     slotsById = new HashIndex();
     slotsBySelector = new HashIndex();
     releasedSlotByRevision = new Long2IntOpenHashMap(1024);
@@ -69,6 +71,8 @@ final class RecordStore {
     bindingLabels.copyFrom(original.bindingLabels);
     size = original.size.copy();
     records = original.records.copy();
+    retiringLinks = new RetiringLinkIndex(records);
+    retiringLinks.copyFrom(original.retiringLinks);
     slotsById = original.slotsById.copy();
     slotsBySelector = original.slotsBySelector.copy();
     releasedSlotByRevision = original.releasedSlotByRevision.clone();
@@ -188,6 +192,7 @@ final class RecordStore {
     records.setRecord(slot, after);
     usedSlots.set(slot, after != null);
     noticeSlots.set(slot, after != null && after.getNoticeRevision() != 0);
+    retiringLinks.updateSlot(slot, after);
     if (after == null) {
       firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
     }

@@ -5,11 +5,13 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
@@ -159,6 +161,14 @@ public final class ReplicaState {
   /** Returns the first slot from {@code firstSlot} with a {@code noticeRevision}, or -1. */
   public int findNextNoticeSlot(int firstSlot) {
     return store.findNextNoticeSlot(firstSlot);
+  }
+
+  /**
+   * Calls {@code action} once for each record that has a {@code noticeRevision} and retiring
+   * bandwidth, and crosses one of {@code links}. The view is valid only during that call.
+   */
+  public void forEachRetiringRecord(IntSet links, Consumer<EncodedRecord> action) {
+    store.retiringLinks.forEachRecord(links, action);
   }
 
   public int findFreeSlot() {

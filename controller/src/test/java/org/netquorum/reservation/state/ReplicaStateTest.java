@@ -8,8 +8,11 @@ import static org.netquorum.reservation.state.DecisionFixture.writeSnapshot;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,37 @@ class ReplicaStateTest {
       allocatedBytes += threads.getCurrentThreadAllocatedBytes();
     }
     assertTrue(allocatedBytes < decisionCount, allocatedBytes + " bytes");
+  }
+
+  @Test
+  void retiringRecordsOfLinksEqualThoseOfAFullScan() throws IOException {
+    ReplicaState state = fixture.state;
+    int foundCount = 0;
+    for (int round = 1; round <= 400; round++) {
+      decideBlock(state, random.nextInt(1, 1000));
+      if (round % 150 == 0) {
+        state = round == 150 ? state.copy() : readSnapshot(writeSnapshot(state)).getState();
+      }
+      IntSet links = IntSet.of(2 * random.nextInt(4), 8 + 2 * random.nextInt(6));
+      List<Integer> slots = new ArrayList<>();
+      state.forEachRetiringRecord(links, record -> slots.add(record.getSlot()));
+      assertEquals(scanRetiringSlots(state, links), slots.stream().sorted().toList());
+      foundCount += slots.size();
+    }
+    assertTrue(foundCount > 10_000, foundCount + " records");
+  }
+
+  private static List<Integer> scanRetiringSlots(ReplicaState state, IntSet links) {
+    return IntStream.range(0, state.store.getSlotLimit())
+        .filter(slot -> {
+          var record = state.viewRecord(slot);
+          return record != null
+              && record.getNoticeRevision() != 0
+              && record.hasRetiringBandwidth()
+              && record.usesAny(_ -> false, links::contains);
+        })
+        .boxed()
+        .toList();
   }
 
   private void applyBlock(ByteString block) {
