@@ -162,6 +162,23 @@ class AdmissionTest {
   }
 
   @Test
+  void twentyThousandLosersPerSecondGetNoConflictWhenEachSearchResultTakesThreeMillis() {
+    searchNanos = 3_000_000;
+    sendRequest(createReserve("first", 100));
+    for (int count = 1; count <= 4000; count++) {
+      sendRequest(createReserve("r" + count, 1));
+      if (count % 20 == 0) {
+        scheduler.advanceMillis(1);
+      }
+    }
+    scheduler.advanceMillis(100);
+
+    assertEquals(0, Collections.frequency(outcomes, Outcome.CONFLICT));
+    assertEquals(101, Collections.frequency(outcomes, Outcome.APPLIED));
+    assertEquals(3900, Collections.frequency(outcomes, Outcome.NO_CAPACITY));
+  }
+
+  @Test
   void requestIsRefusedAlthoughItsLinkIsFreeBeforeEachSearch() {
     sendRequest(createReserve("first", 100).setCandidates(0, Route.newBuilder().addLinks(2)));
     raceForFirstLink();

@@ -1,7 +1,9 @@
 package org.netquorum.reservation.admission;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +23,23 @@ final class PathSearchQueue {
 
   static final int MAX_WAITING_COUNT = 4096;
 
-  /** Concurrent searches may choose the same links, and then only one of them succeeds. */
-  private static final int MAX_RUNNING_COUNT = 8;
+  /** Bounds the work for a proposal whose results keep losing races. */
+  private static final int MAX_SEARCHES_PER_PROPOSAL = 16;
 
-  /** Allows a search to lose to each concurrent one, and as often to new proposals. */
-  private static final int MAX_SEARCHES_PER_PROPOSAL = 2 * MAX_RUNNING_COUNT;
+  /**
+   * A result waits some milliseconds for a busy admission thread. The window covers the searches of
+   * that time, so that the pool limits their rate.
+   */
+  private static final int REQUEST_WINDOW_SIZE = 256;
+
+  /** Restorations come in thousands and choose the same detours, and must not fill the pool. */
+  private static final int RESTORATION_WINDOW_SIZE = 8;
+
+  /**
+   * A repeated search shows that concurrent ones choose the same links. It starts at once and
+   * counts as this many searches, so contention stops new ones until the losers are decided.
+   */
+  private static final int REPEATED_SEARCH_WEIGHT = RESTORATION_WINDOW_SIZE;
 
   private record Search<T>(
       PendingProposal pending,
@@ -37,14 +51,8 @@ final class PathSearchQueue {
   private final Executor searchPool;
   private final PathSearch pathSearch;
 
-  // In order of priority. A caller waits for each request, and restorations come in thousands.
-  private final ArrayDeque<Search<?>> waitingRetries = new ArrayDeque<>();
-  private final ArrayDeque<Search<?>> waitingRequests = new ArrayDeque<>();
-  private final ArrayDeque<Search<?>> waitingRestorations = new ArrayDeque<>();
-  private int runningCount;
-
-  /** The running searches that have already lost a race. No new search may compete with them. */
-  private int repeatedCount;
+  private final Window requestWindow = new Window(REQUEST_WINDOW_SIZE);
+  private final Window restorationWindow = new Window(RESTORATION_WINDOW_SIZE);
 
   PathSearchQueue(Scheduler scheduler, Executor searchPool, PathSearch pathSearch) {
     this.scheduler = scheduler;
@@ -66,65 +74,81 @@ final class PathSearchQueue {
       return false;
     }
     Search<T> search = new Search<>(pending, computation, onResult, onFailure);
+    Window window = pending.proposal.hasRestore() ? restorationWindow : requestWindow;
     if (pending.searchCount++ > 0) {
-      repeatedCount++;
-      startSearch(search);
+      window.startSearch(search, REPEATED_SEARCH_WEIGHT);
       return true;
     }
     pending.searchDeadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
-    ArrayDeque<Search<?>> queue =
-        pending.proposal.hasRestore()
-            ? waitingRestorations
-            : pending.proposal.getRequest().getFirstAttemptSequence() > 0
-                ? waitingRetries
-                : waitingRequests;
-    if (queue.size() >= MAX_WAITING_COUNT) {
-      pathSearch.recordSkippedSearch();
-      return false;
+    return window.tryEnqueue(search);
+  }
+
+  /** Limits the searches whose results are not decided yet, and queues the others. */
+  private final class Window {
+    private final int size;
+    private final ArrayDeque<Search<?>> waitingRetries = new ArrayDeque<>();
+    private final ArrayDeque<Search<?>> waitingFirstAttempts = new ArrayDeque<>();
+    private int runningWeight;
+    private boolean isStartScheduled;
+
+    Window(int size) {
+      this.size = size;
     }
-    if (canStartSearch()) {
-      startSearch(search);
-    } else {
+
+    boolean tryEnqueue(Search<?> search) {
+      boolean isRetry = search.pending().proposal.getRequest().getFirstAttemptSequence() > 0;
+      ArrayDeque<Search<?>> queue = isRetry ? waitingRetries : waitingFirstAttempts;
+      if (queue.size() >= MAX_WAITING_COUNT) {
+        pathSearch.recordSkippedSearch();
+        return false;
+      }
       queue.add(search);
+      scheduleStart();
+      return true;
     }
-    return true;
-  }
 
-  private boolean canStartSearch() {
-    return runningCount < MAX_RUNNING_COUNT && repeatedCount == 0;
-  }
-
-  private <T> void startSearch(Search<T> search) {
-    runningCount++;
-    long deadlineNanos = search.pending().searchDeadlineNanos;
-    searchPool.execute(() -> {
-      T result =
-          SearchBudget.runWithinBudget(
-              () -> scheduler.getNanos() > deadlineNanos,
-              () -> search.computation().apply(pathSearch));
-      scheduler.execute(() -> finishSearch(search, result));
-    });
-  }
-
-  private <T> void finishSearch(Search<T> search, @Nullable T result) {
-    runningCount--;
-    repeatedCount -= search.pending().searchCount > 1 ? 1 : 0;
-    if (result == null) {
-      failSearch(search);
-    } else {
-      search.onResult().accept(result);
+    <T> void startSearch(Search<T> search, int weight) {
+      runningWeight += weight;
+      long deadlineNanos = search.pending().searchDeadlineNanos;
+      searchPool.execute(() -> {
+        BooleanSupplier isExpired = () -> scheduler.getNanos() > deadlineNanos;
+        T result =
+            isExpired.getAsBoolean()
+                ? null
+                : SearchBudget.runWithinBudget(
+                    isExpired, () -> search.computation().apply(pathSearch));
+        scheduler.execute(() -> finishSearch(search, weight, result));
+      });
     }
-    startWaitingSearches(waitingRetries);
-    startWaitingSearches(waitingRequests);
-    startWaitingSearches(waitingRestorations);
-  }
 
-  private void startWaitingSearches(ArrayDeque<Search<?>> queue) {
-    while (!queue.isEmpty() && isExpired(queue.getFirst())) {
-      failSearch(queue.removeFirst());
+    private <T> void finishSearch(Search<T> search, int weight, @Nullable T result) {
+      runningWeight -= weight;
+      if (result == null) {
+        failSearch(search);
+      } else {
+        search.onResult().accept(result);
+      }
+      scheduleStart();
     }
-    while (!queue.isEmpty() && canStartSearch()) {
-      startSearch(queue.removeFirst());
+
+    /** Searches start together after the current batch of decisions, and so see its bookings. */
+    private void scheduleStart() {
+      if (!isStartScheduled && !(waitingRetries.isEmpty() && waitingFirstAttempts.isEmpty())) {
+        isStartScheduled = true;
+        scheduler.execute(this::startWaitingSearches);
+      }
+    }
+
+    private void startWaitingSearches() {
+      isStartScheduled = false;
+      for (ArrayDeque<Search<?>> queue : List.of(waitingRetries, waitingFirstAttempts)) {
+        while (!queue.isEmpty() && isExpired(queue.getFirst())) {
+          failSearch(queue.removeFirst());
+        }
+        while (!queue.isEmpty() && runningWeight < size) {
+          startSearch(queue.removeFirst(), /* weight= */ 1);
+        }
+      }
     }
   }
 
