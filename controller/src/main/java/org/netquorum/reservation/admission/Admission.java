@@ -89,7 +89,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
               @Override
               public void processBatch(List<PendingProposal> batch) {
                 if (decider != null) {
-                  batch.forEach(decider::decideProposal);
+                  decider.decideProposals(batch);
                 }
               }
 

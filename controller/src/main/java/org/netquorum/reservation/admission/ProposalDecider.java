@@ -1,14 +1,18 @@
 package org.netquorum.reservation.admission;
 
+import java.util.List;
 import java.util.Objects;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.state.BlockPrefetcher;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.runtime.Scheduler;
 
@@ -33,7 +37,34 @@ final class ProposalDecider {
     restorationRules = new RestorationRules(log, searches);
   }
 
-  void decideProposal(PendingProposal pending) {
+  void decideProposals(List<PendingProposal> batch) {
+    prefetchProposals(batch);
+    batch.forEach(this::decideProposal);
+  }
+
+  private void prefetchProposals(List<PendingProposal> batch) {
+    BlockPrefetcher prefetcher = state.getPrefetcher();
+    for (PendingProposal pending : batch) {
+      if (pending.proposal.hasRequest()) {
+        Request request = pending.proposal.getRequest();
+        prefetcher.addRequest(
+            request.getId(), request.getRequestId(), RequestRules.computeAttemptKey(request));
+        if (request.getCandidatesCount() > 0) {
+          Route route = request.getCandidates(0);
+          for (int hop = 0; hop < route.getLinksCount(); hop++) {
+            prefetcher.addLink(route.getLinks(hop));
+          }
+        }
+      }
+      Revisions confirmations = pending.proposal.getConfirmations();
+      for (int index = 0; index < confirmations.getSlotsCount(); index++) {
+        prefetcher.addConfirmation(confirmations.getSlots(index));
+      }
+    }
+    prefetcher.prefetchProposals();
+  }
+
+  private void decideProposal(PendingProposal pending) {
     Proposal proposal = pending.proposal;
     switch (proposal.getKindCase()) {
       case REQUEST -> requestRules.decideRequest(pending, proposal.getRequest());

@@ -111,7 +111,7 @@ final class RequestRules {
         : state.findOutcome(computeAttemptKey(request));
   }
 
-  private static long computeAttemptKey(Request request) {
+  static long computeAttemptKey(Request request) {
     return ReservationKeys.hashValues(
         request.getRequestId(), request.getAttempt(), request.getCheckedSequence());
   }

@@ -9,12 +9,13 @@ import org.netquorum.model.ReservationRecord.Phase;
 /**
  * Loads the memory that the next decisions of a block will use into the cache. Applying a write is
  * a chain of about ten dependent cache misses; the loops here issue those of many writes at once
- * (journal/decision-format.md). It changes no state.
+ * (journal/decision-format.md). It changes no state. Admission uses it in the same way for the
+ * proposals from which it will make a block.
  *
  * <p>Java has no prefetch instruction, so each {@code prefetch} method of the state reads its
  * memory and returns the sum of the values, which the caller must keep.
  */
-final class BlockPrefetcher {
+public final class BlockPrefetcher {
   /** About 25 cache lines per write, so that a batch fits the second-level cache and TLB. */
   static final int BATCH_DECISION_COUNT = 64;
 
@@ -29,6 +30,7 @@ final class BlockPrefetcher {
   private final LongArrayList idHashes = new LongArrayList();
   private final LongArrayList historyKeys = new LongArrayList();
   private final LongArrayList idKeys = new LongArrayList();
+  private final LongArrayList attemptKeys = new LongArrayList();
 
   /** Keeps the compiler from eliminating the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -42,6 +44,40 @@ final class BlockPrefetcher {
   /** Prefetches for a batch that starts with the current decision of {@code position}. */
   void prefetchBatch(BlockReader position) {
     collectOperands(position);
+    prefetchOperands();
+  }
+
+  /** Adds the record of {@code id}, and two keys of the request history, to the next batch. */
+  public void addRequest(String id, long requestKey, long attemptKey) {
+    idHashes.add(store.hashId(id));
+    idKeys.add(ReservationKeys.hashId(id));
+    historyKeys.add(requestKey);
+    attemptKeys.add(attemptKey);
+  }
+
+  public void addLink(int link) {
+    links.add(link);
+  }
+
+  public void addConfirmation(int slot) {
+    confirmedSlots.add(slot);
+  }
+
+  /** Prefetches for everything that was added since the last batch. */
+  public void prefetchProposals() {
+    sum += store.prefetchIds(idHashes) + history.prefetchEntries(attemptKeys, idKeys);
+    for (int index = 0; index < idHashes.size(); index++) {
+      int slot = store.findLikelySlot(idHashes.getLong(index));
+      if (slot != RecordStore.NO_SLOT) {
+        revisedSlots.add(slot);
+      }
+    }
+    idHashes.clear();
+    attemptKeys.clear();
+    prefetchOperands();
+  }
+
+  private void prefetchOperands() {
     sum += history.prefetchEntries(historyKeys, idKeys);
     sum += store.linkLabels.prefetchCursors(links);
     sum += store.prefetchRecords(revisedSlots) + store.prefetchRecords(confirmedSlots);
@@ -61,15 +97,15 @@ final class BlockPrefetcher {
       }
     }
     sum += store.prefetchIds(idHashes) + store.getBookings().prefetchLinks(links);
-  }
-
-  private void collectOperands(BlockReader position) {
     revisedSlots.clear();
     confirmedSlots.clear();
     links.clear();
     idHashes.clear();
     historyKeys.clear();
     idKeys.clear();
+  }
+
+  private void collectOperands(BlockReader position) {
     reader.openAt(position);
     int count = 0;
     do {

@@ -108,9 +108,14 @@ final class RecordStore {
   }
 
   int findSlot(String id) {
+    return findSlotWithSameId(hashId(id), lookupKey);
+  }
+
+  /** Returns the key of {@code id} in the index, and leaves {@code id} in {@link #lookupKey}. */
+  long hashId(String id) {
     lookupKey.startRecord(0, 0, 0, 0, 0, 0);
     lookupKey.appendId(id);
-    return findSlotWithSameId(lookupKey.hashId(), lookupKey);
+    return lookupKey.hashId();
   }
 
   @Nullable ReservationRecord findRecord(String id) {
@@ -144,6 +149,12 @@ final class RecordStore {
       sum += slotsById.prefetchBucket(idHashes.getLong(index));
     }
     return sum;
+  }
+
+  /** Returns the slot that probably has the id with {@code idHash}, without reading its record. */
+  int findLikelySlot(long idHash) {
+    int bucket = slotsById.findFirst(idHash);
+    return bucket == HashIndex.NONE ? NO_SLOT : slotsById.getValue(bucket);
   }
 
   int findNextNoticeSlot(int firstSlot) {

@@ -171,6 +171,10 @@ public final class ReplicaState {
     store.retiringLinks.forEachRecord(links, action);
   }
 
+  public BlockPrefetcher getPrefetcher() {
+    return prefetcher;
+  }
+
   public int findFreeSlot() {
     return store.findFreeSlot();
   }
