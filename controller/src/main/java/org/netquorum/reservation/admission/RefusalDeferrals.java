@@ -1,9 +1,11 @@
 package org.netquorum.reservation.admission;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +52,6 @@ final class RefusalDeferrals {
       new UnconfirmedReleases(new ReleaseIndex(), new ReleaseIndex());
 
   private long scanCount;
-
-  /**
-   * By {@code createdRevision}: the index of the scan since which a record has had retiring
-   * bandwidth. Its revision cannot tell that, since later writes may have followed an unconfirmed
-   * shrink.
-   */
-  private Long2LongOpenHashMap firstScans = new Long2LongOpenHashMap();
 
   /** A request has waited the whole timeout for the releases up to this sequence number. */
   private long expiredSequence;
@@ -154,16 +149,18 @@ final class RefusalDeferrals {
   private UnconfirmedReleases scanReleases() {
     ReleaseIndex recent = new ReleaseIndex();
     ReleaseIndex expired = new ReleaseIndex();
-    recent.scansByLink.ensureCapacity(releases.recent().scansByLink.size());
-    Long2LongOpenHashMap previousScans = firstScans;
-    firstScans = new Long2LongOpenHashMap(previousScans.size());
+    recent.scansByRecord.ensureCapacity(releases.recent().scansByRecord.size());
     for (int slot = state.findNextNoticeSlot(0);
         slot >= 0;
         slot = state.findNextNoticeSlot(slot + 1)) {
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
       if (record.hasRetiringBandwidth() || record.getPhase() == Phase.RELEASED) {
-        long firstScan = previousScans.getOrDefault(record.getCreatedRevision(), scanCount);
-        firstScans.put(record.getCreatedRevision(), firstScan);
+        long firstScan =
+            Math.min(
+                scanCount,
+                Math.min(
+                    releases.recent().getFirstScan(record),
+                    releases.expired().getFirstScan(record)));
         (record.getNoticeRevision() <= expiredSequence ? expired : recent)
             .addRecord(record, firstScan);
       }
@@ -173,6 +170,14 @@ final class RefusalDeferrals {
 
   /** For each resource, the first scan that found one of its unconfirmed releases. */
   private final class ReleaseIndex {
+    /**
+     * By {@code createdRevision}: the index of the scan since which a record has had retiring
+     * bandwidth. Its revision cannot tell that, since later writes may have followed an unconfirmed
+     * shrink.
+     */
+    private final Long2LongOpenHashMap scansByRecord = new Long2LongOpenHashMap();
+
+    /** Caches {@link #computeLinkScan} for the few links that refusals name. */
     private final Int2LongOpenHashMap scansByLink = new Int2LongOpenHashMap();
 
     /** A released record holds a slot, and a binding label of its source switch. */
@@ -185,13 +190,17 @@ final class RefusalDeferrals {
         slotScan = Math.min(slotScan, firstScan);
         scansBySource.mergeLong(record.getSource(), firstScan, Math::min);
       }
-      int path = record.getFirstPath();
-      for (int pathIndex = 0; pathIndex < record.getPathCount(); pathIndex++) {
-        for (int hop = 0; hop < record.getHopCount(path); hop++) {
-          scansByLink.mergeLong(record.getLink(path, hop), firstScan, Math::min);
-        }
-        path = record.getNextPath(path);
-      }
+      scansByRecord.put(record.getCreatedRevision(), firstScan);
+    }
+
+    long getFirstScan(EncodedRecord record) {
+      return scansByRecord.getOrDefault(record.getCreatedRevision(), NO_RELEASE);
+    }
+
+    private long computeLinkScan(int link) {
+      LongSummaryStatistics scans = new LongSummaryStatistics();
+      state.forEachRetiringRecord(IntSet.of(link), record -> scans.accept(getFirstScan(record)));
+      return scans.getCount() == 0 ? NO_RELEASE : scans.getMin();
     }
 
     /**
@@ -206,7 +215,7 @@ final class RefusalDeferrals {
         return scansBySource.getOrDefault(request.getDemand().getSource(), NO_RELEASE);
       }
       return findRetiringLinks(request, heldPaths)
-          .mapToLong(link -> scansByLink.getOrDefault(link, NO_RELEASE))
+          .mapToLong(link -> scansByLink.computeIfAbsent(link, this::computeLinkScan))
           .min()
           .orElse(NO_RELEASE);
     }
