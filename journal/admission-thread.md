@@ -15,7 +15,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 |---|---|---|
 | Admission's state | A copy-on-write copy plus the log's tail. Copying 200,000 records takes 0.6 to 1.5 ms, so a transfer need not start it early | An overlay on the state thread's records needs locks, and a second implementation of each index |
 | Where a loser searches | In the pool, on the live bookings. The result is checked like an origin's | On the admission thread, one long search would delay all proposals |
-| How many search at once | Eight, and no new one while a repeated search runs | Without a limit, N losers of one link can all find the same detour, and need N rounds. With only the limit, each winner's successor gets ahead of the other seven again |
+| How many search at once | 256 for requests and 8 for restorations. A repeated search counts as 8 | Without a limit, N losers of one link can all find the same detour, and need N rounds. With only the limit, each winner's successor gets ahead of the other seven again |
 | When the leader gives up | After 50 ms, about the cost of a second commit | A share of the thread's time, which means nothing in a pool |
 | A search result while replication is stalled | It is decided at once | Queueing it again would let it age and lose again |
 | Starvation of a distant retry | The leader defers new writes of the id | Each origin did that, which required all origins to see all attempts |
@@ -60,3 +60,19 @@ was 66% busy. Origins now use the log's batch interval, 3 ms for 48 members, as 
 **A refusal that never ended.** A refusal that waits for an unconfirmed release was decided again every 10 ms. On a busy link it often found the link free, searched, lost the link, and was deferred again, and only a retry without
 a search checked the deadline. At 60,000 writes/s, 473 requests timed out, and their searches crowded out others: 38,462 were skipped. A search result is now checked against the last scan of the releases and the deadline,
 the intervals between searches double, and repeated attempts search first. Two tests in `AdmissionTest` got no decision in 2 s before this change, and now need one and at most ten searches.
+
+## The ceiling at 90,000 writes/s
+
+Profiles of the reference cluster showed three more costs. Each change was timed alone, on a loaded machine. The CPU figures come from the single-thread benchmark above, with 6,400 unconfirmed releases.
+
+| Problem | Change | Measure | Before | After |
+|---|---|---|---|---|
+| Each read of a link scanned all records with a notice: 24 to 44% of a follower's state thread | `RetiringLinkIndex` lists the unconfirmed releases by link | Thread CPU per read, with 1,920 writes between reads | 710 to 870 us | 300 to 320 us |
+| With 8 searches at once, the admission thread's latency limited their rate. From 70,000 writes/s they expired while the pool was 5% busy | A window of 256 for requests; searches start together after a batch | Conflicts among 4,000 losers of one link, at 20,000/s with 3 ms per result, in virtual time (`AdmissionTest`) | 3,328 | 0 |
+| Each scan for deferred refusals hashed all links of all unconfirmed releases: 7% of the admission thread | The links of a refusal are looked up in the same index | Thread CPU of timers per write | 1.4 to 1.8 us | 0.7 to 1.1 us |
+
+A write only marks its slot in the index, which had no measurable cost, and the next lookup adds the marked records. A read thus pays for the releases since the previous read, and more frequent reads are cheaper.
+Updating the lists with each write was not built: it would cost a cache miss per hop even on a controller that nobody reads. Nor was one pool task per batch of searches, in which a long search would delay the others.
+
+Wrong guesses: the scan looked quadratic, because the profiler attributed its time to `BitSet.nextSetBit`; it was linear, with a record to load per notice.
+Hashing a confirmation's id without decoding it saved 69 bytes of garbage per write but no measurable time (3.6 to 4.5 us either way), so it was not kept.

@@ -63,7 +63,7 @@ With the readers' wait removed, `check` found 19 regressions of (revision, state
 Both showed at the reference size with 60,000 writes/s, and not on one machine. The fixes were not timed by themselves.
 
 - I expected a scan of the records with a notice to be cheap. A link read decoded them and looked up its switch by name for every hop, which took 22% of a
-  follower's state thread. It now scans only if one of its links has retiring bandwidth, and decodes nothing.
+  follower's state thread. A scan that decoded nothing was still too slow, so it now uses an index by link ([admission-thread.md](admission-thread.md)).
 - A record does not say which revision was its shrink, so I counted every unconfirmed shrink as older than the request. A busy link always has one, and
   refusals there waited for the whole timeout. Admission now remembers the scan that first found each record.
 
