@@ -28,6 +28,7 @@ public final class BlockChannel implements BlockLog {
 
   // Consensus thread.
   private long sessionCount;
+  private long probeWaitTicks;
 
   // Admission thread.
   private long startedSession;
@@ -101,16 +102,19 @@ public final class BlockChannel implements BlockLog {
     });
   }
 
-  /**
-   * Consensus thread: runs {@code callback} on it once the admission thread, if any, has run a
-   * task.
-   */
-  public void probeProducer(Runnable callback) {
-    if (producer == null) {
-      callback.run();
-    } else {
-      admissionThread.execute(() -> consensusThread.execute(callback));
+  /** Consensus thread: probes the admission thread, if any, unless a probe is outstanding. */
+  void onTick() {
+    if (producer != null && probeWaitTicks++ == 0) {
+      admissionThread.execute(() -> consensusThread.execute(() -> probeWaitTicks = 0));
     }
+  }
+
+  /**
+   * Consensus thread: returns the age of the outstanding probe, or 0. It counts ticks, so a pause
+   * of the whole process does not increase it.
+   */
+  public long getProbeAgeNanos() {
+    return probeWaitTicks * Timing.TICK_NANOS;
   }
 
   /** Consensus thread: ends the newest session. */

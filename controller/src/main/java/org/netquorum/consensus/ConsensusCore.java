@@ -205,6 +205,7 @@ final class ConsensusCore {
     } else if (restored) {
       LocalLog log = replica.log();
       log.onTick();
+      replica.blocks().onTick();
       replica.confirmation().onTick();
       replica.commitTracker().updateConfirmation();
       replica
@@ -256,7 +257,7 @@ final class ConsensusCore {
   }
 
   LogView createView() {
-    int targetId = roles.getRouter().getTargetId();
+    int targetId = isAdmissionStalled() ? 0 : roles.getRouter().getTargetId();
     return new LogView(
         getLeaderId(),
         targetId,
@@ -290,6 +291,15 @@ final class ConsensusCore {
   private void notifyProposalTargetChanged() {
     publishView();
     replica.state().notifyListeners(ReplicatedLog.Listener::onProposalTargetChanged);
+  }
+
+  /**
+   * A follower's admission thread only sends proposals, so it has no slow task. A leader's is
+   * handled by a leadership transfer.
+   */
+  private boolean isAdmissionStalled() {
+    return getLeaderId() != replica.getLocalId()
+        && replica.blocks().getProbeAgeNanos() >= Timing.STALL_TIMEOUT_NANOS;
   }
 
   /** A new leader has measured no stall yet, but a quorum has stored its term. */

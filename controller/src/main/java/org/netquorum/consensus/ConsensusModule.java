@@ -125,6 +125,11 @@ public final class ConsensusModule implements ReplicatedLog {
     return applier.getView().proposalTargetId();
   }
 
+  /** Returns whether this controller follows a leader, but its admission thread is stalled. */
+  public boolean isAdmissionStalled() {
+    return getLeaderId() != 0 && getProposalTargetId() == 0;
+  }
+
   @Override
   public boolean isReady() {
     return applier.getView().ready();

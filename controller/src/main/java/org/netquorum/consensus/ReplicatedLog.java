@@ -39,7 +39,8 @@ public interface ReplicatedLog {
 
   /**
    * Returns the controller to send proposals to, or 0. That is the leader, or during a leadership
-   * transfer its successor, which holds them until it leads.
+   * transfer its successor, which holds them until it leads. A follower whose admission thread is
+   * stalled has no target.
    */
   default int getProposalTargetId() {
     return getLeaderId();
@@ -47,7 +48,7 @@ public interface ReplicatedLog {
 
   /**
    * Returns whether this controller is confirmed, has caught up since boot, has a live leader, and
-   * is not stalled by its disk.
+   * is not stalled by its disk or its admission thread.
    */
   boolean isReady();
 

@@ -94,8 +94,8 @@ public final class ReservationLog {
   }
 
   /**
-   * Sends {@code proposal} to the leader, and returns its id. Without a leader it is lost, which
-   * {@code proposer} learns like any other loss.
+   * Sends {@code proposal} to the leader, and returns its id. Without a proposal target it is lost,
+   * which {@code proposer} learns like any other loss.
    */
   public long propose(
       WorkClass workClass, Proposal.Builder proposal, ProposalTracker.Proposer proposer) {

@@ -43,7 +43,6 @@ public final class StallDetector {
 
   private long appliedIndex;
   private long applyWaitTicks;
-  private long probeWaitTicks;
 
   public StallDetector(Replica replica, AckTable acks) {
     this.replica = replica;
@@ -59,9 +58,6 @@ public final class StallDetector {
             && appliedIndex < commitTracker.getDeliveredIndex();
     applyWaitTicks = waiting ? applyWaitTicks + 1 : 0;
     appliedIndex = commitTracker.getAppliedIndex();
-    if (probeWaitTicks++ == 0) {
-      replica.blocks().probeProducer(() -> probeWaitTicks = 0);
-    }
   }
 
   /**
@@ -71,7 +67,7 @@ public final class StallDetector {
    */
   public boolean isLocalThreadStalled() {
     return applyWaitTicks * Timing.TICK_NANOS >= Timing.STALL_TIMEOUT_NANOS
-        || probeWaitTicks * Timing.TICK_NANOS >= Timing.SHARED_STALL_TIMEOUT_NANOS;
+        || replica.blocks().getProbeAgeNanos() >= Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 
   /** Returns whether the voter is stalled while a quorum of the others commits without it. */

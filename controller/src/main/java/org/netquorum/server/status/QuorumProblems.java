@@ -76,7 +76,10 @@ public final class QuorumProblems {
     if (liveCount <= memberCount / 2 || log.getLeaderId() == 0) {
       return problems;
     }
-    if (!log.isReady() && !stalledIds.contains(log.getLocalId())) {
+    if (log.isAdmissionStalled()) {
+      problems.add(
+          "the admission thread of this controller is stalled; restart the controller if this persists");
+    } else if (!log.isReady() && !stalledIds.contains(log.getLocalId())) {
       problems.add(
           "this controller is catching up and has applied the log through index "
               + log.getAppliedIndex());

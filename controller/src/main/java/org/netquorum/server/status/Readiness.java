@@ -1,5 +1,6 @@
 package org.netquorum.server.status;
 
+import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.runtime.Scheduler;
 import org.slf4j.Logger;
@@ -12,7 +13,7 @@ public final class Readiness {
   private volatile boolean ready;
   private volatile boolean caughtUp;
 
-  public Readiness(ReplicatedLog log, QuorumProblems quorum, Scheduler stateThread) {
+  public Readiness(ConsensusModule log, QuorumProblems quorum, Scheduler stateThread) {
     stateThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
     log.addListener(
         new ReplicatedLog.Listener() {
@@ -33,13 +34,14 @@ public final class Readiness {
     return caughtUp;
   }
 
-  private void update(ReplicatedLog log, boolean isReady) {
+  private void update(ConsensusModule log, boolean isReady) {
     if (!caughtUp && log.isReady()) {
       caughtUp = true;
     }
     if (isReady != ready) {
       ready = isReady;
-      String stallCause = log.isReady() ? "the pinned write quorum" : "the local disk";
+      String localCause = log.isAdmissionStalled() ? "the admission thread" : "the local disk";
+      String stallCause = log.isReady() ? "the pinned write quorum" : localCause;
       String problem = log.getLeaderId() == 0 ? "not ready" : "stalled by " + stallCause;
       LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());
     }
