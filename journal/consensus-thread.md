@@ -16,6 +16,8 @@ One thread ran consensus, both state machines, scans and replies. About half of 
 In the simulator, a write at a follower now takes at most 20 ms while the leader's state thread is stalled for 900 ms, and the term stays.
 
 The split created a failure of its own: a leader whose state or admission thread hangs still sends heartbeats. It now transfers its leadership.
+A follower whose admission thread hung stayed ready while its writes timed out. The same probe now runs in every role, and after 1 s the follower has no proposal
+target, which both ends its readiness and stops new tasks for that thread. A bound on the queue alone would have left it ready.
 The new interleavings also exposed an old race, in which a replaced process exited before any peer had received a message from it, so that no status reported the duplicate.
 
 Admission pauses at 2 MiB in flight. That is reasoned, not measured: 100,000 writes/s of 160 bytes keep 0.7 MB in flight for 45 ms, and the former 8 MiB take 0.5 s to send to 8 relays at 1 Gbit/s.
