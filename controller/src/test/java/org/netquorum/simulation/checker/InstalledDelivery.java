@@ -109,11 +109,17 @@ public final class InstalledDelivery implements DeploymentObserver {
             .orElseThrow()
             .attempts()
             .getFirst();
-    // The owner may merge a resize with a concurrent one on the same path.
+    // The owner may merge a write with a later, concurrent resize on the same path. A read shows
+    // INSTALLED only for a revision that was itself confirmed.
+    boolean isWrite =
+        call.getRequest() instanceof ReserveRequest || call.getRequest() instanceof ResizeRequest;
     Stream<Long> concurrentMbps =
         writes.stream()
             .filter(write ->
-                write.getRequest() instanceof ResizeRequest
+                isWrite
+                    && write.getRequest() instanceof ResizeRequest
+                    && !(write.getLastAttempt().getResponse() instanceof Reservation reply
+                        && reply.getRevision() < reservation.getRevision())
                     && write.mayHaveTakenEffect()
                     && write.getEndTimestamp() > call.getStartTimestamp())
             .map(write -> ((ResizeRequest) write.getRequest()).getBandwidthMbps());
