@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -176,6 +177,20 @@ class AdmissionTest {
     assertEquals(0, Collections.frequency(outcomes, Outcome.CONFLICT));
     assertEquals(101, Collections.frequency(outcomes, Outcome.APPLIED));
     assertEquals(3900, Collections.frequency(outcomes, Outcome.NO_CAPACITY));
+  }
+
+  @Test
+  void retrySearchesBeforeWaitingFirstAttempts() {
+    sendRequest(createReserve("first", 100));
+    for (int index = 0; index < 3000; index++) {
+      sendRequest(createReserve("r" + index, 101).setAttempt(1000 + index));
+    }
+    sendRequest(createReserve("retry", 50).setAttempt(1).setFirstAttemptSequence(1));
+    scheduler.advanceMillis(100);
+
+    assertNotNull(state.findRecord("retry"));
+    int decisionIndex = outcomes.lastIndexOf(Outcome.APPLIED);
+    assertTrue(decisionIndex < 1000, "decisionIndex " + decisionIndex);
   }
 
   @Test

@@ -109,6 +109,7 @@ final class ScriptedCluster {
     final ReservationManager manager;
     boolean ready = true;
     boolean withholdsProposals;
+    int readCount;
     private LongConsumer shedListener = _ -> {};
 
     Replica(int id) {
@@ -195,6 +196,7 @@ final class ScriptedCluster {
 
     @Override
     public void read(StateClass stateClass, long key, ReadCallback callback) {
+      readCount++;
       scheduler.execute(() -> callback.onComplete(ready));
     }
 

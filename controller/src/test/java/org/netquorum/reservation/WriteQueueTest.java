@@ -99,6 +99,14 @@ class WriteQueueTest {
   }
 
   @Test
+  void reserveThatIsCancelledInTheQueueStartsNoQuorumRead() {
+    int expectedCount = cluster.replicas.getFirst().readCount;
+    submitReserve("a", "b").cancel(false);
+    cluster.advanceMillis(100);
+    assertEquals(expectedCount, cluster.replicas.getFirst().readCount);
+  }
+
+  @Test
   void writesThatNeverBecomeVisibleOccupyTheWindowOnlyUntilTheyTimeOut() {
     cluster.visibleLimit = cluster.getState().getLastIndex();
     var replies = submitBurst("a", "b");
