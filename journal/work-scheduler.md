@@ -15,7 +15,8 @@ bottleneck is the log or a switch, since work would leave the queue at once. `In
 |---|---|
 | Shed after a short delay, as CoDel does | Not built. After a gap of 0.5 s at 90% of the capacity, the queue needs 4.5 s to drain, and would shed for most of that time |
 | Always shed after 2 s | Not built. Every write of a lasting overload would wait 2 s |
-| **2 s, falling to 250 ms while shedding continues** | Chosen |
+| 2 s, falling to 250 ms while shedding continues | A server with a capacity of 400/s settled at 1,080 ms under 1,200/s, where the old limiter kept 900 ms |
+| **2 s, falling to 63 ms** | Chosen: that case keeps 900 ms after 8 s. A server with 4,000/s settles more slowly, in 8 to 15 s |
 | Window = base + completions of the last 500 ms | Built first; see below |
 | **The same, times 6 unless most recent items were late** | Chosen |
 

@@ -14,7 +14,7 @@ import java.util.Objects;
  * half of the elapsed time, down to {@link #MIN_DELAY_NANOS}.
  */
 final class WorkQueue<T> {
-  private static final long MIN_DELAY_NANOS = MAX_DELAY_NANOS / 8;
+  private static final long MIN_DELAY_NANOS = MAX_DELAY_NANOS / 32;
 
   /** An overload has ended once nothing was shed for this long. */
   private static final long RECOVERY_NANOS = MAX_DELAY_NANOS / 2;

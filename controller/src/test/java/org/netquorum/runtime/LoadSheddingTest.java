@@ -102,8 +102,8 @@ class LoadSheddingTest {
     maxLatencyMillis = 0;
     runLoad(1200, 10_000);
     assertEquals(4000, completedCount);
-    // 250 ms in the queue, the target latency of 500 ms, and 320 ms for the base window of 128.
-    assertTrue(maxLatencyMillis <= 1100, "maxLatencyMillis " + maxLatencyMillis);
+    // 63 ms in the queue, the target latency of 500 ms, and 320 ms for the base window of 128.
+    assertTrue(maxLatencyMillis <= 900, "maxLatencyMillis " + maxLatencyMillis);
   }
 
   @Test
