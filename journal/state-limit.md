@@ -31,3 +31,24 @@ The chosen design sends the limit with each reserve, as a record count. The stat
 replicas with different heaps agree, old entries replay unchanged, and the estimates can change between versions. Heap
 sizes travel as peer messages and are not logged. A member that stays down across a restart of all others is therefore
 unknown until it returns, and may then need a larger heap.
+
+## The leader's second copy
+
+The measurement above predates admission's copy of the state, and set aside a fixed 128 MiB. Once every page has been copied,
+a leader holds 29 MiB more `long` arrays than a follower, nearly all of them the second request history.
+
+Three controllers with 256 MiB and G1 were filled to the limit, and the leader owned all 300 switches. They got 12,000 writes/s
+for 130 s on a busy machine. In the second half the leader was paused for 28 s, and the next leader was killed and restarted.
+Each row is one run, and describes the first leader.
+
+| Fixed part | Reservations | Idle heap | Largest heap after a full collection | Full collections |
+|---|---|---|---|---|
+| 128 MiB | 34,100 | 183 MiB | 244 MiB | 39 |
+| **192 MiB** | 16,500 | 154 MiB | 214 MiB | 5 |
+
+No controller ran out of memory. But 12 MiB were left in the first row, and unread large replies, which these runs lacked, may
+take 32 MiB. I expected that adding the history's 32 MiB would suffice. The peak, however, is 60 MiB above the idle heap in both
+rows, and interpolating between them gives 229 MiB for that option.
+
+The estimate per reservation is unchanged. It already allows for a second set of records while a snapshot is loaded, which a
+leader never does, and admission drops its copy when the leadership ends. The limit falls by 3% at 2 GiB and by 1% at 8 GiB.

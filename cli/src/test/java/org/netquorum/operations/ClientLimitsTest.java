@@ -70,7 +70,7 @@ import org.netquorum.model.Member;
 @Timeout(300)
 class ClientLimitsTest {
   private static final int DESCRIPTOR_LIMIT = 512;
-  private static final int HEAP_MEBIBYTES = 168;
+  private static final int HEAP_MEBIBYTES = 236;
 
   private static TestCluster cluster;
   private static Member member;
@@ -221,7 +221,7 @@ class ClientLimitsTest {
   void unreadHttpPagesLeaveMemoryForAReader() throws Exception {
     String request = "GET /v1/reservations?page_size=10000 HTTP/1.1\r\nHost: c1\r\n\r\n";
     NetquorumClient client = createClient();
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 6; round++) {
       for (int count = 0; count < 10; count++) {
         sendWithoutReading(member.apiPort(), request.repeat(3));
       }
@@ -232,7 +232,7 @@ class ClientLimitsTest {
   @Test
   void unreadGrpcPagesWatchesAndBackupsLeaveMemoryForAReader() throws Exception {
     ManagedChannel channel = createChannel();
-    for (int count = 0; count < 200; count++) {
+    for (int count = 0; count < 280; count++) {
       callWithoutReading(
           channel,
           ClusterServiceGrpc.getExportBackupMethod(),
@@ -243,7 +243,7 @@ class ClientLimitsTest {
           WatchReservationsRequest.getDefaultInstance());
     }
     NetquorumClient client = createClient();
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 6; round++) {
       channel = createChannel();
       for (int count = 0; count < 100; count++) {
         callWithoutReading(
@@ -261,7 +261,7 @@ class ClientLimitsTest {
     String request =
         "PUT /v1/inventory HTTP/1.1\r\nHost: c1\r\nContent-Length: 6000001\r\n\r\n"
             + " ".repeat(6_000_000);
-    for (int count = 0; count < 40; count++) {
+    for (int count = 0; count < HEAP_MEBIBYTES / 4; count++) {
       sendWithoutReading(member.apiPort(), request);
     }
     assertEquals(reservationCount, TestCluster.listReservations(createClient()).size());

@@ -18,8 +18,11 @@ import org.netquorum.reservation.wire.InventoryChange;
  * Only growth is refused.
  */
 public final class StateLimit {
-  /** The request history, the log's cache, the watch buffers and the libraries. */
-  private static final long FIXED_BYTES = 128 << 20;
+  /**
+   * The leader's two request histories, the log's cache, the watch buffers, the libraries, and the
+   * queues under overload.
+   */
+  private static final long FIXED_BYTES = 192 << 20;
 
   /** A larger heap has 8-byte references, for which the estimates do not hold. */
   private static final long MAX_HEAP_BYTES = 31L << 30;
