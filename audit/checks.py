@@ -10,6 +10,8 @@ import watches
 
 WRITES = ("reserve", "resize", "release")
 MAX_AGE_MS = 500
+# After this wait for a confirmation, a call may show freed bandwidth as retiring (docs/guarantees.md).
+RELEASE_TIMEOUT_SECONDS = 1
 HTTP_STATUSES = {
     "INVALID_ARGUMENT": (400, 405, 413), "NOT_FOUND": (404,), "ALREADY_EXISTS": (409,),
     "NO_PATH": (409,), "NO_CAPACITY": (409,), "OVERLOADED": (429,), "NO_QUORUM": (503,),
@@ -54,7 +56,33 @@ def is_within(event, interval):
 
 def group_operations(events):
     """Returns the requests on each reservation id, whatever their outcomes."""
-    return group_events([event for event in events if event["op"] in (*WRITES, "get")], lambda event: event["id"])
+    return group_events(merge_attempts([event for event in events if event["op"] in (*WRITES, "get")]),
+                        lambda event: event["id"])
+
+
+def is_exclusive_write(event):
+    return event.get("exclusive") and event["op"] in WRITES
+
+
+def group_attempts(events):
+    return group_events(filter(is_exclusive_write, events), lambda event: event["request"]["request_id"])
+
+
+def merge_attempts(events):
+    """Replaces the attempts of each `exclusive` write by one operation, which can take effect only once.
+
+    The operation starts with the first attempt that may have taken effect, and has the outcome of the last one.
+    """
+    operations = list(itertools.filterfalse(is_exclusive_write, events))
+    for attempts in group_attempts(events):
+        attempts = [each for each in attempts if not each.get("repeated") and each["outcome"] in (
+            *linearizability.DECISIVE_OUTCOMES, *linearizability.UNKNOWN_OUTCOMES)]
+        operations += [{**last, "start": attempts[0]["start"]} for last in attempts[-1:]]
+    return operations
+
+
+def get_version(reservation):
+    return reservation["revision"], reservation["state"] == "INSTALLED"
 
 
 def get_directions(events):
@@ -114,15 +142,31 @@ def check_linearizability(events):
 
 @register_check("P2 revisions and INSTALLED never go backwards")
 def check_revisions(events):
-    def get_version(event):
-        return event["reply"]["revision"], event["reply"]["state"] == "INSTALLED"
-
     replies = select_events(events, "reserve", "resize", "get")
     replies += [{**page, "id": reservation["id"], "reply": reservation}
-                for page in select_events(events, "page") for reservation in page["reply"]["reservations"]]
+                for page in select_events(events, "page", "full_state") for reservation in page["reply"]["reservations"]]
+    # A running watch may lag behind a reply, but no later call may lag behind the watch.
+    replies += [{**message, "start": 0, "id": reservation["id"], "reply": reservation}
+                for message in select_events(events, "watch") for reservation in message["reply"]["changed"]]
     for group in group_events(replies, lambda event: event["id"]):
-        for earlier, later in pair_with_maximum(group, get_version):
-            yield get_version(earlier) <= get_version(later), [earlier, later]
+        for earlier, later in pair_with_maximum(group, lambda event: get_version(event["reply"])):
+            yield get_version(earlier["reply"]) <= get_version(later["reply"]), [earlier, later]
+
+
+@register_check("P2 a link read shows each confirmed release and shrink")
+def check_freed_links(events):
+    for read in select_events(events, "links"):
+        for link in read["reply"]["links"] if "expected_mbps" in read else []:
+            if link["source"] == read["request"]["switch"]:
+                is_late = read["end"] - read["write_start"] >= RELEASE_TIMEOUT_SECONDS
+                yield link["reserved_mbps"] == read["expected_mbps"] and (is_late or not link["retiring_mbps"]), read
+
+
+@register_check("P2 freed bandwidth causes no NO_CAPACITY")
+def check_freed_capacity(events):
+    for event in events:
+        if event.get("must_fit") and event["status"]:
+            yield event["outcome"] != "NO_CAPACITY", event
 
 
 @register_check("P2 bookings never exceed capacity")
@@ -267,6 +311,41 @@ def check_abandoned_writes(events):
                                   and (event["op"] == "listing" or event.get("id") in ids)])
 
 
+@register_check("API a reserve with a definite error never appears")
+def check_definite_errors(events):
+    """Covers the ids whose reserves all got a retryable error."""
+    observed_ids = {event["id"] for event in select_events(events, "resize", "release", "get")}
+    observed_ids |= {each["id"] for page in select_events(events, "page") for each in page["reply"]["reservations"]}
+    observed_ids |= {each["id"] for message in select_events(events, "watch") for each in message["reply"]["changed"]}
+    for reserves in group_events([event for event in events if event["op"] == "reserve"], lambda event: event["id"]):
+        if all(each["outcome"] in ("OVERLOADED", "NO_QUORUM", "STALE_VIEW") for each in reserves):
+            yield reserves[0]["id"] not in observed_ids, reserves
+
+
+@register_check("API a repeated request_id keeps its outcome")
+def check_repeated_writes(events):
+    """That the repetition has no effect follows from check_linearizability, which omits it."""
+    for attempts in group_attempts(events):
+        original = next((each for each in attempts if each["outcome"] == "OK" and not each.get("repeated")), None)
+        for event in attempts:
+            if not event.get("repeated") or event["outcome"] not in linearizability.DECISIVE_OUTCOMES:
+                continue
+            if event["op"] != "release":
+                yield event["outcome"] in ("OK", "NOT_FOUND"), [original, event]
+                continue
+            is_late = event["end"] - original["first_start"] >= RELEASE_TIMEOUT_SECONDS
+            yield event["outcome"] == "OK" and (
+                is_late or event["reply"]["confirmed"] >= original["reply"]["confirmed"]), [original, event]
+
+
+@register_check("API the only writer of an id gets no REVISION_MISMATCH")
+def check_exclusive_revisions(events):
+    """No exclusive link fails, so only a supersession can change a revision between two writes."""
+    for write in filter(is_exclusive_write, events):
+        if write["request"].get("expected_revision") and write["outcome"] in linearizability.DECISIVE_OUTCOMES:
+            yield write["outcome"] != "REVISION_MISMATCH", write
+
+
 def get_unversioned_fields(reservation):
     return {**reservation, "revision": None, "state": None, "faults": None}
 
@@ -380,12 +459,12 @@ def check_revision_values(events):
 
 @register_check("API a watch never goes backwards")
 def check_watch_order(events):
-    revisions = {}
+    versions = {}
     for event in select_events(events, "watch"):
         for reservation in event["reply"]["changed"]:
             key = event["watcher"], reservation["id"]
-            yield reservation["revision"] >= revisions.get(key, 0), [reservation, event["url"], event["end"]]
-            revisions[key] = reservation["revision"]
+            yield get_version(reservation) >= versions.get(key, (0, False)), [reservation, event["url"], event["end"]]
+            versions[key] = get_version(reservation)
 
 
 @register_check("API paths are connected and within max_delay_us")

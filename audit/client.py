@@ -52,6 +52,13 @@ class Recorder:
         self.events.append(event)
         return event
 
+    def call_concurrently(self, op, url, ids, request):
+        """Starts one gRPC call per id, and then waits for all. An event's `end` can be later than its reply."""
+        calls = [({"op": op, "url": url, "id": each, "request": request, "start": get_time()},
+                  self.grpc_client.start_method(op, url, {**request, "id": each}, TIMEOUT_SECONDS)) for each in ids]
+        for event, await_result in calls:
+            self.events.append({**event, **await_result(), "end": get_time()})
+
     def send_request(self, op, url, method, path, request=None, *, token=None, cookies=None,
                      timeout_seconds=None, **fields):
         """`request` is the query of a GET or DELETE, and otherwise the body (JSON or bytes).

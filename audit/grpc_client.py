@@ -68,9 +68,20 @@ class GrpcClient:
 
     def call_method(self, op, url, request, timeout_seconds, token=None):
         """Returns the fields `outcome`, `status` and `reply` of an event, and those of a missing reply."""
+        return self._await_result(
+            lambda: self._start_call(self._get_channel(url).unary_unary, op, request, timeout_seconds, token),
+            url, timeout_seconds, get_time(), self._connection_times.get(url, 0))
+
+    def start_method(self, op, url, request, timeout_seconds):
+        """Starts a call. Returns a function that waits for it, and has the result of call_method."""
         start, connection_time = get_time(), self._connection_times.get(url, 0)
+        future = self._start_call(
+            lambda *arguments: self._get_channel(url).unary_unary(*arguments).future, op, request, timeout_seconds)
+        return lambda: self._await_result(future.result, url, timeout_seconds, start, connection_time)
+
+    def _await_result(self, get_reply, url, timeout_seconds, start, connection_time):
         try:
-            reply = self._start_call(self._get_channel(url).unary_unary, op, request, timeout_seconds, token)
+            reply = get_reply()
             self._connection_times[url] = start
             return {"outcome": "OK", "status": "OK", "reply": convert_message(reply)}
         except grpc.RpcError as error:
@@ -85,11 +96,11 @@ class GrpcClient:
             return {"outcome": "NOT_SENT" if is_unsent else "NO_REPLY", "status": 0, "reply": reply,
                     "timed_out": timed_out, "connection_time": connection_time}
 
-    def read_stream(self, op, url, request, timeout_seconds):
+    def read_stream(self, op, url, request, timeout_seconds, convert=convert_message):
         """Yields the messages of a watch until it fails or times out."""
         try:
             for message in self._start_call(self._get_channel(url).unary_stream, op, request, timeout_seconds):
-                yield convert_message(message)
+                yield convert(message)
         except grpc.RpcError:
             return
 

@@ -27,6 +27,7 @@ class FaultScenarios:
              "step_clocks", "change_members", "fail_network", "restart_all", "reboot_all", "abandon_writes",
              "partition_views")
     USES_TLS = False
+    HAS_EXCLUSIVE_LINKS = False
 
     @staticmethod
     def get_initial_size(_names, requested_size):

@@ -2,6 +2,9 @@
 
 import random
 
+from client import get_time
+from grpc_client import convert_message
+
 STREAM_SECONDS = 2
 
 
@@ -28,6 +31,16 @@ class ReservationWatcher:
         listed, watched = ({each["id"]: {**each, "faults": None} for each in values}
                            for values in (reservations, list(self.reservations.values())))
         return [key for key in {*listed, *watched} if listed.get(key) != watched.get(key)]
+
+
+def read_full_state(recorder, url, ids):
+    """Starts a watch, and records the reservations `ids` of its full state as one `full_state` event."""
+    start, reservations = get_time(), []
+    for message in recorder.grpc_client.read_stream("watch_reservations", url, {}, STREAM_SECONDS, lambda raw: raw):
+        reservations += [convert_message(each) for each in message.changed if each.id in ids]
+        if message.resume_index:
+            recorder.record_event("full_state", start=start, url=url, reply={"reservations": reservations})
+            return
 
 
 def apply_message(reservations, message):

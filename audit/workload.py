@@ -1,12 +1,14 @@
 """Concurrent clients, and the comparison of the final state."""
 
 import concurrent.futures
+import contextlib
 import http.cookies
 import itertools
 import random
 import threading
 import urllib.parse
 
+import exclusive_links
 import network
 import watches
 from client import wait_until
@@ -30,7 +32,10 @@ class Workload:
         inventory = wait_until(self.read_inventory, 60)
         if not inventory:
             raise RuntimeError(f"GET /v1/inventory failed for 60 s: {recorder.events[-1]}")
-        linked = sorted({switch for switch, _ in network.index_directions(inventory)})
+        directions = network.index_directions(inventory)
+        self.exclusive_writers = [exclusive_links.ExclusiveWriter(recorder, link, prefix, self.stopped)
+                                  for link in directions.values() if link["source"].startswith(exclusive_links.PREFIX)]
+        linked = sorted({switch for switch, _ in directions if not switch.startswith(exclusive_links.PREFIX)})
         self.switches = random.Random(seed).sample(linked, min(len(linked), 16))
         self.capacity_mbps = max(100, min(link["capacity_mbps"] for link in inventory["links"]))
         self.total_delay_us = sum(link["delay_us"] for link in inventory["links"]) + 1
@@ -46,6 +51,7 @@ class Workload:
         steps += [self.read_view] * 3 + [self.read_class]
         steps += [self.change_guarded_id] * 2 + [self.cancel_reserve, self.read_view_with_cookies, self.read_status]
         steps += [watcher.read_stream for watcher in self.watchers]
+        steps += [writer.run_cycle for writer in self.exclusive_writers]
         steps += [self.revoke_token, self.use_revoked_token] * self.changes_tokens
         with concurrent.futures.ThreadPoolExecutor(MAX_CLIENT_COUNT) as pool:
             clients = [pool.submit(self.repeat_step, index, step) for index, step in enumerate(steps)]
@@ -55,7 +61,10 @@ class Workload:
             finally:
                 self.stopped.set()
             for client in clients:
-                client.result()
+                with contextlib.suppress(exclusive_links.WorkloadStopped):
+                    client.result()
+        for writer in self.exclusive_writers:
+            writer.pool.shutdown()
         return result
 
     def run_controller_clients(self, pool):
