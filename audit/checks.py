@@ -433,15 +433,21 @@ def check_revocations(events):
 
 @register_check("API a resumed watch has no gap")
 def check_watch_gaps(events):
-    """A watcher with a complete state holds every permanent reservation up to the highest revision that it has seen."""
-    writes = sorted((event["reply"] for event in select_events(events, "reserve") if event.get("permanent")),
-                    key=lambda reply: reply["revision"])
+    """A watcher with a complete state holds every permanent reservation up to the highest revision that it has seen.
+
+    A full state also includes the revisions that were acknowledged before its stream started.
+    """
+    reserves = [event for event in select_events(events, "reserve") if event.get("permanent")]
+    writes = sorted((event["reply"] for event in reserves), key=lambda reply: reply["revision"])
     for messages in group_events(select_events(events, "watch"), lambda event: event["watcher"]):
         reservations, checked_count, highest_revision = {}, 0, 0
         for event in messages:
             watches.apply_message(reservations, event["reply"])
-            checked_count = 0 if event["reply"]["reset"] else checked_count
-            highest_revision = max([highest_revision, *(each["revision"] for each in event["reply"]["changed"])])
+            included = event["reply"]["changed"]
+            if event["reply"]["reset"]:
+                checked_count = 0
+                included = included + [each["reply"] for each in reserves if each["end"] < event["stream_start"]]
+            highest_revision = max([highest_revision, *(each["revision"] for each in included)])
             while (event["reply"]["resume_index"] and checked_count < len(writes)
                    and writes[checked_count]["revision"] <= highest_revision):
                 yield writes[checked_count]["id"] in reservations, [writes[checked_count], event["url"], event["end"]]

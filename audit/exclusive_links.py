@@ -47,20 +47,23 @@ class ExclusiveWriter:
     def run_cycle(self, generator, _url, _session):
         first_id, second_id = self.ids
         write = self.reserve_bandwidth(first_id, CAPACITY_MBPS, self.is_link_free)
-        self.is_link_free = False
+        self.is_link_free, confirmed_mbps = False, None
         for bandwidth_mbps in sorted(generator.sample(range(1, CAPACITY_MBPS), 2), reverse=True):
             if write["outcome"] != "OK":
                 break
             self.observe_write(write, generator)
-            write = self.write_until_decided(
-                "resize", first_id, {"bandwidth_mbps": bandwidth_mbps, **create_guard(write, generator)})
+            write = self.write_until_decided("resize", first_id, {
+                "bandwidth_mbps": bandwidth_mbps, "wait_for": "INSTALLED" if generator.randrange(5) else "COMMITTED",
+                **create_guard(write, generator)})
+            if write["reply"].get("state") == "INSTALLED":
+                confirmed_mbps = bandwidth_mbps
         if write["outcome"] != "OK":
             self.write_until_decided("release", first_id, {})
             return 0.1
-        is_installed = write["reply"]["state"] == "INSTALLED"
-        if is_installed and generator.random() < 0.5:
+        if confirmed_mbps == bandwidth_mbps and generator.random() < 0.5:
             self.read_link(bandwidth_mbps, write)
-        second = self.reserve_bandwidth(second_id, CAPACITY_MBPS - bandwidth_mbps, is_installed)
+        second = self.reserve_bandwidth(
+            second_id, CAPACITY_MBPS - (confirmed_mbps or bandwidth_mbps), must_fit=bool(confirmed_mbps))
         releases = [self.write_until_decided("release", second_id, {})] if second["outcome"] == "OK" else []
         releases.append(self.write_until_decided("release", first_id, create_guard(write, generator)))
         self.is_link_free = all(release["reply"].get("confirmed") for release in releases)
@@ -83,6 +86,8 @@ class ExclusiveWriter:
         while True:
             event = self.recorder.call_reservation(
                 op, self.choose_url(), reservation_id, request, exclusive=True, first_start=first_start, **fields)
+            if event["outcome"] == "OK":
+                self.successful_writes.append(event)
             if event["outcome"] in DECISIVE_OUTCOMES:
                 return event
             if self.stopped.wait(0.05):

@@ -12,8 +12,9 @@ from scenarios import FaultScenarios
 SYNC_DELAY_US = 60_000
 # Above the limit on the writes that one of five controllers starts (docs/api.md, "Overload").
 BURST_CALL_COUNT = 3000
-# Above the 2 s for which a call may wait in a queue.
-STALL_SECONDS = 2.5
+# With this delay, the end of a burst waits in the queue for longer than QUEUE_TIMEOUT_SECONDS.
+BURST_SYNC_DELAY_US = 400_000
+QUEUE_TIMEOUT_SECONDS = 2
 
 
 class NoticeScenarios(FaultScenarios):
@@ -71,16 +72,17 @@ class NoticeScenarios(FaultScenarios):
                 lambda: self.recorder.call_grpc("drain", url, request)["outcome"] == "OK", 60), True)
 
     def overload_origin(self):
-        """Sends a burst of reserves to a follower while no sync completes, and then replaces the leader."""
+        """Sends a burst of reserves to a follower while syncs are slow, and then replaces the leader."""
         leader = self.find_leader()
         url, = self.cluster.get_urls([self.generator.choice(self.list_others([leader]))])
         prefix = f"burst-{self.generator.getrandbits(32)}-"
         ids = [f"{prefix}{index}" for index in range(BURST_CALL_COUNT)]
         self.pin_quorums(self.ids, self.majority)
-        self.set_sync_delay(int(STALL_SECONDS * 1e6))
+        self.set_sync_delay(BURST_SYNC_DELAY_US)
+        time.sleep(1.5)
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             burst = pool.submit(self.recorder.call_concurrently, "reserve", url, ids, create_request(self.cluster, 1))
-            time.sleep(STALL_SECONDS)
+            time.sleep(QUEUE_TIMEOUT_SECONDS + 1)
             self.set_sync_delay(0)
             self.partition_controllers([leader])
             burst.result()

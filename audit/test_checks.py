@@ -30,7 +30,7 @@ def create_history():
 
     owner = {"switch": "a", "controller": "c1", "epoch": 2}
     change = {"op": "network", "switch": "a", "port": 1, "directions": [["a", 1], ["b", 1]]}
-    watch = {"op": "watch", "watcher": 0, "reply": {
+    watch = {"op": "watch", "watcher": 0, "stream_start": 8, "reply": {
         "reset": False, "changed": [RESERVATION], "released_ids": [], "resume_index": 5}}
     status = {"op": "status", "reply": {"leader": "c1", "term": 2, "problems": []}}
     guarded = {**RESERVATION, "id": "g", "revision": 6}
@@ -168,6 +168,7 @@ CORRUPTIONS = [
     (checks.check_minority_owners, "majority_owner.end", 20),
     (checks.check_owner_uniqueness, "minority_owner.reply.controller", "c2"),
     (checks.check_syncs, "reserve.end", 3.3),
+    (checks.check_watch_gaps, "watch.reply.changed", []),
     (checks.check_watch_gaps, "watch.reply.changed", [{**RESERVATION, "id": "g", "revision": 6}]),
     (checks.check_watch_order, "later_watch.reply.changed.0.revision", 4),
     (checks.check_revision_values, "watch.reply.changed.0.bandwidth_mbps", 61),

@@ -18,10 +18,10 @@ class ReservationWatcher:
         self.reservations = {}
 
     def read_stream(self, *_):
-        url = random.choice(self.recorder.urls)
+        url, start = random.choice(self.recorder.urls), get_time()
         for message in self.recorder.grpc_client.read_stream(
                 "watch_reservations", url, {"resume_index": self.resume_index}, STREAM_SECONDS):
-            self.recorder.record_event("watch", url=url, watcher=self.index, reply=message)
+            self.recorder.record_event("watch", url=url, watcher=self.index, stream_start=start, reply=message)
             apply_message(self.reservations, message)
             self.resume_index = message["resume_index"]
         return 0.05

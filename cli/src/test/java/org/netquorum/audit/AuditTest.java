@@ -49,7 +49,11 @@ class AuditTest {
   @Test
   @Timeout(1500)
   void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
-    String output = runPython("audit/run", "--duration", "0", "--group", "faults", "mixed");
+    String output =
+        runPython(
+            ("audit/run --duration 0 --group faults mixed notices"
+                    + " --skip kill_owner_and_leader pause_owner_and_leader overload_origin")
+                .split(" "));
     assertTrue(output.contains("Probes and final state"), output);
 
     assertEquals(
