@@ -99,6 +99,7 @@ public final class Main {
     (selected.isEmpty() && !isVersionRequest ? COMMANDS : selected).forEach(root::addSubcommand);
     addHelpOptions(root);
     return root.setExpandAtFiles(false)
+        .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((failure, ignored) -> reportUsageError(failure))
         .setExecutionExceptionHandler(
