@@ -41,6 +41,20 @@ switch would be stale in the view, and then unreachable. A fixed window of 256 w
 40 ms away to 6,400 rules/s. The window therefore adapts to the barrier latency. In virtual time the age
 stays under 400 ms during that burst, and a switch at 200 rules/s is not declared unreachable.
 
+## Deletions on a saturated switch
+
+After an overload, `check` found 7,650 rules on a switch that should have had 1,486. Deletions had a fixed quarter of a contended window,
+on the wrong assumption that any share bounds their backlog. Each added rule is deleted later, so that takes half.
+The table shows 60 s of reserves and releases in virtual time, on a switch that executes 200 commands/s.
+
+| Share of deletions | Most rules on the switch | Reservations completed |
+|---|---|---|
+| A quarter | 6,542, and growing | 9,029 |
+| A quarter, and half once the oldest is 5 s overdue (used) | 1,002 | 6,377 |
+
+The higher rate of the first row lasts only until the table is full. A constant half was not measured; it would take a third
+of the rate from short bursts of new rules, such as restorations.
+
 ## Read barrier and committed entries
 
 Transit rules are written at commit, but a read barrier covers only visible entries, so a new owner might

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,34 @@ class InstallationTest {
     awaitConvergence();
     assertEquals(10, fixture.countExecutedCommands());
     fixture.switches.forEach(fake -> assertEquals(1, fake.listingCount));
+  }
+
+  @Test
+  void deletionBacklogOfASaturatedSwitchIsBounded() {
+    int commandsPerSecond = 200;
+    int pendingCount = 300;
+    FakeSwitch egress = fixture.getSwitch(2);
+    egress.nanosPerCommand = 1_000_000_000 / commandsPerSecond;
+    ArrayDeque<Integer> pendingSlots = new ArrayDeque<>();
+    int releaseCount = 0;
+    int maxRuleCount = 0;
+    for (int step = 0; step < 600; step++) {
+      while (!pendingSlots.isEmpty() && isSettled(pendingSlots.element())) {
+        fixture.deactivate(pendingSlots.remove(), Phase.RELEASED);
+        releaseCount++;
+      }
+      while (pendingSlots.size() < pendingCount) {
+        pendingSlots.add(fixture.reserve(null, 1, 0, 2));
+      }
+      fixture.events.runFor(100);
+      maxRuleCount = Math.max(maxRuleCount, egress.rules.size());
+    }
+    // Each reservation costs 2 commands, so 60 s suffice for 30 * commandsPerSecond of them.
+    String counts = "maxRuleCount " + maxRuleCount + ", releaseCount " + releaseCount;
+    assertTrue(releaseCount > 28 * commandsPerSecond, counts);
+    assertTrue(maxRuleCount < 6 * commandsPerSecond, counts);
+    fixture.events.runFor(5000);
+    awaitConvergence();
   }
 
   @Test

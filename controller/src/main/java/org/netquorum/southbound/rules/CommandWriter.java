@@ -51,6 +51,13 @@ public final class CommandWriter {
    */
   private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Deletions get a quarter of a contended window, which favors a burst of new rules. Once the
+   * oldest is this long overdue they get half, which bounds their backlog: each other command
+   * causes at most one deletion.
+   */
+  private static final long DELETION_OVERDUE_NANOS = 5 * GRACE_PERIOD_NANOS;
+
   private record Deferral(TableEntry entry, long dueNanos) {}
 
   private static final class SentCommand {
@@ -96,6 +103,9 @@ public final class CommandWriter {
 
   private int inFlightCount;
   private long batchCount;
+
+  /** The remainder of the deletions' share in quarters of a command, for the next batch. */
+  private int deletionCredit;
 
   /** Since the last barrier reply or timeout. Ticks leave out the pauses of this process. */
   private int unansweredTicks;
@@ -224,8 +234,7 @@ public final class CommandWriter {
   private void send(boolean includeExpired) {
     int limit = Math.min(window, measuredCapacity) - inFlightCount;
     List<SentCommand> commands = new ArrayList<>();
-    // Deletions get a quarter of a contended window, so their backlog stays bounded.
-    takeQueuedCommands(limit - Math.min(expired.size(), limit / 4), commands);
+    takeQueuedCommands(limit - allocateDeletionShare(limit), commands);
     if (includeExpired || !commands.isEmpty() || expired.size() >= window) {
       takeExpiredCommands(limit, commands);
     }
@@ -235,6 +244,18 @@ public final class CommandWriter {
     } else if (batches.isEmpty()) {
       markDifferenceWritten();
     }
+  }
+
+  /** Returns how many of the next {@code limit} commands are reserved for {@code expired}. */
+  private int allocateDeletionShare(int limit) {
+    if (limit <= 0 || expired.isEmpty()) {
+      return 0;
+    }
+    long overdueNanos = scheduler.getNanos() - expired.element().dueNanos();
+    deletionCredit += overdueNanos > DELETION_OVERDUE_NANOS ? 2 * limit : limit;
+    int deletionCount = Math.min(expired.size(), deletionCredit / 4);
+    deletionCredit %= 4;
+    return deletionCount;
   }
 
   private void markDifferenceWritten() {
