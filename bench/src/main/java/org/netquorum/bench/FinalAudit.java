@@ -12,6 +12,7 @@ import org.netquorum.api.Reservation;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
@@ -63,19 +64,25 @@ final class FinalAudit {
     this.history = history;
   }
 
-  /** Waits until no reservation is pending, or those that are make no progress. */
+  /**
+   * Waits until no reservation is pending, or those that are make no progress, and the numbers of
+   * rules and meters are constant. After an overload, a switch may have a backlog of deletions.
+   */
   void waitUntilIdle() throws InterruptedException {
     long deadlineMicros = MicrosClock.getMicros() + SETTLE_TIMEOUT_MICROS;
-    List<Integer> previous = List.of();
+    List<Long> previous = List.of();
     long changeMicros = 0;
     while (MicrosClock.getMicros() < deadlineMicros) {
       ClusterStatus status = client.getStatus();
       if (status.getReady()) {
-        List<Integer> counts =
+        EmulatorStatus switches = emulators.getStatus();
+        List<Long> counts =
             List.of(
-                status.getPendingReservationCount(),
-                status.getDownReservationCount(),
-                status.getReservationCount());
+                (long) status.getPendingReservationCount(),
+                (long) status.getDownReservationCount(),
+                (long) status.getReservationCount(),
+                switches.getRuleCount(),
+                switches.getMeterCount());
         if (!counts.equals(previous)) {
           previous = counts;
           changeMicros = MicrosClock.getMicros();

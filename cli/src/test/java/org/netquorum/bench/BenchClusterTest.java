@@ -241,6 +241,20 @@ class BenchClusterTest {
   }
 
   @Test
+  void finalAuditWaitsForTheDeletionBacklog() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 1);
+    // A release is confirmed before its meter and its egress rule are deleted.
+    runCheckedBench(
+        "--preload=150",
+        "--bandwidth-mbps=1",
+        "--mix=release=1",
+        "--rate=140",
+        "--duration=1",
+        "--rule-limit=15");
+    assertEquals(3, evidenceCounts.get("final no orphan rule"));
+  }
+
+  @Test
   void traceReplayOrdersEachIdAndMeasuresRestoration() throws IOException {
     startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
     Path traceFile =
