@@ -1,7 +1,6 @@
 package org.netquorum.model;
 
 import java.util.List;
-import org.netquorum.inventory.SwitchPort;
 
 /**
  * Receives what the switches owned by this controller report, on the switch thread. The observer

@@ -14,12 +14,12 @@ import org.netquorum.api.LoadView;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.inventory.SwitchPort;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.PortState;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.view.SimulatedNetwork.Node;
 
 /**

@@ -10,9 +10,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.inventory.SwitchPort;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.view.wire.SwitchReport;
 import org.netquorum.view.wire.SwitchReport.PortRange;
 

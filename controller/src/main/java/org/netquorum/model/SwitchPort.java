@@ -1,6 +1,4 @@
-package org.netquorum.inventory;
-
-import org.netquorum.model.PortState;
+package org.netquorum.model;
 
 /** A port as its switch describes it; {@code speedMbps} is 0 if the switch states no speed. */
 public record SwitchPort(int number, PortState state, int speedMbps) {}
