@@ -78,4 +78,5 @@ Wrong guesses: the scan looked quadratic, because the profiler attributed its ti
 Hashing a confirmation's id without decoding it saved 69 bytes of garbage per write but no measurable time (3.6 to 4.5 us either way), so it was not kept.
 
 On rings of 800 switches that refuse about 10% of the writes, with the preload's burst included, the cluster accepted 97.7 to 98.4% of sequential admission's bandwidth with 8 searches (three runs) and 97.8 to 98.0% with 256 (four runs).
+That shortfall comes from the trace's [dependence on the order of writes](accepted-bandwidth.md).
 More searches expired with 256 on that loaded machine: 237 to 734 of about 7,000, against 103 to 223. The cause was not recorded.
