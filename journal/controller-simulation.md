@@ -70,3 +70,9 @@ The ownership scenario at the reference size lasts 70 s, so it now tests `Assign
 controllers with 270 switches. `PolicyTest` runs 48 controllers at up to 14,000 operations per second for many minutes, and keeps
 its `SimulatedLog`. `ScriptedCluster` and the southbound `FakeController` also remain: their scenarios withhold single proposals
 and forge records, which the public API cannot express.
+
+## A refusal after a lost race
+
+Of the seeds 10000 to 12999 on c9291bd, only 12729 failed. A request lost a race, and its only other path crossed a switch with a full table. The leader's
+search refused it with `NO_CAPACITY`, which is the documented reason, but the message blamed bandwidth, because only the origin's search names an avoided switch.
+The leader now decides a conflict in that case.

@@ -16,6 +16,11 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
   public PathResult findPath(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
     PathResult result = planner.findBestPath(bookings, demand, bandwidthMbps, heldPaths);
+    if (result instanceof PathResult.NoCapacity
+        && planner.findBlockingSwitch(bookings, demand, bandwidthMbps, heldPaths) != null) {
+      // This becomes a conflict, so the origin searches again, and its refusal names the switch.
+      result = new PathResult.NoPath();
+    }
     counters.increment(
         switch (result) {
           case PathResult.Found _ -> Counter.REPAIR_PATH;

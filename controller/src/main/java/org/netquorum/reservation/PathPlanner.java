@@ -184,7 +184,7 @@ public final class PathPlanner {
         : result;
   }
 
-  private @Nullable String findBlockingSwitch(
+  @Nullable String findBlockingSwitch(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
     Inventory inventory = bookings.getInventory();
     if (avoidedSwitches.getSwitches(inventory).isEmpty()) {

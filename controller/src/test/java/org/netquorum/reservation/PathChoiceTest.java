@@ -46,6 +46,19 @@ class PathChoiceTest {
   }
 
   @Test
+  void refusalAfterALostRaceNamesTheAvoidedSwitch() {
+    cluster.leaderRepairs = true;
+    setCondition("x", SwitchCondition.REFUSED_RULE);
+    cluster.setLinkState(4, LinkState.DOWN);
+    cluster.reserve(1, "winner", "a", "b", 600);
+    String message =
+        cluster
+            .assertRefused(Reason.NO_CAPACITY, cluster.reserve(2, "loser", "a", "b", 600))
+            .getMessage();
+    assertTrue(message.contains("switch \"x\""), message);
+  }
+
+  @Test
   void onlyAPathThatIsNotInstalledLeavesASwitchThatRefusesRules() {
     reserve("installed");
     cluster.confirmsIngress = false;
