@@ -589,3 +589,83 @@ Four runs of 2f80d8a on one machine then passed every check: `faults` with 7 con
 - A reboot is a deleted runtime record, also on separate machines; the kernel's boot id never changed. A copied host was not combined with random faults outside the simulator.
 - In the mix, owners on a minority side are not compared with those of the majority, which may be paused or restarting.
 - Read, not reproduced: a follower that keeps receiving heartbeats but lags by over 3 s could admit a revoked token until it catches up.
+
+## The log of decisions and direct notices
+
+The write path was replaced: the leader decides each write once, a direct notice answers `INSTALLED` before the log has the confirmation, and readers wait or
+supersede. The existing groups passed on it (`faults` on 40ea04b, `rollbacks` and `mixed` on 3835ab6), but their clients share links and ids, so they
+cannot tell a false `NO_CAPACITY` or a stale link read from a race. They also never repeat a `request_id` after a later resize. The group `notices`
+was added from the documents, by a model that wrote none of the product.
+
+Each of its 12 additional clients is the only writer of one link direction, and so knows the exact answer to every call. Faults are not timed against a single notice.
+Instead, syncs take 60 ms and the clients write continuously, so most faults of an owner or the leader catch some revisions between notice and confirmation.
+
+| Promise | Check | Seeded bug in the product | Violations |
+|---|---|---|---|
+| (`revision`, `state`) never goes backwards in gets, repeated writes, pages and full states of watches, also relative to a running watch | `check_revisions` | Readers wait for no notice | 64 of 69,310 |
+| A link read shows a confirmed release or shrink, unless 1 s has passed | `check_freed_links` | The same | 2 of 372 |
+| Freed bandwidth causes no `NO_CAPACITY` | `check_freed_capacity` | Admission defers no refusal | 8 of 1,069 |
+| A superseded `expected_revision` still matches | `check_exclusive_revisions` | Only the current revision matches | 12 of 222 |
+| A retry takes effect once | `check_repeated_writes`; linearizability with the attempts of a `request_id` merged | Each call has its own history key | 37 of 47; 1 id |
+| A definite error has no effect | `check_definite_errors`; linearizability | A resent proposal is answered with `NO_QUORUM` | 4 of 30; 5 ids |
+
+`test_checks.py` also has corrupted histories for each. The three scenarios that `AuditTest` runs took 43 s.
+
+Wrong guesses:
+
+- One short scenario was expected to find every seeded bug. It missed the second and third rows, which took 60 s of faults: a call must overtake the confirmation on its way to the leader.
+  The short run in `AuditTest` is therefore weak evidence for those two rows.
+- A burst during stalled syncs was expected to get `OVERLOADED`. It got `NO_QUORUM` and `OUTCOME_UNKNOWN`. With syncs of 400 ms, over a third of it gets `OVERLOADED`.
+- A first seeded bug for the last row turned each `OUTCOME_UNKNOWN` into a definite error. Two runs found one violation, of linearizability, since nearly every proposal is either decided in time or never.
+
+### Review of the changed checks
+
+| Change in 191ec18 | Verdict |
+|---|---|
+| The order of revisions includes pages and writes with `wait_for: COMMITTED` | Stricter |
+| `expected_revision` also admits the next observed revision, if all other fields are equal | As strict as a client can be: one winner per revision still holds. It did not demand that the superseded revision matches; `check_exclusive_revisions` does |
+| A watch must be complete up to the highest revision that it has seen, instead of its `resume_index` | Necessary, since revisions are no longer log indexes, but **not as strict**: an empty full state passed, and that corruption was removed from the self-test. A full state must now hold what was acknowledged before its stream began, and the corruption is back |
+
+### Rules that are rewritten in an upgrade
+
+[log-migration.md](log-migration.md) reports seven violations of `F3 no valid rule removed` after an upgrade. To find their cause, five controllers of 0f80cf2 with 300 switches were killed
+30 ms apart at 1,000 requests/s, and started with the new version. The control was a second kill and start of all five in the same run. The packets of 500 unchanged reservations were traced throughout.
+
+| New version | Rules of the 500 | Rewritten by the upgrade | Rewritten by the second start | Traces, all delivered | `check` |
+|---|---:|---:|---:|---:|---|
+| 40ea04b | 3,013 | 3,013, within 2.8 s | 0 | 838,500 | No violation in 74,732 calls |
+| c9291bd | 3,038 | 3,038, within 0.8 s | 0 | 1,232,500 | No violation in 75,129 calls |
+
+The cause is the [documented conversion](../docs/data-plane.md#rules-of-release-010): the first owner overwrites every rule of 0.1.0 in place. Paths, labels, cookies and rates stay;
+the rules that output on a link get queue 1, and meters get the new burst. `check` counts a rewritten rule only if it traced the reservation afterwards and a still later reply had the
+revision from before the upgrade. That is rare, and did not happen in these two runs. Of the seven, `check` prints five; they belong to two reservations that were read just after the conversion. The
+product is right, and `check` can report this on any history that spans the upgrade.
+
+### Repetition on c9291bd and ac80d21
+
+All seeds were new, no run was repeated, and none of the 37 checks found a violation. ac80d21 adds one fix of the leader's path search.
+
+- **One machine, c9291bd, seeds 17001 to 17003:** all four groups.
+- **One machine, ac80d21, seeds 18001 and 18002:** `notices`, `faults` and `mixed`.
+- **Separate machines, ac80d21, seed 18200.** 5 controllers with TLS on 2-core machines (round trips of 3, 24 and 44 ms), 42 switches, and the clients of `notices` for 85 s. The faults were a power loss of 3,
+  a 2/3 partition, a power loss of all 5, a power loss with empty disks on 2, and a one-way partition. Every restart counted as a `rollback`. A similar run on 3835ab6 passed too.
+
+| Evidence count | c9291bd | ac80d21 | Separate machines |
+|---|---:|---:|---:|
+| P1 acknowledged reservations survive | 408,498 | 284,536 | 44,658 |
+| P2 linearizable; capacity | 116,091; 189,879 | 74,297; 122,474 | 21,573; 46,936 |
+| P2 revisions and `INSTALLED` | 599,871 | 360,484 | 78,873 |
+| P2 freed bandwidth in link reads; in reserves | 1,244; 2,906 | 306; 811 | 498; 1,602 |
+| P3 one owner per epoch; fencing | 16,773; 3,762 | 11,847; 2,530 | 2,152; none |
+| P4 age label; link states; sessions | 26,021; 7,024; 15,439 | 19,697; 6,241; 15,694 | 2,367; none; none |
+| P5 minority writes; owners | 1,044; 448 | 821; 305 | 669; 49 |
+| P6 catch-up | 28,902 | 20,569 | 5,594 |
+| Definite errors; repeated writes | 1,507; 2,800 | 2,077; 695 | 191; 1,073 |
+| Revisions superseded after `INSTALLED`; writes that expected one and succeeded | 26; 16 | 23; 11 | 31; 19 |
+
+### Gaps
+
+- The audit's clients are closed-loop and make a few hundred calls per second. The bursts were shed by the origin's queue; no reply in the histories examined came from shedding at the leader.
+- The histories examined reached neither documented case of a confirmation that takes over 1 s: a link read with `retiring_mbps`, or `OVERLOADED` for an unconfirmed release.
+- Not checked: the waits of backups and inventory changes for a notice, exclusive paths of more than one link, `MultiplexCalls` outside the upgrade runs, and Open vSwitch. No scenario targets the fix in ac80d21.
+- `mixed` ran one round per commit. The other gaps of the previous audits remain.
