@@ -262,3 +262,20 @@ they do not isolate one change.
   although its search threads were 5% busy; each result waits for a turn of the admission thread.
 - Link reads are 1% of the requests, but each scanned all open notices: 22% of a follower's state thread at 60,000 writes/s. The first fix (e8618cf) left 24% at 100,000 and 44% at 200,000, mostly in `BitSet.nextSetBit`.
 - In the third run, two single-threaded processes of the test network were each about 90% busy on the leader's host from 20,000 writes/s on.
+
+## 14. The final build (c9291bd)
+
+Three runs, in this order: the default phases on 8 cores (seed 134), 1,500-byte packets (136), and 4-core controllers (135). The manual has the figures. No run was repeated or discarded.
+The first took 441 s from the start of the controllers to the collection of the results. Merging and checking its 17.2 million calls took 80 s and 16 GiB.
+
+- **Short phases hid a collapse.** Section 13 had 91,000 writes/s for 20 s and 77,900 in overload. This build reached 100,000 for 14 s, and then fell to about half. The run does not show whether the earlier build
+  would have done the same in 60 s, or whether the starved controller in Dallas started it. The leader sent 172,000 TCP segments/s at 20,000 writes/s afterwards, against 108,000 before, and retransmitted 175/s against 1.
+  `Replicator` takes a lagging follower out of the relay plan and sends it its own batches, so each one adds to the leader's traffic. That is the suspected cause. A shared budget for catch-up traffic, or catch-up through the relays, would test it.
+- **Selecting machines did not work.** The controller that later lost up to 3.9 cores had the least stolen time of its region in the test before the run.
+- No request failed up to 80,000 writes/s, where 113 had failed at 70,000 in section 13.
+- Admission now prefetches the state for a batch of proposals, because hash lookups took 20% of its samples at 100,000 writes/s. Its thread was 77% busy at 80,000, against 88% at 70,000 before. That is not the gain of the
+  prefetch: other changes lie between the runs, and this leader's machine was faster, as its switch thread shows (24% against 38% at 20,000). A comparison on one machine failed, because that machine was saturated.
+- That comparison had one controller and offered it 40,000 writes/s, of which it served under 2,200 with either build. In one of the two runs, the final audit found extra rules on 10 switches. The audit then waited only for pending
+  reservations; 3d62053 bounds the backlog of deletions, and c9291bd waits for constant tables. That run was not repeated.
+- With 1,500-byte packets the medians at 700 and 20,000 writes/s were within 4 ms of the main run's, and the installed p99 at 20,000 was 243 instead of 146. The machines differed too.
+- On 4 cores the leader's JIT compiler still took 0.23 cores after 45 s of load. The warm-up at 25,000 writes/s had a commit p50 of 439, and the phase at 20,000 followed it directly, so its p99 may include that backlog.
