@@ -76,3 +76,6 @@ and forge records, which the public API cannot express.
 Of the seeds 10000 to 12999 on c9291bd, only 12729 failed. A request lost a race, and its only other path crossed a switch with a full table. The leader's
 search refused it with `NO_CAPACITY`, which is the documented reason, but the message blamed bandwidth, because only the origin's search names an avoided switch.
 The leader now decides a conflict in that case.
+
+Of the seeds 20000 to 22999 on ac80d21, 2,998 passed. Seeds 20195 and 20347 are undecided: the linearizability search exceeded its limit, and with a
+limit 50 times as high it did not finish in 6 minutes.

@@ -54,3 +54,24 @@ the only one in which all three finished before the timeout.
 | Rings | 2 | 10.4 | 2.32 | 6.0 | 1.0 | 36 | 1.7 | 1.4 |
 | Rings | 6 | 10.4 | 2.55 | 1.2 | 0.4 | 20 | 0.8 | 1.4 |
 | Mesh | 2 | 28.0 | 2.17 | 1.2 | 1.7 | 17 | 1.0 | 0.9 |
+
+## Thread priorities
+
+The collapse reproduces in two minutes: 8 controllers, 3,000 switches, the emulators and `bench`, all pinned to 4 cores, with `--preload 20000 --rate 1000
+--max-in-flight 200000 --warm-up 10 --phase name=calm,duration=8 --phase name=peak,duration=15,rate=20000`. The first such run had no leadership
+transfer, so transfers are not a necessary cause. Other work shared the cores, and the load generator lagged by up to 10 s, so the offered load differs between runs.
+
+| Variant of ac80d21 | Successful writes/s over both phases | `OUTCOME_UNKNOWN` |
+|---|---|---|
+| `local` keeps the switch, consensus and admission threads at normal priority | 1,426; 641¹; 747 | 107,591; 70,178; 64,473 |
+| The state thread too | 611¹ | 59,023 |
+| As the first row, with a queue of 2,560 writes instead of 20,480 | 677¹ | 58,506 |
+| **Only the switch thread** | 2,236¹; 2,123; 2,431 | 12; 27,373; 5,352 |
+| Release 0.1.0 | 3,983; 835 | 0; 72,011 |
+
+1. Without the AOT cache.
+
+Only the switch thread now keeps its priority. The probable mechanism is that the other two preempted the state and API threads with small batches.
+In those three runs the generator left 163,000 to 213,000 requests unsent, against 0 to 162,000 in the first row, so part of the gain may be a lower offered load.
+
+One run with 48 controllers and that change, while the test suite shared the machine, had a calm installed p99 of 105 ms, a restored p99 of 5.5 s and 11,976 writes/s in the overload phase, with one `OUTCOME_UNKNOWN`.

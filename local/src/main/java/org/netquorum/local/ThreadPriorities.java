@@ -1,19 +1,16 @@
 package org.netquorum.local;
 
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Lowers the priority of a local controller's threads, except those that the whole cluster waits
- * for. On a shared machine, the requests of other controllers would otherwise starve those
- * (journal/one-machine-throughput.md). Lowering a priority needs no privilege.
+ * Lowers the priority of a local controller's threads, except the switch thread. On a shared
+ * machine, requests would otherwise starve it and make the view stale
+ * (journal/write-path-on-one-machine.md). Lowering a priority needs no privilege.
  */
 final class ThreadPriorities {
   /** {@link JavaOptions} maps this Java priority to a nice value. */
   static final int LOW_PRIORITY = Thread.NORM_PRIORITY - 1;
 
-  private static final List<String> URGENT_NAME_PREFIXES =
-      List.of("switch", "consensus", "admission");
   private static final long SCAN_PERIOD_NANOS = 1_000_000_000;
 
   private ThreadPriorities() {}
@@ -27,8 +24,7 @@ final class ThreadPriorities {
       int threadCount = Thread.enumerate(threads);
       for (int index = 0; index < threadCount; index++) {
         Thread thread = threads[index];
-        if (thread.getPriority() != LOW_PRIORITY
-            && URGENT_NAME_PREFIXES.stream().noneMatch(thread.getName()::startsWith)) {
+        if (thread.getPriority() != LOW_PRIORITY && !thread.getName().startsWith("switch")) {
           thread.setPriority(LOW_PRIORITY);
         }
       }
