@@ -340,7 +340,7 @@ def check_repeated_writes(events):
 
 @register_check("API the only writer of an id gets no REVISION_MISMATCH")
 def check_exclusive_revisions(events):
-    """No exclusive link fails, so only a supersession can change a revision between two writes."""
+    """No exclusive link fails, so nothing changes a revision between two writes."""
     for write in filter(is_exclusive_write, events):
         if write["request"].get("expected_revision") and write["outcome"] in linearizability.DECISIVE_OUTCOMES:
             yield write["outcome"] != "REVISION_MISMATCH", write
@@ -350,16 +350,7 @@ def get_unversioned_fields(reservation):
     return {**reservation, "revision": None, "state": None, "faults": None}
 
 
-def find_superseding_revision(observations, revision):
-    """Returns the next observed revision if it may be a supersession of `revision`, and otherwise `revision`."""
-    replies = {each["reply"]["revision"]: each["reply"] for each in observations}
-    successor = min((each for each in replies if each > revision), default=revision)
-    is_unchanged = revision in replies and (
-        get_unversioned_fields(replies[successor]) == get_unversioned_fields(replies[revision]))
-    return successor if is_unchanged else revision
-
-
-@register_check("API expected_revision admits only that revision or its supersession")
+@register_check("API expected_revision admits only that revision")
 def check_expected_revisions(events):
     """Needs ids whose reserves are never repeated, so that max_delay_us identifies one reservation."""
     for group in group_operations(events):
@@ -376,10 +367,7 @@ def check_expected_revisions(events):
                            and any(each["start"] > write["end"] for each in equal)), write
             elif write["outcome"] == "OK":
                 yield winners.setdefault(expected, write) is write, [winners[expected], write]
-                admitted = find_superseding_revision(observations, expected)
-                if write["op"] == "resize" and write["reply"]["revision"] == admitted:
-                    admitted = expected
-                successors = [each["reply"] for each in observations if each["reply"]["revision"] > admitted]
+                successors = [each["reply"] for each in observations if each["reply"]["revision"] > expected]
                 if write["op"] == "resize":
                     # A restoration may add revisions between the resize and its reply.
                     yield write["reply"]["revision"] > expected and all(
@@ -388,7 +376,7 @@ def check_expected_revisions(events):
                 else:
                     identities = {each["reply"]["max_delay_us"] for each in equal}
                     yield not any(each["max_delay_us"] in identities for each in successors), write
-                yield not any(each["reply"]["revision"] > admitted and each["end"] < write["start"]
+                yield not any(each["reply"]["revision"] > expected and each["end"] < write["start"]
                               for each in observations), write
 
 

@@ -1,4 +1,4 @@
-"""Faults between a direct notice and its logged confirmation, and between a proposal and its decision."""
+"""Faults between an installation and its logged confirmation, and between a proposal and its decision."""
 
 import concurrent.futures
 import time
@@ -8,7 +8,7 @@ from api_scenarios import create_request
 from client import get_time, wait_until
 from scenarios import FaultScenarios
 
-# Every commit takes at least this long, so a fault or a read often falls between a notice and its confirmation.
+# Every commit takes at least this long, so a fault or a read often falls between an installation and its confirmation.
 SYNC_DELAY_US = 60_000
 # Above the limit on the writes that one of five controllers starts (docs/api.md, "Overload").
 BURST_CALL_COUNT = 3000

@@ -77,7 +77,7 @@ void main(String[] arguments) throws IOException {
     for (int count = 0; count < REPLACEMENT_COUNT; count++) {
       int number = random.nextInt(reservationCount);
       int slot = leaderState.findSlot(formatId(number));
-      writer.addRelease(slot, ORIGIN_ID);
+      writer.addRelease(slot,true);
       endWrite(number, slot);
       addReservation(number);
     }
@@ -136,7 +136,7 @@ void addReservation(int number) {
   int slot = leaderState.findFreeSlot();
   writer.addCreate(
       slot, formatId(number), new Demand(source, destination, query.maxDelayMicros(), null),
-      leaderState.findFreeBindingLabel(source), 1, links, leaderState.findFreeLabels(links), ORIGIN_ID);
+      leaderState.findFreeBindingLabel(source), 1, links, leaderState.findFreeLabels(links),true);
   endWrite(number, slot);
 }
 

@@ -31,7 +31,6 @@ import org.netquorum.reservation.wire.InventoryChunk;
  */
 final class LegacyCommandReplay {
   private static final long NO_TOMBSTONE = 0;
-  private static final int NO_NOTICE = 0;
   private static final int MAX_PATH_COUNT = 16;
 
   private final ReplicaState state;
@@ -102,7 +101,7 @@ final class LegacyCommandReplay {
     if (request.getKind() == Request.Kind.RESIZE) {
       return writeResize(request, record);
     }
-    writer.addRelease(record.slot(), NO_NOTICE);
+    writer.addRelease(record.slot(), /* isAwaited= */ false);
     return Outcome.APPLIED;
   }
 
@@ -138,7 +137,14 @@ final class LegacyCommandReplay {
     }
     int slot = state.findFreeSlot();
     writer.addCreate(
-        slot, request.getId(), demand, bindingLabel, bandwidthMbps, links, labels, NO_NOTICE);
+        slot,
+        request.getId(),
+        demand,
+        bindingLabel,
+        bandwidthMbps,
+        links,
+        labels,
+        /* isAwaited= */ false);
     return Outcome.APPLIED;
   }
 
@@ -146,7 +152,7 @@ final class LegacyCommandReplay {
     long bandwidthMbps = request.getBandwidthMbps();
     if (state.getBookings().fitsCurrentPath(record, bandwidthMbps)) {
       if (bandwidthMbps != record.bandwidthMbps()) {
-        writer.addResize(record.slot(), bandwidthMbps, NO_NOTICE);
+        writer.addResize(record.slot(), bandwidthMbps, /* isAwaited= */ false);
       }
       return Outcome.APPLIED;
     }
@@ -168,7 +174,7 @@ final class LegacyCommandReplay {
     if (labels == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
-    writer.addMove(record.slot(), bandwidthMbps, links, labels, NO_NOTICE);
+    writer.addMove(record.slot(), bandwidthMbps, links, labels, /* isAwaited= */ false);
     return Outcome.APPLIED;
   }
 

@@ -25,15 +25,14 @@ public sealed class EncodedRecord permits RecordBuffer {
   static final int SLOT = 4;
   static final int BINDING_LABEL = 5;
   static final int BANDWIDTH = 6;
-  static final int NOTICE_ORIGIN = 7;
-  static final int CREATED_REVISION = 8;
-  static final int MAX_DELAY = 10;
-  static final int REVISION = 12;
-  static final int RETIRED_REVISION = 14;
-  static final int SUPERSEDED_REVISION = 16;
-  static final int MODIFIED_INDEX = 18;
-  static final int NOTICE_REVISION = 20;
-  static final int HEADER_LENGTH = 22;
+  static final int CREATED_REVISION = 7;
+  static final int MAX_DELAY = 9;
+  static final int REVISION = 11;
+  static final int RETIRED_REVISION = 13;
+  static final int SUPERSEDED_REVISION = 15;
+  static final int MODIFIED_INDEX = 17;
+  static final int AWAITED_REVISION = 19;
+  static final int HEADER_LENGTH = 21;
 
   // Offsets in a path. The links and the labels follow them.
   static final int PATH_HOP_COUNT = 0;
@@ -97,12 +96,8 @@ public sealed class EncodedRecord permits RecordBuffer {
     return data[offset + BANDWIDTH];
   }
 
-  public final long getNoticeRevision() {
-    return getLong(NOTICE_REVISION);
-  }
-
-  public final int getNoticeOriginId() {
-    return data[offset + NOTICE_ORIGIN];
+  public final long getAwaitedRevision() {
+    return getLong(AWAITED_REVISION);
   }
 
   public final long getCreatedRevision() {
@@ -123,11 +118,6 @@ public sealed class EncodedRecord permits RecordBuffer {
 
   public final long getModifiedIndex() {
     return getLong(MODIFIED_INDEX);
-  }
-
-  /** See {@link ReservationRecord#hasOpenNotice}. */
-  public final boolean hasOpenNotice() {
-    return getPhase() == Phase.ACTIVE && getNoticeRevision() == getRevision();
   }
 
   /**
@@ -298,8 +288,7 @@ public sealed class EncodedRecord permits RecordBuffer {
         getRetiredRevision(),
         getModifiedIndex(),
         List.of(paths),
-        getNoticeRevision(),
-        getNoticeOriginId(),
+        getAwaitedRevision(),
         getSupersededRevision());
   }
 

@@ -40,7 +40,7 @@ public final class RecordBuffer extends EncodedRecord {
     setPhase(record.phase());
     setBandwidthMbps(record.bandwidthMbps());
     setRevision(record.revision(), record.supersededRevision());
-    setNotice(record.noticeRevision(), record.noticeOriginId());
+    setAwaitedRevision(record.awaitedRevision());
     setRetiredRevision(record.retiredRevision());
     setModifiedIndex(record.modifiedIndex());
     return this;
@@ -123,9 +123,8 @@ public final class RecordBuffer extends EncodedRecord {
     RecordCodec.writeLong(data, SUPERSEDED_REVISION, supersededRevision);
   }
 
-  public void setNotice(long noticeRevision, int noticeOriginId) {
-    RecordCodec.writeLong(data, NOTICE_REVISION, noticeRevision);
-    data[NOTICE_ORIGIN] = noticeOriginId;
+  public void setAwaitedRevision(long revision) {
+    RecordCodec.writeLong(data, AWAITED_REVISION, revision);
   }
 
   public void setRetiredRevision(long revision) {

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param retiredRevision the last revision that the ingress is known to reflect, or 0
  * @param modifiedIndex the log index of the last change of any field
  * @param paths the paths that are not retired, oldest first
- * @param noticeRevision the last revision that a direct notice may answer, or 0 if the record has
- *     been settled since
- * @param noticeOriginId the controller that receives the notice of {@code noticeRevision}, or 0
- * @param supersededRevision the equivalent revision that {@code revision} superseded, or 0
+ * @param awaitedRevision the last revision whose writer waits for its confirmation, or 0 if the
+ *     record has been settled since
+ * @param supersededRevision the equivalent revision that {@code revision} superseded in a log of
+ *     release 0.2.0, or 0
  */
 public record ReservationRecord(
     String id,
@@ -37,8 +37,7 @@ public record ReservationRecord(
     long retiredRevision,
     long modifiedIndex,
     List<PathVersion> paths,
-    long noticeRevision,
-    int noticeOriginId,
+    long awaitedRevision,
     long supersededRevision) {
   /** Bounds the paths of a record whose ingress confirms nothing. */
   public static final int MAX_PATHS = 16;
@@ -69,14 +68,6 @@ public record ReservationRecord(
   /** Returns whether a resize to {@code newBandwidthMbps} succeeds even if no path fits. */
   public boolean canResizeWithoutPath(long newBandwidthMbps) {
     return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
-  }
-
-  /**
-   * Returns whether a notice may have told a caller {@code INSTALLED} for the current revision,
-   * whose confirmation is not logged.
-   */
-  public boolean hasOpenNotice() {
-    return phase == Phase.ACTIVE && noticeRevision == revision;
   }
 
   public boolean isSettled() {

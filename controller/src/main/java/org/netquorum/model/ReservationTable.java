@@ -41,9 +41,6 @@ public interface ReservationTable {
     /** Every replica calls it for every change, so it must decode only what it needs. */
     default void onRecordChanged(RecordChange change) {}
 
-    /** Follows the changes of a supersession, even if there are none. */
-    default void onRangeSuperseded(int firstSlot, int endSlot) {}
-
     default void onInventoryChanged(Inventory inventory) {}
 
     /** A snapshot replaced all records, without {@link #onRecordChanged} calls. */

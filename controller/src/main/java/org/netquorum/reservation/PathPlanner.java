@@ -73,7 +73,6 @@ public final class PathPlanner {
    * Searches for the minimum-delay path. If concurrent proposals may fill one of its links first,
    * it adds the best path without such links, which saves the round trip of a conflict.
    *
-   * @param freedMbps the booked bandwidth of a directed link whose confirmation is on its way
    * @param contendedMbps the bandwidth that concurrent proposals may book on a directed link
    */
   public Plan planPath(
@@ -81,16 +80,9 @@ public final class PathPlanner {
       Demand demand,
       long bandwidthMbps,
       List<PathVersion> heldPaths,
-      IntToLongFunction freedMbps,
       IntToLongFunction contendedMbps) {
     PathResult result =
-        findBestPath(
-            bookings,
-            demand,
-            link ->
-                bookings.canAddPath(link, bandwidthMbps, heldPaths)
-                    || bookings.canAddPath(
-                        link, bandwidthMbps - freedMbps.applyAsLong(link), heldPaths));
+        findBestPath(bookings, demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths));
     return new Plan(
         bookings.getInventory().getRevision(),
         result,

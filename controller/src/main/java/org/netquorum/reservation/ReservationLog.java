@@ -100,16 +100,11 @@ public final class ReservationLog {
   public long propose(
       WorkClass workClass, Proposal.Builder proposal, ProposalTracker.Proposer proposer) {
     long id = tracker.trackProposal(workClass, proposer);
-    proposeUntracked(workClass, proposal.setId(id));
-    return id;
-  }
-
-  /** For a proposal that its sender repeats in any case. */
-  void proposeUntracked(WorkClass workClass, Proposal.Builder proposal) {
     int targetId = log.getProposalTargetId();
     if (targetId != 0) {
-      proposals.send(targetId, proposal.setWorkClass(workClass.ordinal()).build());
+      proposals.send(targetId, proposal.setId(id).setWorkClass(workClass.ordinal()).build());
     }
+    return id;
   }
 
   /**

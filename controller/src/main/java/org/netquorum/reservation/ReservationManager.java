@@ -12,12 +12,10 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
-import org.netquorum.model.NoticeListener;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
-import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.installation.RetirementProposer;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.request.ReservationReader;
@@ -29,8 +27,6 @@ import org.netquorum.reservation.restoration.PathHealth;
 import org.netquorum.reservation.restoration.Restorer;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
-import org.netquorum.reservation.wire.Proposal;
-import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.routing.PathFinder;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.Job;
@@ -73,7 +69,6 @@ public final class ReservationManager {
 
   private final StateLimit stateLimit;
   private final ReservationCounters counters = new ReservationCounters();
-  private final NoticeBarrier barrier;
   private final InstallTracker installs;
   private final WriteDispatcher writes;
   private final ReservationReader reader;
@@ -116,19 +111,7 @@ public final class ReservationManager {
     stateLimit = new StateLimit(state, smallestHeap);
     PathPlanner planner =
         new PathPlanner(routing.pathFinders(), routing.linkStates(), routing.switchStates());
-    barrier =
-        new NoticeBarrier(
-            state,
-            scheduler,
-            (firstSlot, endSlot) ->
-                log.proposeUntracked(
-                    WorkClass.CONFIRMATION,
-                    Proposal.newBuilder()
-                        .setSupersession(
-                            Supersession.newBuilder()
-                                .setFirstSlot(firstSlot)
-                                .setEndSlot(endSlot))));
-    installs = new InstallTracker(state, scheduler, routing.switchStates(), barrier);
+    installs = new InstallTracker(state, scheduler, routing.switchStates());
     writes =
         new WriteDispatcher(
             new WriteContext(
@@ -143,11 +126,10 @@ public final class ReservationManager {
                 counters),
             () -> replicatedLog.getMembers().size(),
             random);
-    reader = new ReservationReader(log, state, barrier);
+    reader = new ReservationReader(log, state);
     inventoryLoader =
-        new InventoryLoader(log, state, barrier, stateLimit, scheduler, backgroundPool, random);
+        new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
-    state.addListener(barrier);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
     state.addListener(installs);
     state.addDecisionListener(writes);
@@ -242,14 +224,6 @@ public final class ReservationManager {
 
   public InventoryLoader getInventoryLoader() {
     return inventoryLoader;
-  }
-
-  public NoticeBarrier getNoticeBarrier() {
-    return barrier;
-  }
-
-  public NoticeListener getNoticeListener() {
-    return installs;
   }
 
   public InstallListener getInstallListener() {

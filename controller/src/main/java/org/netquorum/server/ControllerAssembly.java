@@ -189,7 +189,6 @@ public final class ControllerAssembly {
             ownershipState,
             network.openChannel(switchThread, HOP_TOPIC),
             reservations.getInstallListener(),
-            reservations.getNoticeListener(),
             ownership,
             view.getObserver(),
             view.getSwitchStates()::getConditions,
@@ -265,12 +264,8 @@ public final class ControllerAssembly {
         new ReservationEncoder(
             reservationState::getBookings, view.getLinkStates(), view.getSwitchStates());
     ReservationFeed reservationFeed =
-        new ReservationFeed(
-            stateThread,
-            log,
-            reservationState,
-            reservations.getNoticeBarrier(),
-            encoder::encodeReservation);
+        new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
+
     Lifecycle lifecycle =
         new Lifecycle(log, log.getAdministration(), network.getHealth(), ownership);
     return List.of(

@@ -14,7 +14,6 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.MeterBurst;
-import org.netquorum.model.NoticeListener;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.SwitchCondition;
@@ -52,7 +51,6 @@ public final class Southbound {
       OwnerTable owners,
       PeerChannel hopChannel,
       InstallListener installListener,
-      NoticeListener noticeListener,
       ConnectionListener connectionListener,
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
@@ -63,13 +61,7 @@ public final class Southbound {
     Executor toStateThread = new ThreadHandoff(switchScheduler, logScheduler);
     Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
     HopExchange hopExchange =
-        new HopExchange(
-            switchScheduler,
-            hopChannel,
-            owners,
-            log.getLocalId(),
-            (slot, revision) ->
-                toStateThread.execute(() -> noticeListener.onNotice(slot, revision)));
+        new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId());
     SwitchContext context =
         new SwitchContext(
             switchScheduler,

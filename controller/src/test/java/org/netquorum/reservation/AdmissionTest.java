@@ -31,7 +31,6 @@ import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.reservation.wire.StoredDemand;
-import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.routing.PathFinders;
 import org.netquorum.runtime.WorkClass;
 
@@ -205,7 +204,7 @@ class AdmissionTest {
   @Test
   void requestThatAwaitsAReleaseSearchesRarelyAndEndsAtItsDeadline() {
     sendRequest(createReserve("first", 100).setCandidates(0, Route.newBuilder().addLinks(2)));
-    releaseWithNotice("first");
+    releaseAndAwait("first");
     raceForFirstLink();
 
     assertEquals(1, Collections.frequency(outcomes, Outcome.RELEASE_UNCONFIRMED));
@@ -218,7 +217,7 @@ class AdmissionTest {
     beforeSearch =
         () -> {
           sendRequest(createReserve("competitor", 100));
-          releaseWithNotice("competitor");
+          releaseAndAwait("competitor");
           var confirmation =
               Revisions.newBuilder().addSlots(1).addRevisions(state.getLastSequence());
           scheduler.schedule(
@@ -236,9 +235,9 @@ class AdmissionTest {
     scheduler.advanceMillis(2000);
   }
 
-  private void releaseWithNotice(String id) {
+  private void releaseAndAwait(String id) {
     leader.commitAllEntries();
-    sendRequest(createRequest(Request.Kind.RELEASE, id).setNotifyOrigin(true));
+    sendRequest(createRequest(Request.Kind.RELEASE, id).setWaitsForInstall(true));
     leader.commitAllEntries();
   }
 
@@ -334,26 +333,6 @@ class AdmissionTest {
     sendProposal(WorkClass.RESTORATION, createRestoration(state.findRecord("old").revision()));
 
     assertOutcomes(Outcome.CONFLICT, Outcome.CONFLICT);
-  }
-
-  @Test
-  void supersededRevisionStillMatchesExpectedRevision() {
-    sendRequest(createReserve("notified", 10).setNotifyOrigin(true));
-    sendRequest(createReserve("other", 10));
-    assertOutcomes(Outcome.APPLIED, Outcome.APPLIED);
-    long revision = state.findRecord("notified").revision();
-    sendProposal(
-        WorkClass.CONFIRMATION,
-        Proposal.newBuilder().setSupersession(Supersession.newBuilder().setEndSlot(2)));
-    assertKeysOfLastBlock("notified");
-    for (int count = 0; count < 2; count++) {
-      sendRequest(
-          createRequest(Request.Kind.RESIZE, "notified")
-              .setBandwidthMbps(20)
-              .setExpectedRevision(revision));
-    }
-
-    assertOutcomes(Outcome.APPLIED, Outcome.REVISION_MISMATCH);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,17 +15,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.model.Demand;
-import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
 
-/** Bandwidth that a direct notice has reported as free is not then reported as booked. */
+/** A release or shrink in progress causes no definite refusal, and no reply precedes the log. */
 class UnconfirmedReleaseTest {
   /** The controller at which {@link ScriptedCluster} submits resizes and releases. */
   private static final int ORIGIN_ID = 2;
 
-  private static final long TIMEOUT_MILLIS = NoticeBarrier.RELEASE_TIMEOUT_NANOS / 1_000_000;
+  private static final long TIMEOUT_MILLIS = 1000;
 
   // Directed link 0 leads from a to b; the detour over c is smaller.
   private final ScriptedCluster cluster =
@@ -41,7 +41,7 @@ class UnconfirmedReleaseTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 100})
   void requestThatWouldFitWaitsForTheConfirmation(long remainingMbps) {
-    shrinkWithNotice(remainingMbps);
+    startShrink(remainingMbps);
     var reply = cluster.reserve(1, "new", "a", "b", 800);
     cluster.advanceMillis(TIMEOUT_MILLIS / 2);
     assertFalse(reply.isDone());
@@ -52,20 +52,19 @@ class UnconfirmedReleaseTest {
 
   @Test
   void laterResizeDoesNotHideAnUnconfirmedShrink() {
-    shrinkWithNotice(100);
+    startShrink(100);
     var reply = cluster.reserve(1, "new", "a", "b", 800);
-    var bookedMbps = startLinkRead(0);
     cluster.resize("old", 150);
     cluster.advanceMillis(TIMEOUT_MILLIS / 2);
 
     cluster.confirmsIngress = true;
     assertTrue(cluster.await(reply).orElseThrow().installed());
-    assertEquals(150, cluster.await(bookedMbps));
+    assertEquals(950, cluster.getBookedMbps(0));
   }
 
   @Test
   void requestGetsARetryableErrorIfNoConfirmationArrives() {
-    shrinkWithNotice(0);
+    startShrink(0);
 
     cluster.assertRefused(Reason.OVERLOADED, cluster.reserve(1, "new", "a", "b", 800));
     assertRefusedWithoutWaiting(Reason.OVERLOADED, cluster.reserve(1, "new", "a", "b", 800));
@@ -76,7 +75,7 @@ class UnconfirmedReleaseTest {
 
   @Test
   void requestThatWouldNotFitIsRefusedWithoutWaiting() {
-    shrinkWithNotice(500);
+    startShrink(500);
 
     assertRefusedWithoutWaiting(Reason.NO_CAPACITY, cluster.reserve(1, "new", "a", "b", 501));
   }
@@ -85,7 +84,7 @@ class UnconfirmedReleaseTest {
   @EnumSource(names = {"RELEASE", "RESIZE"})
   void refusalDoesNotWaitForAReleaseOrShrinkThatFollowedIt(Request.Kind kind) {
     cluster.commit(createDirectReserve("small"));
-    shrinkWithNotice(0);
+    startShrink(0);
     var reply = cluster.reserve(1, "new", "a", "b", 950);
     cluster.advanceMillis(20);
     cluster.commit(
@@ -100,7 +99,7 @@ class UnconfirmedReleaseTest {
             .setBandwidthMbps(1)
             .setId("small")
             .setCheckedSequence(cluster.getState().getLastSequence())
-            .setNotifyOrigin(true));
+            .setWaitsForInstall(true));
     cluster.advanceMillis(20);
     assertFalse(reply.isDone());
 
@@ -110,7 +109,7 @@ class UnconfirmedReleaseTest {
 
   @Test
   void reserveAtTheRecordLimitWaitsForTheSlotOfAReleasedRecord() {
-    shrinkWithNotice(0);
+    startShrink(0);
     cluster.commit(createDirectReserve("new").setMaxRecordCount(1));
     cluster.advanceMillis(TIMEOUT_MILLIS / 2);
     assertNull(cluster.getState().findRecord("new"));
@@ -121,12 +120,8 @@ class UnconfirmedReleaseTest {
   }
 
   @Test
-  void nextRequestAtTheOriginGetsThePathThatTheReleaseOpened() {
-    shrinkWithNotice(0);
-    // The confirmation reaches the leader before the request, but the origin has not applied it.
-    origin.getInstallListener().onIngressConfirmed(slot, getRevision());
-    cluster.advanceMillis(1);
-    assertEquals(900, cluster.getBookedMbps(0));
+  void nextRequestGetsThePathThatTheReleaseOpened() {
+    confirmShrink(startShrink(0));
 
     var reply = cluster.reserve(ORIGIN_ID, "new", "a", "b", 200);
     cluster.confirmsIngress = true;
@@ -134,47 +129,51 @@ class UnconfirmedReleaseTest {
         new int[] {0}, cluster.await(reply).orElseThrow().record().getCurrentPath().links());
   }
 
-  @Test
-  void linkReadWaitsOnlyForTheReleasesOnItsLinks() {
-    shrinkWithNotice(0);
-    var bookedMbps = startLinkRead(0);
-    assertEquals(0, startLinkRead(2).resultNow());
-    assertFalse(bookedMbps.isDone());
-
-    cluster.confirmsIngress = true;
-    assertEquals(0, cluster.await(bookedMbps));
-  }
-
-  @Test
-  void linkReadsWaitOnlyOnceForAnIngressThatDoesNotConfirm() {
-    cluster.release("old");
-    cluster.advanceMillis(20);
-
-    assertEquals(900, cluster.await(startLinkRead(0)));
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void linkReadAgreesWithTheReply(long remainingMbps) {
+    var reply = startShrink(remainingMbps);
+    cluster.advanceMillis(2 * TIMEOUT_MILLIS);
     assertEquals(900, startLinkRead(0).resultNow());
+    assertFalse(reply.isDone());
+
+    confirmShrink(reply);
+    assertEquals(remainingMbps, startLinkRead(0).resultNow());
   }
 
   @Test
-  void inventoryChangeWaitsForTheConfirmation() {
-    shrinkWithNotice(0);
-    var reply =
-        cluster.loadTopology(
-            ScriptedCluster.createTopology("a b 500 10", "a c 300 20", "c b 300 20"));
-    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
-
+  void replyWaitsUntilTheConfirmationIsVisible() {
+    var reply = startShrink(0);
+    cluster.visibleLimit = cluster.getState().getLastIndex();
     cluster.confirmsIngress = true;
-    cluster.await(reply);
+    cluster.advanceMillis(TIMEOUT_MILLIS);
+    assertFalse(reply.isDone());
+
+    cluster.visibleLimit = Long.MAX_VALUE;
+    assertTrue(cluster.await(reply).orElseThrow().installed());
+  }
+
+  @Test
+  void inventoryChangeCanUseTheBandwidthOfAConfirmedRelease() {
+    confirmShrink(startShrink(0));
+
+    cluster.await(
+        cluster.loadTopology(
+            ScriptedCluster.createTopology("a b 500 10", "a c 300 20", "c b 300 20")));
     assertEquals(500, cluster.getState().getInventory().getCapacityMbps(0));
   }
 
   /** Shrinks the reservation, or releases it if {@code remainingMbps} is 0. */
-  private void shrinkWithNotice(long remainingMbps) {
-    long bookedMbps = cluster.getBookedMbps(0);
+  private CompletableFuture<Optional<ReservationView>> startShrink(long remainingMbps) {
     var reply = remainingMbps == 0 ? cluster.release("old") : cluster.resize("old", remainingMbps);
     cluster.advanceMillis(20);
-    origin.getNoticeListener().onNotice(slot, getRevision());
+    assertFalse(reply.isDone());
+    return reply;
+  }
+
+  private void confirmShrink(CompletableFuture<Optional<ReservationView>> reply) {
+    origin.getInstallListener().onIngressConfirmed(slot, getRevision());
     assertTrue(cluster.await(reply).orElseThrow().installed());
-    assertEquals(bookedMbps, cluster.getBookedMbps(0));
   }
 
   private Request.Builder createDirectReserve(String id) {
@@ -197,8 +196,7 @@ class UnconfirmedReleaseTest {
         .getLast()
         .manager
         .getReader()
-        .readBookings(
-            _ -> new int[] {directedLink}, bookings -> bookings.getBookedMbps(directedLink), reply);
+        .readBookings(bookings -> bookings.getBookedMbps(directedLink), reply);
     cluster.advanceMillis(20);
     return reply;
   }

@@ -151,7 +151,7 @@ class WriteScenariosTest {
     var write = cluster.reserve(2, "r", "a", "b", 100);
     CompletableFuture<Integer> read = new CompletableFuture<>();
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
-    reader.readAllBookings(bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
+    reader.readBookings(bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
     cluster.advanceMillis(100);
     assertEquals(List.of(false, false), List.of(write.isDone(), read.isDone()));
 
@@ -185,7 +185,7 @@ class WriteScenariosTest {
   }
 
   @Test
-  void withoutANoticeRepliesShowInstalledOnlyOnceTheConfirmationIsLogged() {
+  void repliesShowInstalledOnlyOnceTheConfirmationIsLogged() {
     cluster.replicas.getLast().withholdsProposals = true;
     var write = cluster.reserve(1, "r", "a", "b", 100);
     cluster.advanceMillis(3000);

@@ -46,13 +46,6 @@ public final class DataPlaneFixture {
   public final List<Consumer<FakeController>> log = new ArrayList<>();
   public final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
 
-  /** The controller that asks for a notice of each later revision of an existing record, or 0. */
-  int noticeOriginId;
-
-  final List<Notice> notices = new ArrayList<>();
-
-  record Notice(int receiverId, int slot, long revision) {}
-
   public final List<AppendedBlock> appendedBlocks = new ArrayList<>();
   public BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
@@ -218,7 +211,7 @@ public final class DataPlaneFixture {
     BlockWriter writer = new BlockWriter();
     writer.startBlock(sequence, 0);
     writer.addCreate(
-        slot, "r" + index, demand, (1 << 19) + (int) index, 100, findLinks(route), labels, 0);
+        slot, "r" + index, demand, (1 << 19) + (int) index, 100, findLinks(route), labels, false);
     writer.endDecision();
     appendedBlocks.add(new AppendedBlock(index, blockTerm, writer.finishBlock()));
     invariants.onAppended(sequence);
@@ -275,7 +268,6 @@ public final class DataPlaneFixture {
             0,
             index,
             List.of(createPath(bandwidthMbps, route)),
-            0,
             0,
             0));
     return slot;
@@ -339,7 +331,6 @@ public final class DataPlaneFixture {
       long revision,
       long retiredRevision,
       List<PathVersion> paths) {
-    boolean permitsNotice = noticeOriginId != 0 && revision != retiredRevision;
     return new ReservationRecord(
         record.id(),
         record.slot(),
@@ -352,8 +343,7 @@ public final class DataPlaneFixture {
         retiredRevision,
         log.size() + 1,
         List.copyOf(paths),
-        permitsNotice ? revision : 0,
-        permitsNotice ? noticeOriginId : 0,
+        /* awaitedRevision= */ 0,
         /* supersededRevision= */ 0);
   }
 

@@ -99,8 +99,6 @@ public final class FakeController
             this,
             this,
             fixture::retire,
-            (slot, revision) ->
-                fixture.notices.add(new DataPlaneFixture.Notice(id, slot, revision)),
             connectionListener,
             this,
             this::findPublishedConditions,

@@ -35,8 +35,6 @@ class HopFuzzTest {
       HopBatch batch =
           HopBatch.newBuilder()
               .addConfirmations(id)
-              .addNoticeSlots(id.getSlot())
-              .addNoticeRevisions(path.revision())
               .addEarlyConfirmations(
                   EarlyConfirmation.newBuilder()
                       .setPathRevision(path.revision())

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
@@ -86,23 +84,6 @@ class InstallationTest {
     assertEquals(
         new ControllerMessage.ModifyMeter(fixture.firstMeterId, 250_000, 1250),
         source.executed.getLast());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void originGetsOneNoticeAfterTheIngressHasConfirmed(int originId) {
-    int slot = fixture.reserve(MATCH, 100, 0, 1, 2);
-    awaitConvergence();
-    fixture.noticeOriginId = originId;
-    source.setSilent(true);
-    fixture.deactivate(slot, Phase.RELEASED);
-    long revision = fixture.records.get(slot).revision();
-    fixture.events.runFor(100);
-    assertEquals(List.of(), fixture.notices);
-
-    source.setSilent(false);
-    awaitConvergence();
-    assertEquals(List.of(new DataPlaneFixture.Notice(originId, slot, revision)), fixture.notices);
   }
 
   @Test

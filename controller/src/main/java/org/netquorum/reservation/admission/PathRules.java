@@ -26,7 +26,7 @@ final class PathRules {
     state = log.getState();
   }
 
-  Outcome createRecord(Request request, Demand demand, int noticeOriginId) {
+  Outcome createRecord(Request request, Demand demand, boolean isAwaited) {
     int[] links =
         selectCandidate(request.getCandidatesList(), request.getBandwidthMbps(), List.of());
     if (links == null) {
@@ -46,12 +46,12 @@ final class PathRules {
             request.getBandwidthMbps(),
             links,
             labels,
-            noticeOriginId);
+            isAwaited);
     return Outcome.APPLIED;
   }
 
   Outcome moveRecord(
-      ReservationRecord record, long bandwidthMbps, List<Route> candidates, int noticeOriginId) {
+      ReservationRecord record, long bandwidthMbps, List<Route> candidates, boolean isAwaited) {
     int[] links = selectCandidate(candidates, bandwidthMbps, record.paths());
     if (links == null || !record.canAddPath()) {
       return Outcome.CONFLICT;
@@ -60,7 +60,7 @@ final class PathRules {
     if (labels == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
-    log.getWriter().addMove(record.slot(), bandwidthMbps, links, labels, noticeOriginId);
+    log.getWriter().addMove(record.slot(), bandwidthMbps, links, labels, isAwaited);
     return Outcome.APPLIED;
   }
 

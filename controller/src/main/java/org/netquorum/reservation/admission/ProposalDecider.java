@@ -1,7 +1,6 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
-import java.util.Objects;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -13,7 +12,6 @@ import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Route;
-import org.netquorum.reservation.wire.Supersession;
 import org.netquorum.runtime.Scheduler;
 
 /** Turns each kind of proposal into decisions, for the duration of one leadership. */
@@ -71,7 +69,6 @@ final class ProposalDecider {
       case RESTORE -> restorationRules.decideRestoration(pending);
       case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
       case INVENTORY_CHUNK -> decideChunk(pending.origin.id(), proposal.getInventoryChunk());
-      case SUPERSESSION -> decideSupersession(proposal.getSupersession());
       case KIND_NOT_SET -> {}
     }
   }
@@ -94,18 +91,7 @@ final class ProposalDecider {
     }
   }
 
-  /** A reader waits for this decision, so it is made even if no record changes. */
-  private void decideSupersession(Supersession range) {
-    for (int slot = state.findNextNoticeSlot(range.getFirstSlot());
-        slot >= 0 && slot < range.getEndSlot();
-        slot = state.findNextNoticeSlot(slot + 1)) {
-      addKeyIfActive(Objects.requireNonNull(state.viewRecord(slot)));
-    }
-    log.getWriter().addSupersede(range.getFirstSlot(), range.getEndSlot());
-    log.endDecision();
-  }
-
-  /** Confirmations and supersessions change a read of an id only while its record is active. */
+  /** A confirmation changes a read of an id only while its record is active. */
   private void addKeyIfActive(EncodedRecord record) {
     if (record.getPhase() == Phase.ACTIVE) {
       log.addKey(ReservationKeys.hashId(record.decodeId()));

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.Refusal;
@@ -20,17 +19,19 @@ import org.netquorum.reservation.wire.Request;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * Keeps a refusal from contradicting a direct notice. A notice may have told a client that its
- * release or shrink is complete while the log still books the bandwidth, labels and slot. A request
- * that may fit without that booking is therefore deferred until the confirmation arrives. If none
- * arrives in time, the request gets a retryable error instead of the refusal.
+ * Keeps a release or shrink in progress from causing a definite refusal. The log books the
+ * bandwidth, labels and slot until the confirmation. A request that may fit without them is
+ * deferred until the confirmation arrives. If none arrives in time, the request gets a retryable
+ * error instead of the refusal.
  *
  * <p>A request waits only for releases that the first scan after its refusal finds. Later ones are
  * concurrent with it, and waiting for them too could last for ever.
  */
 final class RefusalDeferrals {
+  private static final long RELEASE_TIMEOUT_NANOS = 1_000_000_000L;
+
   /** All deferred requests share one scan of the unconfirmed records per period. */
-  private static final long RETRY_PERIOD_NANOS = NoticeBarrier.RELEASE_TIMEOUT_NANOS / 50;
+  private static final long RETRY_PERIOD_NANOS = RELEASE_TIMEOUT_NANOS / 50;
 
   private static final int MAX_DEFERRED_COUNT = 4096;
   private static final long NO_RELEASE = Long.MAX_VALUE;
@@ -81,7 +82,7 @@ final class RefusalDeferrals {
     }
     Deferral deferral = pending.deferral;
     long elapsedNanos = scheduler.getNanos() - deferral.startNanos();
-    long remainingNanos = NoticeBarrier.RELEASE_TIMEOUT_NANOS - elapsedNanos;
+    long remainingNanos = RELEASE_TIMEOUT_NANOS - elapsedNanos;
     if (scanCount > deferral.scanCount()) {
       if (releases.recent().findFirstScan(request, heldPaths, outcome) > deferral.scanCount()) {
         return releases.expired().findFirstScan(request, heldPaths, outcome) == NO_RELEASE
@@ -113,9 +114,9 @@ final class RefusalDeferrals {
   private boolean mayDependOnRelease(
       Request request, List<PathVersion> heldPaths, Outcome outcome) {
     return switch (outcome) {
-      case STATE_FULL, LABELS_EXHAUSTED -> state.findNextNoticeSlot(0) >= 0;
+      case STATE_FULL, LABELS_EXHAUSTED -> state.findNextAwaitedSlot(0) >= 0;
       case NO_CAPACITY ->
-          state.findNextNoticeSlot(0) >= 0
+          state.findNextAwaitedSlot(0) >= 0
               && findRetiringLinks(request, heldPaths).findAny().isPresent();
       default -> false;
     };
@@ -150,9 +151,9 @@ final class RefusalDeferrals {
     ReleaseIndex recent = new ReleaseIndex();
     ReleaseIndex expired = new ReleaseIndex();
     recent.scansByRecord.ensureCapacity(releases.recent().scansByRecord.size());
-    for (int slot = state.findNextNoticeSlot(0);
+    for (int slot = state.findNextAwaitedSlot(0);
         slot >= 0;
-        slot = state.findNextNoticeSlot(slot + 1)) {
+        slot = state.findNextAwaitedSlot(slot + 1)) {
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
       if (record.hasRetiringBandwidth() || record.getPhase() == Phase.RELEASED) {
         long firstScan =
@@ -161,7 +162,7 @@ final class RefusalDeferrals {
                 Math.min(
                     releases.recent().getFirstScan(record),
                     releases.expired().getFirstScan(record)));
-        (record.getNoticeRevision() <= expiredSequence ? expired : recent)
+        (record.getAwaitedRevision() <= expiredSequence ? expired : recent)
             .addRecord(record, firstScan);
       }
     }

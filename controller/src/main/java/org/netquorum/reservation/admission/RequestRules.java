@@ -187,14 +187,14 @@ final class RequestRules {
     }
     return isSuperseded
         ? Outcome.SUPERSEDED
-        : pathRules.createRecord(request, demand, getNoticeOriginId(pending, demand));
+        : pathRules.createRecord(request, demand, isAwaited(pending, demand));
   }
 
   private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord record) {
     long bandwidthMbps = request.getBandwidthMbps();
-    int noticeOriginId = getNoticeOriginId(pending, record.demand());
+    boolean isAwaited = isAwaited(pending, record.demand());
     if (!state.getBookings().fitsCurrentPath(record, bandwidthMbps)) {
-      Outcome outcome = moveRecord(request, record, noticeOriginId);
+      Outcome outcome = moveRecord(request, record, isAwaited);
       // If the resize needs no path, restoration finds one for the smaller bandwidth later.
       if (outcome == Outcome.APPLIED || !record.canResizeWithoutPath(bandwidthMbps)) {
         return outcome;
@@ -202,12 +202,12 @@ final class RequestRules {
     }
     // Of two writes with one expected_revision, only the first may succeed.
     if (bandwidthMbps != record.bandwidthMbps() || request.getExpectedRevision() != 0) {
-      log.getWriter().addResize(record.slot(), bandwidthMbps, noticeOriginId);
+      log.getWriter().addResize(record.slot(), bandwidthMbps, isAwaited);
     }
     return Outcome.APPLIED;
   }
 
-  private Outcome moveRecord(Request request, ReservationRecord record, int noticeOriginId) {
+  private Outcome moveRecord(Request request, ReservationRecord record, boolean isAwaited) {
     // A search is valid only for the endpoints and delay bound for which it was made.
     if (!hasCurrentInventory(request) || !hasSameDemand(request, record)) {
       return Outcome.CONFLICT;
@@ -215,22 +215,18 @@ final class RequestRules {
     long bandwidthMbps = request.getBandwidthMbps();
     return request.hasRefusal()
         ? pathRules.checkRefusal(request.getRefusal(), bandwidthMbps, record.paths())
-        : pathRules.moveRecord(record, bandwidthMbps, request.getCandidatesList(), noticeOriginId);
+        : pathRules.moveRecord(record, bandwidthMbps, request.getCandidatesList(), isAwaited);
   }
 
   private Outcome releaseRecord(PendingProposal pending, ReservationRecord record) {
-    log.getWriter().addRelease(record.slot(), getNoticeOriginId(pending, record.demand()));
+    log.getWriter().addRelease(record.slot(), isAwaited(pending, record.demand()));
     return Outcome.APPLIED;
   }
 
-  /**
-   * Reads wait for a revision that a notice may answer, so it needs an ingress that can confirm.
-   */
-  private int getNoticeOriginId(PendingProposal pending, Demand demand) {
-    return pending.proposal.getRequest().getNotifyOrigin()
-            && switchStates.getSwitchState(demand.source()) != SwitchState.UNREACHABLE
-        ? pending.origin.id()
-        : 0;
+  /** Returns whether the caller waits for a confirmation that the ingress switch can give. */
+  private boolean isAwaited(PendingProposal pending, Demand demand) {
+    return pending.proposal.getRequest().getWaitsForInstall()
+        && switchStates.getSwitchState(demand.source()) != SwitchState.UNREACHABLE;
   }
 
   private boolean trySearch(

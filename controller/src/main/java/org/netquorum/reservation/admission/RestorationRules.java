@@ -50,7 +50,7 @@ final class RestorationRules {
       }
     } else {
       outcome =
-          pathRules.moveRecord(record, record.bandwidthMbps(), candidates, /* noticeOriginId= */ 0);
+          pathRules.moveRecord(record, record.bandwidthMbps(), candidates, /* isAwaited= */ false);
       if (outcome == Outcome.CONFLICT && trySearch(pending, record, candidates)) {
         return;
       }

@@ -1,7 +1,4 @@
-/**
- * What replies say about installation: the direct notice that answers a write after one commit, and
- * the waits that keep every later reply consistent with it.
- */
+/** The logged confirmations of installed revisions, and the replies that wait for them. */
 @NullMarked
 package org.netquorum.reservation.installation;
 

@@ -17,7 +17,6 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
-import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryRefusal;
@@ -76,7 +75,6 @@ public final class InventoryLoader implements DecisionListener {
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
-  private final NoticeBarrier barrier;
   private final StateLimit stateLimit;
   private final Scheduler scheduler;
   private final Executor backgroundPool;
@@ -86,14 +84,12 @@ public final class InventoryLoader implements DecisionListener {
   public InventoryLoader(
       ReservationLog log,
       ReservationStateMachine state,
-      NoticeBarrier barrier,
       StateLimit stateLimit,
       Scheduler scheduler,
       Executor backgroundPool,
       RandomGenerator random) {
     this.log = log;
     this.state = state;
-    this.barrier = barrier;
     this.stateLimit = stateLimit;
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
@@ -175,10 +171,7 @@ public final class InventoryLoader implements DecisionListener {
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
     // The change must not be refused for a booking that an earlier reply reported as freed.
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        base,
-        () -> barrier.awaitAllReleases(() -> base.complete(state.getInventory())));
+    log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
     base.thenApplyAsync(load.computeChange, backgroundPool)
         .whenCompleteAsync(
             (change, failure) -> {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
@@ -14,14 +13,13 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
- * Linearizable reads of the reservation class. A read first passes the {@link NoticeBarrier}, and
- * its reply is held until the state that it shows is visible.
+ * Linearizable reads of the reservation class. A reply is held until the state that it shows is
+ * visible.
  */
 public final class ReservationReader {
   /** A page of reservations; {@code nextSlot} is 0 on the last page. */
@@ -29,13 +27,10 @@ public final class ReservationReader {
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
-  private final NoticeBarrier barrier;
 
-  public ReservationReader(
-      ReservationLog log, ReservationStateMachine state, NoticeBarrier barrier) {
+  public ReservationReader(ReservationLog log, ReservationStateMachine state) {
     this.log = log;
     this.state = state;
-    this.barrier = barrier;
   }
 
   /** Returns the inventory of this replica, which may lag. Callable from any thread. */
@@ -44,21 +39,7 @@ public final class ReservationReader {
   }
 
   public void getReservation(String id, CompletableFuture<ReservationView> reply) {
-    log.read(
-        ReservationKeys.hashId(id),
-        reply,
-        () -> {
-          ReservationRecord record = state.findRecord(id);
-          if (record != null && record.hasOpenNotice()) {
-            barrier.awaitStates(
-                record.slot(),
-                record.slot() + 1,
-                reply::isDone,
-                () -> sendRecord(id, state.findRecord(id), reply));
-          } else {
-            sendRecord(id, record, reply);
-          }
-        });
+    log.read(ReservationKeys.hashId(id), reply, () -> sendRecord(id, state.findRecord(id), reply));
   }
 
   private void sendRecord(
@@ -84,28 +65,16 @@ public final class ReservationReader {
     log.read(
         ReplicatedLog.ALL_KEYS,
         reply,
-        () ->
-            barrier.readPage(
-                firstSlot,
-                endSlot -> capturePage(firstSlot, endSlot, pageSize),
-                page -> page.nextSlot() == 0 ? Integer.MAX_VALUE : page.nextSlot(),
-                reply::isDone,
-                page -> // A page may be read inside the block of its supersession.
-                log.runWhenVisible(
-                        Math.max(log.getAppliedIndex(), state.getLastIndex()),
-                        () -> reply.complete(page))));
+        () -> sendResult(_ -> capturePage(firstSlot, pageSize), reply));
   }
 
-  /** An open notice shows as installed: the barrier passes the page only once that is confirmed. */
-  private Page capturePage(int firstSlot, int endSlot, int pageSize) {
+  private Page capturePage(int firstSlot, int pageSize) {
     List<ReservationView> views = new ArrayList<>();
     int slot = firstSlot;
-    for (; slot < Math.min(endSlot, state.getSlotLimit()) && views.size() < pageSize; slot++) {
+    for (; slot < state.getSlotLimit() && views.size() < pageSize; slot++) {
       ReservationRecord record = state.getRecord(slot);
       if (record != null && record.phase() != Phase.RELEASED) {
-        views.add(
-            new ReservationView(
-                record, state.getInventory(), record.isSettled() || record.hasOpenNotice()));
+        views.add(new ReservationView(record, state.getInventory(), record.isSettled()));
       }
     }
     return new Page(views, slot < state.getSlotLimit() ? slot : 0);
@@ -114,40 +83,9 @@ public final class ReservationReader {
   /**
    * Replies with the result of {@code query}, which runs on the state thread and may throw a {@link
    * ApiException}.
-   *
-   * @param selectLinks returns the directed links whose bookings {@code query} reads
    */
-  public <T> void readBookings(
-      Function<Inventory, int[]> selectLinks,
-      Function<LinkBookings, T> query,
-      CompletableFuture<T> reply) {
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        reply,
-        () ->
-            barrier.awaitReleases(
-                selectLinks.apply(state.getInventory()), () -> sendResult(query, reply)));
-  }
-
-  /** Like {@link #readBookings}, for a {@code query} that reads the bookings of all links. */
-  public <T> void readAllBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        reply,
-        () -> barrier.awaitAllReleases(() -> sendResult(query, reply)));
-  }
-
-  /** Like {@link #readBookings}, for a {@code query} that reads all records and bookings. */
-  public <T> void readRecords(Supplier<T> query, CompletableFuture<T> reply) {
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        reply,
-        () ->
-            barrier.awaitStates(
-                0,
-                Integer.MAX_VALUE,
-                reply::isDone,
-                () -> barrier.awaitAllReleases(() -> sendResult(_ -> query.get(), reply))));
+  public <T> void readBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+    log.read(ReplicatedLog.ALL_KEYS, reply, () -> sendResult(query, reply));
   }
 
   private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {

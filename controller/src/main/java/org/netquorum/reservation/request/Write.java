@@ -195,13 +195,7 @@ final class Write implements ProposalTracker.Proposer {
         LinkBookings bookings = state.getBookings();
         Demand resolved = request.endpoints().findDemand(bookings.getInventory());
         if (resolved != null) {
-          search =
-              new WriteSearch(
-                  bookings,
-                  resolved,
-                  request.bandwidthMbps(),
-                  null,
-                  /* usesFreedBandwidth= */ true);
+          search = new WriteSearch(bookings, resolved, request.bandwidthMbps(), null);
         }
       }
       if (search != null) {
@@ -340,9 +334,7 @@ final class Write implements ProposalTracker.Proposer {
       finishSearch(firstJob);
     } else {
       startSearch(
-          new WriteSearch(
-              bookings, demand, request.bandwidthMbps(), record, firstAttemptSequence == 0),
-          /* isLong= */ false);
+          new WriteSearch(bookings, demand, request.bandwidthMbps(), record), /* isLong= */ false);
     }
   }
 
@@ -476,7 +468,7 @@ final class Write implements ProposalTracker.Proposer {
             .setExpectedRevision(request.expectedRevision())
             .setCancelRequestId(request.cancelRequestId())
             .setBandwidthMbps(request.bandwidthMbps())
-            .setNotifyOrigin(request.waitsForInstall());
+            .setWaitsForInstall(request.waitsForInstall());
     if (request.retryAgeMillis() > 0) {
       attempt.setSequenceBeforeRequest(sequenceBeforeRequest);
     }
@@ -661,17 +653,19 @@ final class Write implements ProposalTracker.Proposer {
     }
     if (!request.waitsForInstall()) {
       // The switches' work is part of the write: otherwise their backlog would have no bound.
-      context.installs().awaitInstall(record, index, deadlineNanos, (_, _) -> endInstallation());
+      context
+          .installs()
+          .awaitReply(
+              record,
+              /* waitsForInstall= */ true,
+              index,
+              deadlineNanos,
+              (_, _) -> endInstallation());
     }
     context
         .installs()
         .awaitReply(
-            record,
-            /* createdRevision= */ record.revision() == state.getLastSequence(),
-            request.waitsForInstall(),
-            index,
-            deadlineNanos,
-            this::sendViewWhenVisible);
+            record, request.waitsForInstall(), index, deadlineNanos, this::sendViewWhenVisible);
   }
 
   private void sendViewWhenVisible(@Nullable ReservationView view, long index) {

@@ -16,15 +16,9 @@ import org.netquorum.runtime.WorkScheduler;
  * The input of one search for a write. It runs on any thread.
  *
  * @param record the reservation that is resized, or null in a reserve
- * @param usesFreedBandwidth whether a booking counts as free once a notice has reported its end.
- *     Only a first attempt does so, since the confirmation may be lost.
  */
 record WriteSearch(
-    LinkBookings bookings,
-    Demand demand,
-    long bandwidthMbps,
-    @Nullable ReservationRecord record,
-    boolean usesFreedBandwidth) {
+    LinkBookings bookings, Demand demand, long bandwidthMbps, @Nullable ReservationRecord record) {
   private static final int SHORT_SEARCH_SWITCH_COUNT = 512;
 
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
@@ -61,13 +55,7 @@ record WriteSearch(
         () ->
             context
                 .planner()
-                .planPath(
-                    bookings,
-                    demand,
-                    bandwidthMbps,
-                    getHeldPaths(),
-                    usesFreedBandwidth ? context.installs()::getFreedMbps : _ -> 0,
-                    this::getContendedMbps));
+                .planPath(bookings, demand, bandwidthMbps, getHeldPaths(), this::getContendedMbps));
   }
 
   private long getContendedMbps(int link) {

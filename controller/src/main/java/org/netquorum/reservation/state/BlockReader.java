@@ -162,7 +162,12 @@ public final class BlockReader {
     return slot;
   }
 
-  /** Returns the origin of a result or chunk, or the {@code noticeOriginId} of a revision. */
+  /** Returns whether a revision is awaited. Release 0.2.0 stored the id of the waiting origin. */
+  boolean isAwaited() {
+    return originId != 0;
+  }
+
+  /** Returns the origin of a result or chunk. */
   public int getOriginId() {
     return originId;
   }

@@ -10,9 +10,8 @@ import org.netquorum.reservation.wire.InventoryChunk;
 /**
  * Encodes decisions in the {@link BlockFormat}, one block at a time in a reused buffer.
  *
- * <p>Each revision that a decision creates equals its sequence number. A {@code noticeOriginId} is
- * the controller that the ingress owner notifies once that revision is installed, or 0 if no notice
- * may answer it.
+ * <p>Each revision that a decision creates equals its sequence number. {@code isAwaited} says that
+ * its writer waits for its confirmation.
  */
 public final class BlockWriter {
   private static final int MAX_VARINT_BYTES = 10;
@@ -61,8 +60,8 @@ public final class BlockWriter {
       long bandwidthMbps,
       int[] links,
       int[] labels,
-      int noticeOriginId) {
-    startRevision(Operation.CREATE, slot, noticeOriginId);
+      boolean isAwaited) {
+    startRevision(Operation.CREATE, slot, isAwaited);
     writeLong(bandwidthMbps);
     writePath(links, labels);
     writeInt(bindingLabel);
@@ -71,21 +70,21 @@ public final class BlockWriter {
   }
 
   /** Books a new current path and makes the record {@code ACTIVE}. Older paths stay booked. */
-  public void addMove(int slot, long bandwidthMbps, int[] links, int[] labels, int noticeOriginId) {
-    startRevision(Operation.MOVE, slot, noticeOriginId);
+  public void addMove(int slot, long bandwidthMbps, int[] links, int[] labels, boolean isAwaited) {
+    startRevision(Operation.MOVE, slot, isAwaited);
     writeLong(bandwidthMbps);
     writePath(links, labels);
   }
 
   /** Changes the bandwidth. The booking of the current path, if any, can only rise. */
-  public void addResize(int slot, long bandwidthMbps, int noticeOriginId) {
-    startRevision(Operation.RESIZE, slot, noticeOriginId);
+  public void addResize(int slot, long bandwidthMbps, boolean isAwaited) {
+    startRevision(Operation.RESIZE, slot, isAwaited);
     writeLong(bandwidthMbps);
   }
 
   /** Makes the record {@code RELEASED}, which frees its id and match but none of its paths. */
-  public void addRelease(int slot, int noticeOriginId) {
-    startRevision(Operation.RELEASE, slot, noticeOriginId);
+  public void addRelease(int slot, boolean isAwaited) {
+    startRevision(Operation.RELEASE, slot, isAwaited);
   }
 
   /** Makes the record {@code DOWN}. */
@@ -95,8 +94,9 @@ public final class BlockWriter {
   }
 
   /**
-   * Replaces each revision that a notice may answer, in the {@code ACTIVE} records from {@code
-   * firstSlot} up to but excluding {@code endSlot}, by an equivalent one that no notice may answer.
+   * Replaces each awaited revision of the {@code ACTIVE} records from {@code firstSlot} up to but
+   * excluding {@code endSlot}, by an equivalent one that is not awaited. Only logs of release 0.2.0
+   * have this operation.
    */
   public void addSupersede(int firstSlot, int endSlot) {
     writeTag(Operation.SUPERSEDE);
@@ -176,10 +176,10 @@ public final class BlockWriter {
     return ByteString.copyFrom(buffer, 0, byteCount);
   }
 
-  private void startRevision(Operation operation, int slot, int noticeOriginId) {
+  private void startRevision(Operation operation, int slot, boolean isAwaited) {
     writeTag(operation);
     writeInt(slot);
-    writeInt(noticeOriginId);
+    writeInt(isAwaited ? 1 : 0);
   }
 
   private void writeTag(Operation operation) {

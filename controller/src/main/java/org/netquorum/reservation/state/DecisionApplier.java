@@ -57,8 +57,8 @@ final class DecisionApplier {
         case CREATE -> createRecord(reader);
         case MOVE -> moveRecord(reader);
         case RESIZE -> resizeRecord(reader);
-        case RELEASE -> deactivateRecord(reader.getSlot(), Phase.RELEASED, reader.getOriginId());
-        case MARK_DOWN -> deactivateRecord(reader.getSlot(), Phase.DOWN, 0);
+        case RELEASE -> deactivateRecord(reader.getSlot(), Phase.RELEASED, reader.isAwaited());
+        case MARK_DOWN -> deactivateRecord(reader.getSlot(), Phase.DOWN, /* isAwaited= */ false);
         case SUPERSEDE -> supersedeRange(reader.getSlot(), reader.getEndSlot());
         case CONFIRM -> confirmRevision(reader.getSlot(), reader.getRevision());
         case HISTORY_ENTRY ->
@@ -83,7 +83,7 @@ final class DecisionApplier {
     reader.startRecord(after);
     store.bindingLabels.takeLabel(after.getSource(), after.getBindingLabel());
     addPath(reader);
-    reviseRecord(reader.getOriginId(), 0);
+    reviseRecord(reader.isAwaited(), 0);
     publishChange(reader.getSlot(), null, after);
   }
 
@@ -94,7 +94,7 @@ final class DecisionApplier {
           "slot " + reader.getSlot() + " already has " + after.getPathCount() + " paths");
     }
     addPath(reader);
-    reviseRecord(reader.getOriginId(), 0);
+    reviseRecord(reader.isAwaited(), 0);
     publishChange(reader.getSlot(), before, after);
   }
 
@@ -114,28 +114,28 @@ final class DecisionApplier {
       int path = after.getLastPath();
       after.setBookedMbps(path, Math.max(after.getBookedMbps(path), after.getBandwidthMbps()));
     }
-    reviseRecord(reader.getOriginId(), 0);
+    reviseRecord(reader.isAwaited(), 0);
     publishChange(reader.getSlot(), before, after);
   }
 
-  private void deactivateRecord(int slot, Phase phase, int noticeOriginId) {
+  private void deactivateRecord(int slot, Phase phase, boolean isAwaited) {
     loadUnreleasedRecord(slot);
     after.setPhase(phase);
-    reviseRecord(noticeOriginId, 0);
+    reviseRecord(isAwaited, 0);
     publishChange(slot, before, after);
   }
 
   private void supersedeRange(int firstSlot, int endSlot) {
-    for (int slot = store.findNextNoticeSlot(firstSlot);
+    for (int slot = store.findNextAwaitedSlot(firstSlot);
         slot >= 0 && slot < endSlot;
-        slot = store.findNextNoticeSlot(slot + 1)) {
+        slot = store.findNextAwaitedSlot(slot + 1)) {
       loadRecord(slot);
-      if (before.getPhase() == Phase.ACTIVE && before.getNoticeRevision() == before.getRevision()) {
-        reviseRecord(0, before.getRevision());
+      if (before.getPhase() == Phase.ACTIVE
+          && before.getAwaitedRevision() == before.getRevision()) {
+        reviseRecord(/* isAwaited= */ false, before.getRevision());
         publishChange(slot, before, after);
       }
     }
-    observer.onRangeSuperseded(firstSlot, endSlot);
   }
 
   private void confirmRevision(int slot, long revision) {
@@ -158,7 +158,7 @@ final class DecisionApplier {
       return;
     }
     if (settles) {
-      after.setNotice(0, 0);
+      after.setAwaitedRevision(0);
       if (!freesAllPaths) {
         after.setBookedMbps(after.getLastPath(), after.getBandwidthMbps());
       }
@@ -248,7 +248,7 @@ final class DecisionApplier {
           sequence,
           sequence,
           Outcome.APPLIED);
-      deactivateRecord(slot, Phase.RELEASED, 0);
+      deactivateRecord(slot, Phase.RELEASED, /* isAwaited= */ false);
     }
     if (isSourceRemoved) {
       // The next hop deletes its rule, and so drops whatever the removed ingress still sends.
@@ -272,11 +272,11 @@ final class DecisionApplier {
     }
   }
 
-  private void reviseRecord(int noticeOriginId, long supersededRevision) {
+  private void reviseRecord(boolean isAwaited, long supersededRevision) {
     after.setRevision(sequence, supersededRevision);
     after.setModifiedIndex(logIndex);
-    if (noticeOriginId != 0) {
-      after.setNotice(sequence, noticeOriginId);
+    if (isAwaited) {
+      after.setAwaitedRevision(sequence);
     }
   }
 

@@ -44,8 +44,8 @@ final class RecordStore {
   private final Long2IntOpenHashMap releasedSlotByRevision;
   private final BitSet usedSlots = new BitSet();
 
-  /** The slots whose record has a {@code noticeRevision}. */
-  private final BitSet noticeSlots = new BitSet();
+  /** The slots whose record has an {@code awaitedRevision}. */
+  private final BitSet awaitedSlots = new BitSet();
 
   private final RecordBuffer lookupKey = new RecordBuffer();
   private final EncodedRecord candidate = new EncodedRecord();
@@ -77,7 +77,7 @@ final class RecordStore {
     slotsBySelector = original.slotsBySelector.copy();
     releasedSlotByRevision = original.releasedSlotByRevision.clone();
     usedSlots.or(original.usedSlots);
-    noticeSlots.or(original.noticeSlots);
+    awaitedSlots.or(original.awaitedSlots);
     bookings = original.bookings.copy();
     unsettledCount = original.unsettledCount;
   }
@@ -157,8 +157,8 @@ final class RecordStore {
     return bucket == HashIndex.NONE ? NO_SLOT : slotsById.getValue(bucket);
   }
 
-  int findNextNoticeSlot(int firstSlot) {
-    return noticeSlots.nextSetBit(firstSlot);
+  int findNextAwaitedSlot(int firstSlot) {
+    return awaitedSlots.nextSetBit(firstSlot);
   }
 
   Stream<ReservationRecord> copyRecords() {
@@ -202,7 +202,7 @@ final class RecordStore {
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     records.setRecord(slot, after);
     usedSlots.set(slot, after != null);
-    noticeSlots.set(slot, after != null && after.getNoticeRevision() != 0);
+    awaitedSlots.set(slot, after != null && after.getAwaitedRevision() != 0);
     retiringLinks.updateSlot(slot, after);
     if (after == null) {
       firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);

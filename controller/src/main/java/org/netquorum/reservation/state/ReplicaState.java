@@ -158,13 +158,13 @@ public final class ReplicaState {
     return store.findIdWithSameMatch(demand);
   }
 
-  /** Returns the first slot from {@code firstSlot} with a {@code noticeRevision}, or -1. */
-  public int findNextNoticeSlot(int firstSlot) {
-    return store.findNextNoticeSlot(firstSlot);
+  /** Returns the first slot from {@code firstSlot} with an {@code awaitedRevision}, or -1. */
+  public int findNextAwaitedSlot(int firstSlot) {
+    return store.findNextAwaitedSlot(firstSlot);
   }
 
   /**
-   * Calls {@code action} once for each record that has a {@code noticeRevision} and retiring
+   * Calls {@code action} once for each record that has an {@code awaitedRevision} and retiring
    * bandwidth, and crosses one of {@code links}. The view is valid only during that call.
    */
   public void forEachRetiringRecord(IntSet links, Consumer<EncodedRecord> action) {

@@ -73,13 +73,6 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
           }
 
           @Override
-          public void onRangeSuperseded(int firstSlot, int endSlot) {
-            for (int position = 0; position < listeners.size(); position++) {
-              listeners.get(position).onRangeSuperseded(firstSlot, endSlot);
-            }
-          }
-
-          @Override
           public void onInventoryChanged(Inventory inventory) {
             listeners.forEach(listener -> listener.onInventoryChanged(inventory));
           }
@@ -134,11 +127,6 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public long getLastSequence() {
     return state.getLastSequence();
-  }
-
-  /** See {@link ReplicaState#findNextNoticeSlot}. */
-  public int findNextNoticeSlot(int firstSlot) {
-    return state.findNextNoticeSlot(firstSlot);
   }
 
   /** Callable from any thread. */

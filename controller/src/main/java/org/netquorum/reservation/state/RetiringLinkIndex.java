@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
 
 /**
- * Indexes by link the <em>retiring records</em>: those with a notice revision and retiring
+ * Indexes by link the <em>retiring records</em>: those with an awaited revision and retiring
  * bandwidth. A change only marks its slot, and the next lookup adds the marked records to a linked
  * list per link. Lookups skip outdated entries, and rebuild the lists when those dominate.
  */
@@ -47,7 +47,7 @@ final class RetiringLinkIndex {
 
   void updateSlot(int slot, @Nullable EncodedRecord record) {
     boolean isRetiring =
-        record != null && record.getNoticeRevision() != 0 && record.hasRetiringBandwidth();
+        record != null && record.getAwaitedRevision() != 0 && record.hasRetiringBandwidth();
     boolean wasRetiring = retiringSlots.get(slot);
     if (isRetiring != wasRetiring) {
       retiringSlots.set(slot, isRetiring);

@@ -69,8 +69,7 @@ public final class WireValues {
             .setRevision(record.revision())
             .setRetiredRevision(record.retiredRevision())
             .setModifiedIndex(record.modifiedIndex())
-            .setNoticeRevision(record.noticeRevision())
-            .setNoticeOriginId(record.noticeOriginId())
+            .setAwaitedRevision(record.awaitedRevision())
             .setSupersededRevision(record.supersededRevision());
     for (PathVersion path : record.paths()) {
       StoredRecord.Path.Builder storedPath =
@@ -108,8 +107,7 @@ public final class WireValues {
         stored.getRetiredRevision(),
         stored.getModifiedIndex(),
         List.of(paths),
-        stored.getNoticeRevision(),
-        stored.getNoticeOriginId(),
+        stored.getAwaitedRevision(),
         stored.getSupersededRevision());
   }
 

@@ -46,7 +46,7 @@ public final class BackupExporter {
             CAPTURE_BYTES,
             () ->
                 Replies.<Backup>submit(
-                        stateThread, reply -> reader.readRecords(this::captureBackup, reply))
+                        stateThread, reply -> reader.readBookings(_ -> captureBackup(), reply))
                     .thenAcceptAsync(
                         backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {

@@ -91,7 +91,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
                 .startLargeReply(
                     ELEMENT_BYTES * elementCount,
                     () ->
-                        readBookings(_ -> IntArrays.EMPTY_ARRAY, LinkBookings::getInventory)
+                        readBookings(LinkBookings::getInventory)
                             .thenApplyAsync(
                                 InventoryGrpcService::encodeInventory, backgroundPool)));
   }
@@ -112,29 +112,14 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           return request.getSwitch().isEmpty()
               ? ApiCall.getCurrent()
                   .startLargeReply(
-                      replyBytes, () -> copyBookings().thenApplyAsync(encode, backgroundPool))
-              : readBookings(
-                  inventory -> findLinksOfSwitch(inventory, request.getSwitch()), encode);
+                      replyBytes,
+                      () -> readBookings(LinkBookings::copy).thenApplyAsync(encode, backgroundPool))
+              : readBookings(encode);
         });
   }
 
-  private <T> CompletableFuture<T> readBookings(
-      Function<Inventory, int[]> selectLinks, Function<LinkBookings, T> query) {
-    return Replies.submit(
-        stateThread, reply -> manager.getReader().readBookings(selectLinks, query, reply));
-  }
-
-  private CompletableFuture<LinkBookings> copyBookings() {
-    return Replies.submit(
-        stateThread, reply -> manager.getReader().readAllBookings(LinkBookings::copy, reply));
-  }
-
-  /** Returns no link for an unknown {@code switchId}, which {@link #selectLinks} then reports. */
-  private static int[] findLinksOfSwitch(Inventory inventory, String switchId) {
-    int switchIndex = inventory.findSwitch(switchId);
-    return switchIndex < 0
-        ? IntArrays.EMPTY_ARRAY
-        : addReverseLinks(inventory.getAllOutgoingLinks(switchIndex));
+  private <T> CompletableFuture<T> readBookings(Function<LinkBookings, T> query) {
+    return Replies.submit(stateThread, reply -> manager.getReader().readBookings(query, reply));
   }
 
   private static int[] addReverseLinks(int[] links) {

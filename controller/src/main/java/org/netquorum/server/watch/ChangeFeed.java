@@ -12,7 +12,6 @@ import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.netquorum.api.ApiException;
@@ -67,11 +66,6 @@ public abstract class ChangeFeed<T, M> {
 
   /** Captures the full state on the state thread; the watcher's thread reads it. */
   abstract Stream<T> captureState();
-
-  /** Runs {@code capture} once the local state contradicts no reply that preceded the last read. */
-  void awaitCapture(BooleanSupplier isAbandoned, Runnable capture) {
-    capture.run();
-  }
 
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
 
@@ -200,7 +194,7 @@ public abstract class ChangeFeed<T, M> {
         ReplicatedLog.ALL_KEYS,
         confirmed -> {
           if (confirmed) {
-            awaitCapture(result::isDone, () -> readFullState(result));
+            readFullState(result);
           } else {
             result.complete(Update.createUnavailable());
           }

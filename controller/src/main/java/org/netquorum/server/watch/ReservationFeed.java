@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +20,6 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.reservation.installation.NoticeBarrier;
 import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of reservations. Construct it on the state thread. */
@@ -33,7 +31,6 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   private static final int MAX_DELAY_CHANGES = 2000;
 
   private final ReservationTable table;
-  private final NoticeBarrier barrier;
   private final Function<ReservationView, Reservation> encoder;
   private Inventory lastInventory;
 
@@ -41,7 +38,6 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
       Scheduler stateThread,
       ReplicatedLog log,
       ReservationTable table,
-      NoticeBarrier barrier,
       Function<ReservationView, Reservation> encoder) {
     super(
         stateThread,
@@ -49,7 +45,6 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
         StateClass.RESERVATION,
         data -> new EncodedRecord().wrap(data, 0).decode());
     this.table = table;
-    this.barrier = barrier;
     this.encoder = encoder;
     lastInventory = table.getInventory();
     table.addListener(
@@ -104,11 +99,6 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
     } else {
       records.forEach(record -> addChange(after.getLogIndex(), RecordCodec.encode(record)));
     }
-  }
-
-  @Override
-  void awaitCapture(BooleanSupplier isAbandoned, Runnable capture) {
-    barrier.awaitStates(0, Integer.MAX_VALUE, isAbandoned, capture);
   }
 
   @Override

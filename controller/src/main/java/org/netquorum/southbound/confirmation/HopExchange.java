@@ -7,10 +7,8 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
-import org.netquorum.model.NoticeListener;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.rules.EarlyRule;
@@ -21,10 +19,7 @@ import org.netquorum.southbound.wire.HopId;
 import org.netquorum.southbound.wire.HopQuery;
 import org.netquorum.southbound.wire.IdentityCheck;
 
-/**
- * Carries hop confirmations, queries, notices and identity checks, in one message per peer and
- * flush.
- */
+/** Carries hop confirmations, queries and identity checks, in one message per peer and flush. */
 public final class HopExchange {
   private static final int MAX_BATCH_ITEM_COUNT = 8192;
   private static final int MAX_HOP_INDEX = 1 << 20;
@@ -33,7 +28,6 @@ public final class HopExchange {
   private final PeerChannel channel;
   private final OwnerTable owners;
   private final int localId;
-  private final NoticeListener noticeListener;
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
   private Predicate<HopQuery> installedTest = _ -> false;
@@ -49,13 +43,7 @@ public final class HopExchange {
 
   private record Outgoing(int controllerId, HopBatch.Builder batch) {}
 
-  public HopExchange(
-      Scheduler scheduler,
-      PeerChannel channel,
-      OwnerTable owners,
-      int localId,
-      NoticeListener noticeListener) {
-    this.noticeListener = noticeListener;
+  public HopExchange(Scheduler scheduler, PeerChannel channel, OwnerTable owners, int localId) {
     this.scheduler = scheduler;
     this.channel = channel;
     this.owners = owners;
@@ -107,13 +95,6 @@ public final class HopExchange {
                 .setLabel(path.labels()[hop]));
   }
 
-  /** Tells the origin of {@code record}'s revision that the ingress switch reflects it. */
-  public void sendNotice(ReservationRecord record) {
-    getBatch(record.noticeOriginId())
-        .addNoticeSlots(record.slot())
-        .addNoticeRevisions(record.revision());
-  }
-
   public void sendIdentityCheck(int controllerId, IdentityCheck.Builder check) {
     getBatch(controllerId).addIdentityChecks(check);
   }
@@ -128,7 +109,6 @@ public final class HopExchange {
         || batch.getConfirmationsCount()
                 + batch.getEarlyConfirmationsCount()
                 + batch.getQueriesCount()
-                + batch.getNoticeSlotsCount()
                 + batch.getIdentityChecksCount()
             == MAX_BATCH_ITEM_COUNT) {
       if (outgoing.isEmpty()) {
@@ -165,11 +145,6 @@ public final class HopExchange {
     for (HopQuery query : batch.getQueriesList()) {
       validateHopIndex(query.getHop().getIndex());
     }
-    if (batch.getNoticeSlotsCount() != batch.getNoticeRevisionsCount()) {
-      throw new IOException(
-          "notice_slots has %d elements, but notice_revisions has %d"
-              .formatted(batch.getNoticeSlotsCount(), batch.getNoticeRevisionsCount()));
-    }
     handleBatch(senderId, batch);
   }
 
@@ -180,9 +155,6 @@ public final class HopExchange {
   }
 
   private void handleBatch(int senderId, HopBatch batch) {
-    for (int index = 0; index < batch.getNoticeSlotsCount(); index++) {
-      noticeListener.onNotice(batch.getNoticeSlots(index), batch.getNoticeRevisions(index));
-    }
     batch.getConfirmationsList().forEach(listener::onConfirmed);
     batch.getEarlyConfirmationsList().forEach(listener::onConfirmedEarly);
     batch.getIdentityChecksList().forEach(check -> identityReceiver.accept(check, senderId));

@@ -386,9 +386,6 @@ public final class IngressEntry extends TableEntry {
     ReservationRecord record = claim.record;
     if (!record.isSettled() && claim.reportedRevision != record.revision()) {
       claim.reportedRevision = record.revision();
-      if (record.noticeRevision() == record.revision()) {
-        context.hopExchange().sendNotice(record);
-      }
       context.installListener().onIngressConfirmed(record.slot(), record.revision());
     }
   }

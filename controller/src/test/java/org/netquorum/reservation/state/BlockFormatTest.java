@@ -44,11 +44,11 @@ class BlockFormatTest {
   void writerProducesTheStoredBytes() {
     BlockWriter writer = new BlockWriter();
     writer.startBlock(100, 1000);
-    writer.addCreate(7, "é", DEMAND, 1 << 19, 10, new int[] {6, 8}, new int[] {16, 17}, 2);
+    writer.addCreate(7, "é", DEMAND, 1 << 19, 10, new int[] {6, 8}, new int[] {16, 17}, true);
     writer.endDecision();
-    writer.addMove(7, 11, new int[] {9}, new int[] {18}, 0);
-    writer.addResize(7, 12, 2);
-    writer.addRelease(7, 2);
+    writer.addMove(7, 11, new int[] {9}, new int[] {18}, false);
+    writer.addResize(7, 12, true);
+    writer.addRelease(7, true);
     writer.addMarkDown(8);
     writer.addSupersede(1, 9);
     writer.addConfirm(7, 100);
@@ -59,8 +59,11 @@ class BlockFormatTest {
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision();
+    // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.
+    String expected = BLOCK.replaceAll("(?m)^(0[134] 07) 02", "$1 01");
     assertEquals(
-        BLOCK.replaceAll("\\s", ""), HexFormat.of().formatHex(writer.finishBlock().toByteArray()));
+        expected.replaceAll("\\s", ""),
+        HexFormat.of().formatHex(writer.finishBlock().toByteArray()));
   }
 
   @Test
@@ -75,6 +78,7 @@ class BlockFormatTest {
     assertTrue(reader.nextDecision());
     assertEquals(Operation.CREATE, reader.nextOperation());
     assertEquals(DEMAND, reader.decodeDemand());
+    assertTrue(reader.isAwaited());
     assertTrue(reader.nextDecision());
     assertEquals(101, reader.getSequence());
     assertFalse(reader.nextDecision());

@@ -42,12 +42,12 @@ class DecisionApplierTest {
   @Test
   void shrinkAndReleaseFreeBandwidthOnlyWhenConfirmed() {
     fixture.createRecord("a", 60, 0);
-    writer.addResize(0, 10, 0);
+    writer.addResize(0, 10, false);
     long shrink = fixture.applyDecision();
     assertEquals(60, state.getBookings().getBookedMbps(0));
     assertEquals(10, state.getBookings().getReservedMbps(0));
     fixture.confirmRevision(0, shrink);
-    writer.addRelease(0, 0);
+    writer.addRelease(0, false);
     long release = fixture.applyDecision();
     assertEquals(10, state.getBookings().getBookedMbps(0));
     assertNull(state.findRecord("a"));
@@ -58,12 +58,12 @@ class DecisionApplierTest {
   }
 
   @Test
-  void supersessionReplacesOnlyOpenNoticesInItsRangeAndOnlyOnce() {
+  void supersessionReplacesOnlyAwaitedRevisionsInItsRangeAndOnlyOnce() {
     long superseded = fixture.createRecord("superseded", 1, 0);
     long settled = fixture.createRecord("settled", 1, 0);
     fixture.confirmRevision(1, settled);
     fixture.createRecord("released", 1, 0);
-    writer.addRelease(2, LOCAL_ID);
+    writer.addRelease(2, true);
     long released = fixture.applyDecision();
     long outside = fixture.createRecord("outside", 1, 0);
     writer.addSupersede(0, 3);
@@ -75,13 +75,13 @@ class DecisionApplierTest {
         fixture.replica.copyRecords().map(ReservationRecord::revision).toList());
     ReservationRecord record = state.getRecord(0);
     assertEquals(superseded, record.getCurrentPath().revision());
-    assertEquals(superseded, record.noticeRevision());
+    assertEquals(superseded, record.awaitedRevision());
 
     fixture.confirmRevision(0, supersession);
-    assertEquals(2, state.findNextNoticeSlot(0));
+    assertEquals(2, state.findNextAwaitedSlot(0));
     assertTrue(state.getRecord(0).matchesRevision(superseded));
     assertTrue(state.getRecord(0).matchesRevision(supersession));
-    writer.addResize(0, 2, 0);
+    writer.addResize(0, 2, false);
     fixture.applyDecision();
     assertFalse(state.getRecord(0).matchesRevision(superseded));
     assertFalse(state.getRecord(0).matchesRevision(supersession));
@@ -133,16 +133,15 @@ class DecisionApplierTest {
     assertEquals(990, loaded.getState().getFenceSequence(ReservationKeys.hashId("a")));
     ReservationRecord record = loaded.findRecord("a");
     assertEquals(created, record.supersededRevision());
-    assertEquals(created, record.noticeRevision());
-    assertEquals(LOCAL_ID, record.noticeOriginId());
-    assertEquals(0, loaded.findNextNoticeSlot(0));
+    assertEquals(created, record.awaitedRevision());
+    assertEquals(0, loaded.getState().findNextAwaitedSlot(0));
   }
 
   @Test
   void labelInUseIsSkippedAfterAWrapAlsoInACopyAndASnapshot() throws IOException {
     int[] links = {0};
     fixture.createRecord("a", 1, links);
-    writer.addMove(0, 1, links, new int[] {(1 << 19) - 1}, 0);
+    writer.addMove(0, 1, links, new int[] {(1 << 19) - 1}, false);
     fixture.applyDecision();
     ReplicaState loaded =
         DecisionFixture.readSnapshot(DecisionFixture.writeSnapshot(state)).getState();
@@ -192,7 +191,7 @@ class DecisionApplierTest {
   void overbookingStopsTheReplica() {
     assertRejected("P2 is violated", invalid -> invalid.createRecord("b", 41, 0));
     assertRejected("P2 is violated", invalid -> invalid.moveRecord(0, 101, 2));
-    assertRejected("P2 is violated", invalid -> invalid.writer.addResize(0, 101, 0));
+    assertRejected("P2 is violated", invalid -> invalid.writer.addResize(0, 101, false));
     assertRejected("P2 is violated", invalid -> invalid.changeInventory(createCapacityChange(59)));
   }
 
@@ -204,9 +203,9 @@ class DecisionApplierTest {
     assertRejected("slot 0 is in use", invalid -> invalid.addCreate(state, "b", null, 1, 2));
     assertRejected(
         "label 16 is not free",
-        invalid -> invalid.writer.addMove(0, 1, new int[] {0}, new int[] {16}, 0));
-    assertRejected("slot 2 is empty", invalid -> invalid.writer.addRelease(2, 0));
-    assertRejected("slot 1 is released", invalid -> invalid.writer.addResize(1, 1, 0));
+        invalid -> invalid.writer.addMove(0, 1, new int[] {0}, new int[] {16}, false));
+    assertRejected("slot 2 is empty", invalid -> invalid.writer.addRelease(2, false));
+    assertRejected("slot 1 is released", invalid -> invalid.writer.addResize(1, 1, false));
     assertRejected("no unconfirmed revision 5", invalid -> invalid.confirmRevision(0, 5));
     assertRejected(
         "sequence number is",
@@ -229,7 +228,7 @@ class DecisionApplierTest {
     invalid.addCreate(invalid.state, "a", createMatch(9), 60, 0);
     invalid.applyDecision();
     invalid.createRecord("released", 1, 4);
-    invalid.writer.addRelease(1, 0);
+    invalid.writer.addRelease(1, false);
     invalid.applyDecision();
     invalid.replica.addListener(
         new ReservationTable.Listener() {

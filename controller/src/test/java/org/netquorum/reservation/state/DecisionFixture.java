@@ -67,7 +67,7 @@ final class DecisionFixture {
         bandwidthMbps,
         links,
         leaderState.findFreeLabels(links),
-        LOCAL_ID);
+        true);
     return slot;
   }
 
@@ -78,7 +78,7 @@ final class DecisionFixture {
   }
 
   long moveRecord(int slot, long bandwidthMbps, int... links) {
-    writer.addMove(slot, bandwidthMbps, links, state.findFreeLabels(links), 0);
+    writer.addMove(slot, bandwidthMbps, links, state.findFreeLabels(links), false);
     return applyDecision();
   }
 

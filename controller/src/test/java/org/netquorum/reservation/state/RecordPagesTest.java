@@ -146,7 +146,6 @@ class RecordPagesTest {
             .limit(hopCount > 100 ? 1 : random.nextInt(4))
             .toList(),
         random.nextLong(),
-        random.nextInt(),
         random.nextLong());
   }
 }

@@ -108,7 +108,7 @@ class ReplicaStateTest {
         .filter(slot -> {
           var record = state.viewRecord(slot);
           return record != null
-              && record.getNoticeRevision() != 0
+              && record.getAwaitedRevision() != 0
               && record.hasRetiringBandwidth()
               && record.usesAny(_ -> false, links::contains);
         })
@@ -154,13 +154,13 @@ class ReplicaStateTest {
       return;
     }
     switch (random.nextInt(record.canAddPath() ? 6 : 5)) {
-      case 0 -> writer.addRelease(record.slot(), LOCAL_ID);
-      case 1 -> writer.addResize(record.slot(), bandwidthMbps, random.nextInt(3));
+      case 0 -> writer.addRelease(record.slot(), true);
+      case 1 -> writer.addResize(record.slot(), bandwidthMbps, random.nextInt(3) != 0);
       case 2 -> writer.addMarkDown(record.slot());
       case 3 -> writer.addSupersede(record.slot(), record.slot() + 5);
       case 4 -> writer.addCancellation(id, 1);
       default ->
-          writer.addMove(record.slot(), bandwidthMbps, links, state.findFreeLabels(links), 0);
+          writer.addMove(record.slot(), bandwidthMbps, links, state.findFreeLabels(links), false);
     }
   }
 
@@ -180,7 +180,7 @@ class ReplicaStateTest {
     }
     for (int number = 0; number < ID_COUNT; number++) {
       assertEquals(expected.getFenceSequence(number + 1), actual.getFenceSequence(number + 1));
-      assertEquals(expected.findNextNoticeSlot(number), actual.findNextNoticeSlot(number));
+      assertEquals(expected.findNextAwaitedSlot(number), actual.findNextAwaitedSlot(number));
     }
     for (ReservationRecord record : expected.store.copyRecords().toList()) {
       assertEquals(expected.findSlot(record.id()), actual.findSlot(record.id()));

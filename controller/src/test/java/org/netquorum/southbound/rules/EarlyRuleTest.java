@@ -190,7 +190,7 @@ class EarlyRuleTest {
         100,
         new int[] {fixture.inventory.findLink(0, 2), lastLink},
         new int[] {getFirstLabel(0, 1), getFirstLabel(1, 2)},
-        0);
+        false);
     writer.endDecision();
     fixture.appendedBlocks.add(new DataPlaneFixture.AppendedBlock(index, 0, writer.finishBlock()));
     fixture.events.runFor(50);
