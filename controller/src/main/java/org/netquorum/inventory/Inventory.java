@@ -71,7 +71,7 @@ public final class Inventory {
       BitSet removedLinks) {
     this(
         revision,
-        revision,
+        /* logIndex= */ 0,
         switches,
         sources,
         ports,
@@ -81,7 +81,7 @@ public final class Inventory {
         removedLinks);
   }
 
-  /** Unlike the other constructors, does not assume that {@code logIndex} equals the revision. */
+  /** The other constructors are for an inventory that no log entry created. */
   public Inventory(
       long revision,
       long logIndex,

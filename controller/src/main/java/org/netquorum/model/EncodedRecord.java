@@ -32,7 +32,8 @@ public sealed class EncodedRecord permits RecordBuffer {
   static final int SUPERSEDED_REVISION = 15;
   static final int MODIFIED_INDEX = 17;
   static final int AWAITED_REVISION = 19;
-  static final int HEADER_LENGTH = 21;
+  static final int LAST_HOP_COUNT = 21;
+  static final int HEADER_LENGTH = 22;
 
   // Offsets in a path. The links and the labels follow them.
   static final int PATH_HOP_COUNT = 0;
@@ -98,6 +99,10 @@ public sealed class EncodedRecord permits RecordBuffer {
 
   public final long getAwaitedRevision() {
     return getLong(AWAITED_REVISION);
+  }
+
+  public final int getLastHopCount() {
+    return data[offset + LAST_HOP_COUNT];
   }
 
   public final long getCreatedRevision() {
@@ -289,7 +294,8 @@ public sealed class EncodedRecord permits RecordBuffer {
         getModifiedIndex(),
         List.of(paths),
         getAwaitedRevision(),
-        getSupersededRevision());
+        getSupersededRevision(),
+        getLastHopCount());
   }
 
   private PathVersion decodePath(int path) {

@@ -37,6 +37,7 @@ public final class RecordBuffer extends EncodedRecord {
       appendPath(
           path.revision(), path.links(), path.labels(), path.links().length, path.bookedMbps());
     }
+    data[LAST_HOP_COUNT] = record.lastHopCount();
     setPhase(record.phase());
     setBandwidthMbps(record.bandwidthMbps());
     setRevision(record.revision(), record.supersededRevision());
@@ -91,6 +92,7 @@ public final class RecordBuffer extends EncodedRecord {
   public void appendPath(long revision, int[] links, int[] labels, int hopCount, long bookedMbps) {
     int path = extendLength(PATH_HEADER_LENGTH + 2 * hopCount);
     data[path + PATH_HOP_COUNT] = hopCount;
+    data[LAST_HOP_COUNT] = hopCount;
     setBookedMbps(path, bookedMbps);
     RecordCodec.writeLong(data, path + PATH_REVISION, revision);
     System.arraycopy(links, 0, data, path + PATH_HEADER_LENGTH, hopCount);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     record has been settled since
  * @param supersededRevision the equivalent revision that {@code revision} superseded in a log of
  *     release 0.2.0, or 0
+ * @param lastHopCount the length of the newest path, also after that is retired
  */
 public record ReservationRecord(
     String id,
@@ -38,7 +39,8 @@ public record ReservationRecord(
     long modifiedIndex,
     List<PathVersion> paths,
     long awaitedRevision,
-    long supersededRevision) {
+    long supersededRevision,
+    int lastHopCount) {
   /** Bounds the paths of a record whose ingress confirms nothing. */
   public static final int MAX_PATHS = 16;
 
@@ -53,6 +55,17 @@ public record ReservationRecord(
   public boolean matchesRevision(long expectedRevision) {
     return expectedRevision == revision
         || (expectedRevision != 0 && expectedRevision == supersededRevision);
+  }
+
+  /**
+   * Returns whether this record had {@code earlierRevision}, and has since been at most resized on
+   * its current path.
+   */
+  public boolean hasSamePathSince(long earlierRevision) {
+    return matchesRevision(earlierRevision)
+        || (phase == Phase.ACTIVE
+            && paths.getLast().revision() <= earlierRevision
+            && earlierRevision <= revision);
   }
 
   /** Returns the path that the ingress must use, or null if it must forward nothing. */

@@ -3,12 +3,14 @@ package org.netquorum.reservation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
@@ -32,11 +34,17 @@ public final class ReservationLog {
   private final ProposalChannel proposals;
   private final ProposalTracker tracker;
   private final Scheduler scheduler;
+  private final Supplier<Heap> smallestHeap;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private long lastReadyNanos;
   private int heldReplyCount;
 
-  ReservationLog(ReplicatedLog log, ProposalChannel proposals, Scheduler scheduler) {
+  ReservationLog(
+      ReplicatedLog log,
+      ProposalChannel proposals,
+      Scheduler scheduler,
+      Supplier<Heap> smallestHeap) {
+    this.smallestHeap = smallestHeap;
     this.proposals = proposals;
     this.log = log;
     this.scheduler = scheduler;
@@ -102,6 +110,7 @@ public final class ReservationLog {
     long id = tracker.trackProposal(workClass, proposer);
     int targetId = log.getProposalTargetId();
     if (targetId != 0) {
+      proposal.setSmallestHeapBytes(smallestHeap.get().getSizeBytes());
       proposals.send(targetId, proposal.setId(id).setWorkClass(workClass.ordinal()).build());
     }
     return id;

@@ -86,7 +86,7 @@ public final class ReservationManager {
       Supplier<Heap> smallestHeap,
       Executor backgroundPool,
       RandomGenerator random) {
-    ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler);
+    ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler, smallestHeap);
     this.scheduler = scheduler;
     searches =
         new WorkScheduler<>(
@@ -144,6 +144,7 @@ public final class ReservationManager {
             planner,
             pathHealth,
             counters,
+            stateLimit,
             sink ->
                 new FailureScanner(
                     replicatedLog,

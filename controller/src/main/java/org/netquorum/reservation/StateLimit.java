@@ -7,28 +7,19 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.InventoryChange;
 
 /**
- * Limits the inventory and the reservations to what the smallest heap of the cluster holds
- * (journal/state-limit.md). A reserve carries the limit into the log, so all replicas decide alike.
- * Only growth is refused.
+ * Applies the {@link MemoryBudget} of the smallest heap of the cluster to the local state, and
+ * describes its refusals. Each proposal carries that heap size to the leader, which decides.
  */
 public final class StateLimit {
-  /**
-   * The leader's two request histories, the log's cache, the watch buffers, the libraries, and the
-   * queues under overload.
-   */
-  private static final long FIXED_BYTES = 192 << 20;
-
-  /** A larger heap has 8-byte references, for which the estimates do not hold. */
-  private static final long MAX_HEAP_BYTES = 31L << 30;
-
-  private static final long SWITCH_BYTES = 6 << 10;
-  private static final long LINK_BYTES = 1 << 10;
 
   private final ReservationStateMachine state;
   private final Supplier<Heap> smallestHeap;
@@ -40,33 +31,30 @@ public final class StateLimit {
 
   /** Returns how many reservations like the existing ones fit. Approximate off the state thread. */
   public int getReservationLimit() {
-    return computeReservationLimit(0);
-  }
-
-  /**
-   * Returns the limit for a new record of {@code recordBytes}, which allows for concurrent reserves
-   * of that size.
-   */
-  public int computeReservationLimit(long recordBytes) {
     StateSize size = state.getSize();
-    Inventory inventory = state.getInventory();
-    long freeBytes =
-        computeFreeBytes(inventory.getSwitchCount(), inventory.getDirectedLinkCount() / 2);
-    long freeCount = Math.floorDiv(freeBytes, Math.max(recordBytes, size.getMeanRecordBytes()));
+    long freeCount =
+        Math.floorDiv(getBudget().computeFreeBytes(state.getState()), size.getMeanRecordBytes());
     return Math.clamp(size.getRecordCount() + freeCount, 0, Integer.MAX_VALUE);
   }
 
-  /** Returns a line for the status once the reservations have reached 90% of their limit. */
+  /** Returns whether the reservations have reached 90% of their limit. */
+  public boolean isNearlyFull() {
+    return state.getSize().getRecordCount() >= 0.9 * getReservationLimit();
+  }
+
+  /** Returns a line for the status while the state is nearly full. */
   public Optional<String> findProblem() {
-    int recordCount = state.getSize().getRecordCount();
-    return recordCount < 0.9 * getReservationLimit()
-        ? Optional.empty()
-        : Optional.of(describeReservations());
+    return isNearlyFull() ? Optional.of(describeReservations()) : Optional.empty();
+  }
+
+  /** See {@link MemoryBudget#canAddPath}. */
+  public boolean canAddPath(ReservationRecord record, int hopCount) {
+    return getBudget().canAddPath(state.getState(), record, hopCount);
   }
 
   public ApiException createReserveRefusal() {
     return new ApiException(
-        Reason.NO_CAPACITY, "no memory for another reservation: " + describeReservations());
+        Reason.NO_CAPACITY, "no memory for another reservation or path: " + describeReservations());
   }
 
   /**
@@ -74,32 +62,21 @@ public final class StateLimit {
    * not fit.
    */
   public @Nullable ApiException findInventoryRefusal(Inventory base, InventoryChange change) {
-    int baseLinkCount = base.getDirectedLinkCount() / 2;
-    int switchCount =
-        change.getSwitchIndexesList().stream().reduce(base.getSwitchCount() - 1, Math::max) + 1;
-    int linkCount = change.getLinkIndexesList().stream().reduce(baseLinkCount - 1, Math::max) + 1;
-    if ((switchCount > base.getSwitchCount() || linkCount > baseLinkCount)
-        && computeFreeBytes(switchCount, linkCount) < 0) {
+    if (!getBudget().canChangeInventory(state.getState(), change)) {
       return new ApiException(
           Reason.NO_CAPACITY,
           "%d switches and %d links beside %d reservations exceed the limit for %s"
               .formatted(
-                  switchCount,
-                  linkCount,
+                  InventoryChanges.countSwitches(base, change),
+                  InventoryChanges.countLinks(base, change),
                   state.getSize().getRecordCount(),
                   describeHeapAndRemedy()));
     }
     return null;
   }
 
-  private long computeFreeBytes(int switchCount, int linkCount) {
-    // The last quarter is for API buffers and for the garbage collector.
-    long usableBytes =
-        (Math.min(smallestHeap.get().getSizeBytes(), MAX_HEAP_BYTES) - FIXED_BYTES) / 4 * 3;
-    return usableBytes
-        - SWITCH_BYTES * switchCount
-        - LINK_BYTES * linkCount
-        - state.getSize().getHeapBytes();
+  private MemoryBudget getBudget() {
+    return new MemoryBudget(smallestHeap.get().getSizeBytes());
   }
 
   private String describeReservations() {

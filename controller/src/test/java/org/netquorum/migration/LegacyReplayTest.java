@@ -10,14 +10,17 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.migration.wire.LegacyCommand;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.SnapshotHeader;
+import org.netquorum.reservation.wire.StoredRecord;
 
 /** Replays the random commands that {@code RecordCommands.java} applied with release 0.1.0. */
 class LegacyReplayTest {
@@ -87,8 +90,20 @@ class LegacyReplayTest {
   }
 
   private static String describeRecord(ReplicaState state, int slot) {
-    var record = state.viewRecord(slot);
-    return record == null ? "empty" : Arrays.toString(record.toArray());
+    var record = state.getRecord(slot);
+    return record == null ? "empty" : clearNewFields(WireValues.encodeRecord(record)).toString();
+  }
+
+  private static StoredRecord clearNewFields(StoredRecord record) {
+    return record.toBuilder().clearLastHopCount().build();
+  }
+
+  private static List<StoredRecord> readRecords(InputStream input) throws IOException {
+    List<StoredRecord> records = new ArrayList<>();
+    while (input.available() > 0) {
+      records.add(clearNewFields(StoredRecord.parseDelimitedFrom(input)));
+    }
+    return records;
   }
 
   /** Compares the records, labels, inventory, uploads and the outcome of each request. */
@@ -99,7 +114,7 @@ class LegacyReplayTest {
     // The release's snapshot only implies a lower bound of the last sequence number.
     assertTrue(actual.getLastSequence() >= expected.getLastSequence());
     assertEquals(readHeader(expectedInput), readHeader(actualInput));
-    assertEquals(ByteString.readFrom(expectedInput), ByteString.readFrom(actualInput));
+    assertEquals(readRecords(expectedInput), readRecords(actualInput));
   }
 
   private static SnapshotHeader readHeader(InputStream input) throws IOException {

@@ -326,13 +326,22 @@ class AdmissionTest {
   void pathOfAnEarlierInventoryIsNeitherBookedNorSearchedAgain() {
     sendRequest(createReserve("old", 10));
     assertOutcomes(Outcome.APPLIED);
-    sendInventory("a b 100 900", "a b 100 2");
+    sendInventory("a b 100 9000", "a b 100 9000");
     assertArrayEquals(
         new long[] {ReplicatedLog.ALL_KEYS}, leader.uncommittedEntries.getLast().keys());
     sendRequest(createReserve("new", 10));
     sendProposal(WorkClass.RESTORATION, createRestoration(state.findRecord("old").revision()));
 
     assertOutcomes(Outcome.CONFLICT, Outcome.CONFLICT);
+  }
+
+  @Test
+  void restorationSurvivesAnInventoryChangeThatKeepsItsPathValid() {
+    sendRequest(createReserve("old", 10));
+    assertOutcomes(Outcome.APPLIED);
+    sendInventory("a b 100 900", "a b 100 2");
+    sendProposal(WorkClass.RESTORATION, createRestoration(state.findRecord("old").revision()));
+    assertOutcomes(Outcome.APPLIED);
   }
 
   @Test

@@ -32,6 +32,29 @@ class RemovalScenariosTest {
   private final ScriptedCluster cluster = new ScriptedCluster(LINKS);
 
   @Test
+  void dryRunAnswersWhenTheInventoryRevisionExceedsTheLogIndex() {
+    cluster.leader.setWritable(false);
+    var replies =
+        IntStream.range(0, 50)
+            .mapToObj(index -> cluster.reserve(1, "r" + index, "a", "b", 1))
+            .toList();
+    cluster.advanceMillis(10);
+    cluster.leader.setWritable(true);
+    replies.forEach(cluster::await);
+    Inventory inventory =
+        cluster
+            .await(cluster.loadTopology(ScriptedCluster.createTopology("a b 2000 10")))
+            .inventory();
+    assertTrue(inventory.getRevision() > inventory.getLogIndex() + 10);
+
+    Topology planned = ScriptedCluster.createTopology("a b 3000 10");
+    InventoryUpdate preview =
+        cluster.await(cluster.loadTopology(planned.toBuilder().setDryRun(true).build()));
+    assertEquals(3000, preview.inventory().getCapacityMbps(0));
+    assertEquals(2000, cluster.await(cluster.loadTopology(planned)).base().getCapacityMbps(0));
+  }
+
+  @Test
   void reservationLeavesARemovedLinkAndIsDownUntilOneReturns() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     assertEquals(2, cluster.await(removeLink("b", 1)).inventory().getPresentLinkCount());

@@ -35,6 +35,7 @@ import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Proposal;
@@ -61,6 +62,7 @@ final class ScriptedCluster {
   boolean leaderRepairs;
 
   long visibleLimit = Long.MAX_VALUE;
+  long heapBytes = 8L << 30;
   final ManualScheduler scheduler = new ManualScheduler();
   final ScriptedLinks linkStates = new ScriptedLinks();
   final ScriptedLeader leader =
@@ -128,7 +130,7 @@ final class ScriptedCluster {
                   linkStates,
                   stateThread,
                   task -> scheduler.schedule(longSearchDelayNanos, task)),
-              () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
+              () -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
               scheduler,
               new Random(id));
     }
@@ -309,7 +311,7 @@ final class ScriptedCluster {
     request
         .setRequestId(- ++sequence)
         .setInventoryRevision(getState().getInventory().getRevision());
-    commit(Proposal.newBuilder().setRequest(request));
+    commit(Proposal.newBuilder().setSmallestHeapBytes(heapBytes).setRequest(request));
   }
 
   private void confirmIngresses() {
@@ -323,6 +325,17 @@ final class ScriptedCluster {
             .manager
             .getInstallListener()
             .onIngressConfirmed(record.slot(), record.revision());
+      }
+    }
+  }
+
+  /** Sets the smallest heap that leaves at least {@code freeBytes} for new reservations. */
+  void limitHeap(long freeBytes) {
+    heapBytes = 0;
+    for (long step = 1L << 32; step > 0; step /= 2) {
+      if (new MemoryBudget(heapBytes + step - 1).computeFreeBytes(getState().getState())
+          < freeBytes) {
+        heapBytes += step;
       }
     }
   }

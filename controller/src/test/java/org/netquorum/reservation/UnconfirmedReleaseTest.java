@@ -110,7 +110,8 @@ class UnconfirmedReleaseTest {
   @Test
   void reserveAtTheRecordLimitWaitsForTheSlotOfAReleasedRecord() {
     startShrink(0);
-    cluster.commit(createDirectReserve("new").setMaxRecordCount(1));
+    cluster.limitHeap(0);
+    cluster.commit(createDirectReserve("new"));
     cluster.advanceMillis(TIMEOUT_MILLIS / 2);
     assertNull(cluster.getState().findRecord("new"));
 

@@ -269,7 +269,8 @@ public final class DataPlaneFixture {
             index,
             List.of(createPath(bandwidthMbps, route)),
             0,
-            0));
+            0,
+            route.length - 1));
     return slot;
   }
 
@@ -344,7 +345,8 @@ public final class DataPlaneFixture {
         log.size() + 1,
         List.copyOf(paths),
         /* awaitedRevision= */ 0,
-        /* supersededRevision= */ 0);
+        /* supersededRevision= */ 0,
+        paths.isEmpty() ? record.lastHopCount() : paths.getLast().links().length);
   }
 
   private PathVersion createPath(long bandwidthMbps, int[] route) {

@@ -144,7 +144,8 @@ class SessionSimulationTest {
               ? InventoryChanges.computeChange(previous, completeInventory)
               : InventoryChange.newBuilder().addRemovedLinks(REMOVABLE_LINK).build();
       cluster.committedInventory =
-          InventoryChanges.applyChange(previous, change, previous.getRevision() + 1);
+          InventoryChanges.applyChange(
+              previous, change, previous.getRevision() + 1, previous.getLogIndex() + 1);
       replacedNanosByRevision.put(previous.getRevision(), network.getTrueNanos());
       linkAbsentNanos = wasRemoved ? network.getTrueNanos() : Long.MAX_VALUE;
     }

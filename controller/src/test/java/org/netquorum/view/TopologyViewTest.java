@@ -398,7 +398,10 @@ class TopologyViewTest {
     assertEquals(36, next.get().size());
     Inventory removed =
         InventoryChanges.applyChange(
-            cluster.inventories[5], InventoryChange.newBuilder().addRemovedLinks(3).build(), 100);
+            cluster.inventories[5],
+            InventoryChange.newBuilder().addRemovedLinks(3).build(),
+            100,
+            100);
     cluster.inventories[5] = removed;
     toggleLink(4, 1);
     assertEquals(List.of("3 REMOVED", "4 DOWN"), next.get());
@@ -406,7 +409,7 @@ class TopologyViewTest {
     assertEquals(35, cluster.getView(5).getFreshLinkCount());
     cluster.inventories[5] =
         InventoryChanges.applyChange(
-            removed, InventoryChanges.computeChange(removed, cluster.inventories[1]), 101);
+            removed, InventoryChanges.computeChange(removed, cluster.inventories[1]), 101, 101);
     assertEquals(List.of("3 UP"), next.get());
   }
 

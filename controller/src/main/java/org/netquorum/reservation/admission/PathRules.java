@@ -1,21 +1,27 @@
 package org.netquorum.reservation.admission;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
 
 /**
- * Checks the result of a search on the current inventory against the bookings, and books the first
- * candidate that fits. A method writes an operation only if it returns {@code APPLIED}.
+ * Checks the result of a search against the inventory, the bookings and the memory budget, and
+ * books the first candidate that fits. A method writes an operation only if it returns {@code
+ * APPLIED}.
  */
 final class PathRules {
   private final DecisionLog log;
@@ -26,11 +32,16 @@ final class PathRules {
     state = log.getState();
   }
 
-  Outcome createRecord(Request request, Demand demand, boolean isAwaited) {
+  Outcome createRecord(MemoryBudget budget, Request request, Demand demand, boolean isAwaited) {
     int[] links =
-        selectCandidate(request.getCandidatesList(), request.getBandwidthMbps(), List.of());
+        selectCandidate(request.getCandidatesList(), demand, request.getBandwidthMbps(), List.of());
     if (links == null) {
       return Outcome.CONFLICT;
+    }
+    if (StateSize.estimateRecordBytes(
+            request.getIdBytes().size(), demand.match() != null, links.length)
+        > budget.computeFreeBytes(state)) {
+      return Outcome.STATE_FULL;
     }
     int bindingLabel = state.findFreeBindingLabel(demand.source());
     int[] labels = state.findFreeLabels(links);
@@ -51,10 +62,17 @@ final class PathRules {
   }
 
   Outcome moveRecord(
-      ReservationRecord record, long bandwidthMbps, List<Route> candidates, boolean isAwaited) {
-    int[] links = selectCandidate(candidates, bandwidthMbps, record.paths());
+      MemoryBudget budget,
+      ReservationRecord record,
+      long bandwidthMbps,
+      List<Route> candidates,
+      boolean isAwaited) {
+    int[] links = selectCandidate(candidates, record.demand(), bandwidthMbps, record.paths());
     if (links == null || !record.canAddPath()) {
       return Outcome.CONFLICT;
+    }
+    if (!budget.canAddPath(state, record, links.length)) {
+      return Outcome.STATE_FULL;
     }
     int[] labels = state.findFreeLabels(links);
     if (labels == null) {
@@ -67,7 +85,8 @@ final class PathRules {
   /** Returns {@code CONFLICT} unless every link that caused {@code refusal} is still full. */
   Outcome checkRefusal(Refusal refusal, long bandwidthMbps, List<PathVersion> heldPaths) {
     for (int index = 0; index < refusal.getFullLinksCount(); index++) {
-      if (state.getBookings().canAddPath(refusal.getFullLinks(index), bandwidthMbps, heldPaths)) {
+      int link = refusal.getFullLinks(index);
+      if (!isKnownLink(link) || state.getBookings().canAddPath(link, bandwidthMbps, heldPaths)) {
         return Outcome.CONFLICT;
       }
     }
@@ -75,20 +94,43 @@ final class PathRules {
   }
 
   private int @Nullable [] selectCandidate(
-      List<Route> candidates, long bandwidthMbps, List<PathVersion> heldPaths) {
+      List<Route> candidates, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
     LinkBookings bookings = state.getBookings();
     for (Route candidate : candidates) {
-      int hopCount = 0;
-      while (hopCount < candidate.getLinksCount()
-          && bookings.canAddPath(candidate.getLinks(hopCount), bandwidthMbps, heldPaths)) {
-        hopCount++;
-      }
-      if (hopCount == candidate.getLinksCount()) {
-        int[] links = new int[hopCount];
-        Arrays.setAll(links, candidate::getLinks);
+      int[] links = new int[candidate.getLinksCount()];
+      Arrays.setAll(links, candidate::getLinks);
+      if (isValidPath(links, demand)
+          && Arrays.stream(links)
+              .allMatch(link -> bookings.canAddPath(link, bandwidthMbps, heldPaths))) {
         return links;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code links} are a loop-free path of the inventory that meets {@code demand}.
+   */
+  private boolean isValidPath(int[] links, Demand demand) {
+    Inventory inventory = state.getInventory();
+    IntSet visitedSwitches = new IntOpenHashSet(links.length);
+    int switchIndex = demand.source();
+    for (int link : links) {
+      if (!isKnownLink(link)
+          || inventory.isLinkRemoved(link)
+          || inventory.getSource(link) != switchIndex
+          || !visitedSwitches.add(switchIndex)) {
+        return false;
+      }
+      switchIndex = inventory.getTarget(link);
+    }
+    return links.length > 0
+        && switchIndex == demand.destination()
+        && !visitedSwitches.contains(switchIndex)
+        && inventory.getPathDelayMicros(links) <= demand.maxDelayMicros();
+  }
+
+  private boolean isKnownLink(int link) {
+    return link >= 0 && link < state.getInventory().getDirectedLinkCount();
   }
 }

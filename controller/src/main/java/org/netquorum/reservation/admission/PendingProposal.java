@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import org.jspecify.annotations.Nullable;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.wire.Proposal;
 
 /** A received proposal that awaits its decision. Each change of a restoration has its own. */
@@ -26,5 +27,11 @@ final class PendingProposal {
     this.origin = origin;
     this.proposal = proposal;
     this.changeIndex = changeIndex;
+  }
+
+  MemoryBudget getMemoryBudget() {
+    return proposal.hasSmallestHeapBytes()
+        ? new MemoryBudget(proposal.getSmallestHeapBytes())
+        : MemoryBudget.LARGEST;
   }
 }

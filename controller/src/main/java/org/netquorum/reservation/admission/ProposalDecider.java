@@ -5,6 +5,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -68,7 +69,8 @@ final class ProposalDecider {
       case REQUEST -> requestRules.decideRequest(pending, proposal.getRequest());
       case RESTORE -> restorationRules.decideRestoration(pending);
       case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
-      case INVENTORY_CHUNK -> decideChunk(pending.origin.id(), proposal.getInventoryChunk());
+      case INVENTORY_CHUNK ->
+          decideChunk(pending.origin.id(), proposal.getInventoryChunk(), pending.getMemoryBudget());
       case KIND_NOT_SET -> {}
     }
   }
@@ -98,8 +100,34 @@ final class ProposalDecider {
     }
   }
 
-  private void decideChunk(int originId, InventoryChunk chunk) {
-    boolean isAccepted = state.findRefusal(chunk) == null;
+  /**
+   * Discards the least recently extended uploads until the rest fit beside {@code chunk}, and
+   * returns whether they do. A refused chunk that is out of sequence ends its upload.
+   */
+  private boolean freeUploadMemory(InventoryChunk chunk, MemoryBudget budget) {
+    List<InventoryChunk> uploads = state.getUploads();
+    long byteCount =
+        chunk.getData().size()
+            + uploads.stream().mapToLong(upload -> upload.getData().size()).sum();
+    for (InventoryChunk upload : uploads) {
+      if (byteCount > budget.getUploadBytes() && upload.getUploadId() != chunk.getUploadId()) {
+        byteCount -= upload.getData().size();
+        log.getWriter()
+            .addInventoryChunk(
+                /* originId= */ 0,
+                InventoryChunk.newBuilder().setUploadId(upload.getUploadId()).build(),
+                /* accepted= */ false);
+        log.endDecision();
+      }
+    }
+    return byteCount <= budget.getUploadBytes();
+  }
+
+  private void decideChunk(int originId, InventoryChunk chunk, MemoryBudget budget) {
+    // After a conflict the origin computes the change again, and reports a lack of memory itself.
+    boolean isAccepted =
+        state.findRefusal(chunk, change -> budget.canChangeInventory(state, change)) == null
+            && (chunk.getLast() || freeUploadMemory(chunk, budget));
     if (isAccepted && chunk.getLast()) {
       // A change of delay alters the replies for all reservations on the link.
       log.addKey(ReplicatedLog.ALL_KEYS);

@@ -151,6 +151,10 @@ public final class ProposalExchange implements ProposalChannel {
       if (proposal.getWorkClass() < 0 || proposal.getWorkClass() >= classCount) {
         throw new IOException("work_class " + proposal.getWorkClass() + " is unknown");
       }
+      long bandwidthMbps = proposal.getRequest().getBandwidthMbps();
+      if (bandwidthMbps < 0 || bandwidthMbps > Integer.MAX_VALUE) {
+        throw new IOException("bandwidth_mbps " + bandwidthMbps + " is out of range");
+      }
       int slotCount = proposal.getConfirmations().getSlotsCount();
       int revisionCount = proposal.getConfirmations().getRevisionsCount();
       if (slotCount != revisionCount) {

@@ -176,9 +176,7 @@ final class RequestRules {
     if (state.findIdWithSameMatch(demand) != null) {
       return Outcome.MATCH_IN_USE;
     }
-    if (request.hasMaxRecordCount() && state.getRecordCount() >= request.getMaxRecordCount()) {
-      return Outcome.STATE_FULL;
-    }
+
     if (!hasCurrentInventory(request)) {
       return Outcome.CONFLICT;
     }
@@ -187,14 +185,15 @@ final class RequestRules {
     }
     return isSuperseded
         ? Outcome.SUPERSEDED
-        : pathRules.createRecord(request, demand, isAwaited(pending, demand));
+        : pathRules.createRecord(
+            pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));
   }
 
   private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord record) {
     long bandwidthMbps = request.getBandwidthMbps();
     boolean isAwaited = isAwaited(pending, record.demand());
     if (!state.getBookings().fitsCurrentPath(record, bandwidthMbps)) {
-      Outcome outcome = moveRecord(request, record, isAwaited);
+      Outcome outcome = moveRecord(pending, request, record, isAwaited);
       // If the resize needs no path, restoration finds one for the smaller bandwidth later.
       if (outcome == Outcome.APPLIED || !record.canResizeWithoutPath(bandwidthMbps)) {
         return outcome;
@@ -207,7 +206,8 @@ final class RequestRules {
     return Outcome.APPLIED;
   }
 
-  private Outcome moveRecord(Request request, ReservationRecord record, boolean isAwaited) {
+  private Outcome moveRecord(
+      PendingProposal pending, Request request, ReservationRecord record, boolean isAwaited) {
     // A search is valid only for the endpoints and delay bound for which it was made.
     if (!hasCurrentInventory(request) || !hasSameDemand(request, record)) {
       return Outcome.CONFLICT;
@@ -215,7 +215,12 @@ final class RequestRules {
     long bandwidthMbps = request.getBandwidthMbps();
     return request.hasRefusal()
         ? pathRules.checkRefusal(request.getRefusal(), bandwidthMbps, record.paths())
-        : pathRules.moveRecord(record, bandwidthMbps, request.getCandidatesList(), isAwaited);
+        : pathRules.moveRecord(
+            pending.getMemoryBudget(),
+            record,
+            bandwidthMbps,
+            request.getCandidatesList(),
+            isAwaited);
   }
 
   private Outcome releaseRecord(PendingProposal pending, ReservationRecord record) {

@@ -37,11 +37,13 @@ final class RestorationRules {
     ReservationRecord record = state.getRecord(change.getSlot());
     Outcome outcome;
     if (record == null
-        || !record.matchesRevision(change.getExpectedRevision())
+        || !record.hasSamePathSince(change.getExpectedRevision())
         || record.phase() == Phase.RELEASED) {
       outcome = Outcome.SUPERSEDED;
-    } else if (pending.proposal.getRestore().getInventoryRevision()
-        != state.getInventory().getRevision()) {
+    } else if (candidates.isEmpty()
+        && pending.proposal.getRestore().getInventoryRevision()
+            != state.getInventory().getRevision()) {
+      // The newer inventory may have a path.
       outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()) {
       outcome = Outcome.APPLIED;
@@ -50,7 +52,12 @@ final class RestorationRules {
       }
     } else {
       outcome =
-          pathRules.moveRecord(record, record.bandwidthMbps(), candidates, /* isAwaited= */ false);
+          pathRules.moveRecord(
+              pending.getMemoryBudget(),
+              record,
+              record.bandwidthMbps(),
+              candidates,
+              /* isAwaited= */ false);
       if (outcome == Outcome.CONFLICT && trySearch(pending, record, candidates)) {
         return;
       }

@@ -196,9 +196,7 @@ public final class InventoryLoader implements DecisionListener {
               } else if (load.isDryRun) {
                 InventoryRefusal refusal = state.findRefusal(change);
                 if (refusal == null) {
-                  complete(
-                      load,
-                      InventoryChanges.applyChange(load.base, change, load.base.getRevision()));
+                  complete(load, InventoryChanges.previewChange(load.base, change));
                 } else {
                   handleRefusal(load, refusal, log.getAppliedIndex());
                 }

@@ -51,7 +51,7 @@ public final class TopologyMerger {
     Arguments.checkRange("the switch count", merger.switchCount, 0, MAX_SWITCHES);
     Arguments.checkRange("the link count", merger.linkCount, 0, MAX_LINKS);
     // The second pass drops the listed elements that are unchanged.
-    Inventory merged = InventoryChanges.applyChange(base, merger.change.build(), 0);
+    Inventory merged = InventoryChanges.previewChange(base, merger.change.build());
     InventoryChange change = InventoryChanges.computeChange(base, merged);
     checkRegionSpellings(merged, change, memberRegions);
     return change;

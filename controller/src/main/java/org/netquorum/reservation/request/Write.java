@@ -21,7 +21,6 @@ import org.netquorum.reservation.request.ArrivalHistory.Position;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Refusal;
@@ -496,13 +495,7 @@ final class Write implements ProposalTracker.Proposer {
       }
       case PathResult.StaleView _ -> {}
     }
-    if (search.record() == null) {
-      int hopCount = plan.candidates().isEmpty() ? 0 : plan.candidates().getFirst().getLinksCount();
-      long recordBytes =
-          StateSize.estimateRecordBytes(
-              request.id().length(), search.demand().match() != null, hopCount);
-      attempt.setMaxRecordCount(context.stateLimit().computeReservationLimit(recordBytes));
-    } else {
+    if (search.record() != null) {
       attempt.setDemand(WireValues.encodeDemand(search.demand()));
     }
     return attempt.setInventoryRevision(plan.inventoryRevision());

@@ -114,6 +114,10 @@ public final class FailureScanner implements ReservationTable.Listener {
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
+  Share getShare() {
+    return share;
+  }
+
   int getLiveControllerCount() {
     return share.count();
   }
@@ -263,7 +267,7 @@ public final class FailureScanner implements ReservationTable.Listener {
     }
     List<ReservationRecord> unchanged = new ArrayList<>();
     for (ReservationRecord suspected : suspectedRecords) {
-      ReservationRecord record = state.findSameRevision(suspected);
+      ReservationRecord record = state.findSamePath(suspected);
       if (record != null) {
         unchanged.add(record);
       }

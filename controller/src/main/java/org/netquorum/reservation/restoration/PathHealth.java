@@ -56,6 +56,14 @@ public final class PathHealth {
     return route.getLinksList().stream().anyMatch(linkStates::isDamped);
   }
 
+  /** Returns whether {@code route} has fewer hops than the record's path, and only stable links. */
+  boolean isShortcut(ReservationRecord record, Route route) {
+    return route.getLinksCount() < record.lastHopCount()
+        && !hasDampedLink(route)
+        && route.getLinksList().stream()
+            .allMatch(link -> linkStates.getState(link) == LinkState.UP);
+  }
+
   boolean isBrokenByInventory(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
     Inventory inventory = state.getInventory();

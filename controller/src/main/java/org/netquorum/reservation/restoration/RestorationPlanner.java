@@ -3,6 +3,7 @@ package org.netquorum.reservation.restoration;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
@@ -19,8 +20,12 @@ final class RestorationPlanner {
   private static final PathPlanner.RestorationSearch NOT_SEARCHED =
       new PathPlanner.RestorationSearch(List.of(), /* excludedUncertain= */ true);
 
-  /** {@code mayHavePath} is true if there are no candidates, but stale links might hold one. */
-  record Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {}
+  /** {@code mayHavePath} is true if there are no candidates, but a later search might find one. */
+  record Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
+    Plan filterCandidates(Predicate<Route> isUsable) {
+      return new Plan(record, candidates.stream().filter(isUsable).toList(), mayHavePath);
+    }
+  }
 
   private final Scheduler scheduler;
   private final PathPlanner planner;

@@ -21,7 +21,7 @@ final class RestorationWaits {
   /** Records a search without a usable result, and returns whether {@code record} may wait. */
   boolean recordFailedSearch(ReservationRecord record, long nowNanos) {
     Wait wait = waitsBySlot.get(record.slot());
-    if (wait == null || wait.record().revision() != record.revision()) {
+    if (wait == null || !record.hasSamePathSince(wait.record().revision())) {
       wait = new Wait(record, nowNanos);
       waitsBySlot.put(record.slot(), wait);
     }

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
@@ -15,6 +17,7 @@ import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.ReservationLog;
+import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.restoration.RestorationPlanner.Plan;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.LinkBookings;
@@ -33,6 +36,9 @@ import org.netquorum.runtime.WorkScheduler;
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
  * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
+ *
+ * <p>Detours can fill the memory for reservations. While it is nearly full, they therefore move to
+ * paths with fewer hops once those exist.
  */
 public final class Restorer
     implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
@@ -49,6 +55,7 @@ public final class Restorer
 
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
+  private static final long DETOUR_SCAN_PERIOD_NANOS = 250_000_000L;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
@@ -58,12 +65,17 @@ public final class Restorer
   private final FailureScanner scanner;
   private final ReservationCounters counters;
   private final InFlightWindow window;
+  private final StateLimit stateLimit;
+  private final DetourScanner detours;
 
   /** Records whose current path is broken. */
   private final PlanningQueue brokenRecords;
 
   /** Records that are down, or cannot be installed since a switch is unreachable. */
   private final PlanningQueue retriedRecords;
+
+  /** Records whose path works, but may be longer than necessary. */
+  private final PlanningQueue detouredRecords;
 
   /** The slots in the window: first until their change is decided. */
   private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
@@ -82,6 +94,7 @@ public final class Restorer
       PathPlanner planner,
       PathHealth pathHealth,
       ReservationCounters counters,
+      StateLimit stateLimit,
       Function<FailureScanner.Sink, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
@@ -89,8 +102,18 @@ public final class Restorer
     this.searches = searches;
     this.pathHealth = pathHealth;
     this.counters = counters;
-    brokenRecords = new PlanningQueue(planner, /* isRetry= */ false);
-    retriedRecords = new PlanningQueue(planner, /* isRetry= */ true);
+    this.stateLimit = stateLimit;
+    detours = new DetourScanner(state);
+    brokenRecords =
+        new PlanningQueue(planner, /* isRetry= */ false, pathHealth::needsPath, this::proposeBatch);
+    retriedRecords =
+        new PlanningQueue(planner, /* isRetry= */ true, pathHealth::needsPath, this::proposeBatch);
+    detouredRecords =
+        new PlanningQueue(
+            planner,
+            /* isRetry= */ true,
+            record -> record.getCurrentPath() != null,
+            this::proposeShortcuts);
     scanner = createScanner.apply(this);
 
     window =
@@ -105,6 +128,13 @@ public final class Restorer
           requestBatches();
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
+    scheduler.repeat(DETOUR_SCAN_PERIOD_NANOS, this::scanDetours);
+  }
+
+  private void scanDetours() {
+    if (stateLimit.isNearlyFull() && detouredRecords.slots.isEmpty()) {
+      detours.scanSlots(scanner.getShare(), detouredRecords.slots::add);
+    }
   }
 
   @Override
@@ -124,7 +154,7 @@ public final class Restorer
   }
 
   private boolean isStillBroken(ReservationRecord earlier) {
-    ReservationRecord record = state.findSameRevision(earlier);
+    ReservationRecord record = state.findSamePath(earlier);
     return record != null && pathHealth.isBroken(record);
   }
 
@@ -137,6 +167,7 @@ public final class Restorer
     brokenRecords.requestBatch();
     if (brokenRecords.slots.isEmpty()) {
       retriedRecords.requestBatch();
+      detouredRecords.requestBatch();
     }
   }
 
@@ -145,6 +176,11 @@ public final class Restorer
     final IntLinkedOpenHashSet slots = new IntLinkedOpenHashSet();
     private final RestorationPlanner planner;
     private final boolean isRetry;
+    private final Predicate<ReservationRecord> needsSearch;
+
+    /** Receives the inventory revision and the plans of a batch. */
+    private final BiConsumer<Long, List<Plan>> onPlanned;
+
     private boolean isPlanning;
 
     /** Retries are background work for as long as most of them fail again. */
@@ -156,7 +192,13 @@ public final class Restorer
     private int controllerCount;
     private List<Plan> plans = List.of();
 
-    PlanningQueue(PathPlanner pathPlanner, boolean isRetry) {
+    PlanningQueue(
+        PathPlanner pathPlanner,
+        boolean isRetry,
+        Predicate<ReservationRecord> needsSearch,
+        BiConsumer<Long, List<Plan>> onPlanned) {
+      this.needsSearch = needsSearch;
+      this.onPlanned = onPlanned;
       this.isRetry = isRetry;
       planner = new RestorationPlanner(scheduler, pathPlanner);
       workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
@@ -177,7 +219,7 @@ public final class Restorer
         if (record != null
             && log.isReady()
             && !proposalsBySlot.containsKey(slot)
-            && pathHealth.needsPath(record)) {
+            && needsSearch.test(record)) {
           records.add(record);
         }
       }
@@ -195,15 +237,16 @@ public final class Restorer
 
     @Override
     public void onCompleted() {
+      plans = plans.stream().map(Restorer.this::removeOversizedCandidates).toList();
       long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
       workClass =
-          isRetry && 2 * failureCount >= plans.size()
+          equals(detouredRecords) || (isRetry && 2 * failureCount >= plans.size())
               ? WorkClass.BACKGROUND
               : WorkClass.RESTORATION;
       records
           .subList(plans.size(), records.size())
           .forEach(record -> slots.addAndMoveToFirst(record.slot()));
-      proposeBatch(bookings.getInventory().getRevision(), plans);
+      onPlanned.accept(bookings.getInventory().getRevision(), plans);
       finishBatch();
     }
 
@@ -255,6 +298,26 @@ public final class Restorer
         && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
   }
 
+  /** A broken path whose replacements do not fit waits, since moves in progress free memory. */
+  private Plan removeOversizedCandidates(Plan plan) {
+    ReservationRecord record = plan.record();
+    Plan fitting =
+        plan.filterCandidates(route -> stateLimit.canAddPath(record, route.getLinksCount()));
+    return fitting.candidates().isEmpty() && !plan.candidates().isEmpty()
+        ? new Plan(record, List.of(), pathHealth.isBroken(record))
+        : fitting;
+  }
+
+  private void proposeShortcuts(long inventoryRevision, List<Plan> plans) {
+    proposeBatch(
+        inventoryRevision,
+        plans.stream()
+            .map(
+                plan -> plan.filterCandidates(route -> pathHealth.isShortcut(plan.record(), route)))
+            .filter(plan -> !plan.candidates().isEmpty())
+            .toList());
+  }
+
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     ProposedBatch batch = new ProposedBatch();
@@ -302,7 +365,9 @@ public final class Restorer
     }
     proposalsBySlot.remove(slot);
     boolean isMarkedDown = outcome == Outcome.APPLIED && !isMoved;
-    if (record != null && !isMarkedDown && pathHealth.needsPath(record)) {
+    // A lack of memory or labels lasts, so only the next scan retries it.
+    boolean isExhausted = outcome == Outcome.STATE_FULL || outcome == Outcome.LABELS_EXHAUSTED;
+    if (record != null && !isMarkedDown && !isExhausted && pathHealth.needsPath(record)) {
       // The change lost a race, or its new path has failed already.
       window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
       addAffected(record);

@@ -188,7 +188,9 @@ final class DecisionApplier {
           "accepted chunk " + chunk.getSequence() + " is out of sequence");
     }
     if (chunk.getLast()) {
-      changeInventory(InventoryChanges.parseChange(data));
+      changeInventory(
+          Objects.requireNonNull(
+              InventoryChanges.parseChange(data), "the upload is not an InventoryChange"));
     }
     observer.onResult(Operation.INVENTORY_CHUNK, reader);
   }

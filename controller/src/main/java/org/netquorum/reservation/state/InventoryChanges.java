@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.wire.InventoryChange;
 
@@ -54,20 +55,68 @@ public final class InventoryChanges {
     return change.build();
   }
 
-  /** Parses the data of a complete upload. */
-  static InventoryChange parseChange(ByteString data) {
+  /** Parses the data of a complete upload. Returns null if it is malformed. */
+  static @Nullable InventoryChange parseChange(ByteString data) {
     try {
       return InventoryChange.parseFrom(data);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("the upload is not an InventoryChange", e);
+    } catch (InvalidProtocolBufferException _) {
+      return null;
     }
   }
 
-  public static Inventory applyChange(Inventory base, InventoryChange change, long revision) {
-    return applyChange(base, change, revision, revision);
+  /** Returns whether {@code change} is well-formed, so that it can be applied to {@code base}. */
+  static boolean isValid(Inventory base, InventoryChange change) {
+    int listedSwitchCount = change.getSwitchIndexesCount();
+    int listedLinkCount = change.getLinkIndexesCount();
+    return change.getSwitchIdsCount() == listedSwitchCount
+        && change.getDpidsCount() == listedSwitchCount
+        && change.getRegionsCount() == listedSwitchCount
+        && change.getLinkSwitchesCount() == 2 * listedLinkCount
+        && change.getLinkPortsCount() == 2 * listedLinkCount
+        && change.getCapacitiesMbpsCount() == listedLinkCount
+        && change.getDelaysMicrosCount() == listedLinkCount
+        && areDense(change.getSwitchIndexesList(), base.getSwitchCount())
+        && areDense(change.getLinkIndexesList(), base.getDirectedLinkCount() / 2)
+        && areInRange(change.getLinkSwitchesList(), countSwitches(base, change))
+        && areInRange(change.getRemovedSwitchesList(), countSwitches(base, change))
+        && areInRange(change.getRemovedLinksList(), countLinks(base, change))
+        && areInRange(change.getCapacitiesMbpsList(), Integer.MAX_VALUE)
+        && areInRange(change.getDelaysMicrosList(), Integer.MAX_VALUE);
   }
 
-  static Inventory applyChange(
+  /** Returns whether the {@code indexes} from {@code baseCount} are consecutive. */
+  private static boolean areDense(List<Integer> indexes, int baseCount) {
+    int nextIndex = baseCount;
+    for (int index : indexes) {
+      if (index < 0 || (index >= baseCount && index != nextIndex++)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean areInRange(List<? extends Number> values, long bound) {
+    return values.stream().allMatch(value -> value.longValue() >= 0 && value.longValue() < bound);
+  }
+
+  /** Returns the bound of the switch indexes after {@code change}. */
+  public static int countSwitches(Inventory base, InventoryChange change) {
+    return change.getSwitchIndexesList().stream().reduce(base.getSwitchCount() - 1, Math::max) + 1;
+  }
+
+  /** Returns the bound of the link indexes after {@code change}. */
+  public static int countLinks(Inventory base, InventoryChange change) {
+    return change.getLinkIndexesList().stream()
+            .reduce(base.getDirectedLinkCount() / 2 - 1, Math::max)
+        + 1;
+  }
+
+  /** Returns the result of an undecided change, with the revision and log index of {@code base}. */
+  public static Inventory previewChange(Inventory base, InventoryChange change) {
+    return applyChange(base, change, base.getRevision(), base.getLogIndex());
+  }
+
+  public static Inventory applyChange(
       Inventory base, InventoryChange change, long revision, long logIndex) {
     List<Inventory.Switch> switches =
         new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
@@ -86,10 +135,7 @@ public final class InventoryChanges {
         switches.add(value);
       }
     }
-    int linkCount = base.getDirectedLinkCount() / 2;
-    for (int position = 0; position < change.getLinkIndexesCount(); position++) {
-      linkCount = Math.max(linkCount, change.getLinkIndexes(position) + 1);
-    }
+    int linkCount = countLinks(base, change);
     int[] sources = new int[2 * linkCount];
     int[] ports = new int[2 * linkCount];
     long[] capacitiesMbps = new long[linkCount];

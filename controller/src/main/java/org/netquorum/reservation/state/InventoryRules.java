@@ -17,11 +17,11 @@ final class InventoryRules {
   private final InventoryChange change;
 
   /** {@code change} must be based on the current inventory. */
-  InventoryRules(ReplicaState state, InventoryChange change, long index) {
+  InventoryRules(ReplicaState state, InventoryChange change) {
     this.state = state;
     this.change = change;
     base = state.store.getBookings().getInventory();
-    inventory = InventoryChanges.applyChange(base, change, index);
+    inventory = InventoryChanges.previewChange(base, change);
   }
 
   /** Returns why the change must be refused, or null. */

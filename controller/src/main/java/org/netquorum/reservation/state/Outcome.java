@@ -22,7 +22,7 @@ public enum Outcome {
   REVISION_MISMATCH,
   /** An earlier release named this reserve in its {@code cancel_request_id}. */
   CANCELLED,
-  /** The reserve would exceed its {@code max_record_count}. */
+  /** The new record or path would exceed the {@link MemoryBudget}. */
   STATE_FULL,
   /** The request would fit once the ingress of a released or shrunk reservation has confirmed. */
   RELEASE_UNCONFIRMED;

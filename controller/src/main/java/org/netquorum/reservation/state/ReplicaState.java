@@ -10,8 +10,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
@@ -220,17 +222,36 @@ public final class ReplicaState {
 
   /** Returns why {@code chunk} must be refused now, or null. Changes nothing. */
   public @Nullable InventoryRefusal findRefusal(InventoryChunk chunk) {
+    return findRefusal(chunk, _ -> true);
+  }
+
+  /** Also refuses, as a conflict, a complete change for which {@code fitsMemory} is false. */
+  public @Nullable InventoryRefusal findRefusal(
+      InventoryChunk chunk, Predicate<InventoryChange> fitsMemory) {
     ByteString data = copyUploads().addChunk(chunk);
     if (data == null) {
       return new InventoryRefusal.Conflict();
     }
-    return chunk.getLast() ? findRefusal(InventoryChanges.parseChange(data)) : null;
+    if (!chunk.getLast()) {
+      return null;
+    }
+    InventoryChange change = InventoryChanges.parseChange(data);
+    return change != null
+            && InventoryChanges.isValid(getInventory(), change)
+            && fitsMemory.test(change)
+        ? findRefusal(change)
+        : new InventoryRefusal.Conflict();
+  }
+
+  /** Returns the data so far of each incomplete upload, least recently extended first. */
+  public List<InventoryChunk> getUploads() {
+    return uploads.capture();
   }
 
   /** Returns why {@code change} must be refused now, or null. Changes nothing. */
   @Nullable InventoryRefusal findRefusal(InventoryChange change) {
     return change.getBaseRevision() == getInventory().getRevision()
-        ? new InventoryRules(this, change, change.getBaseRevision()).findRefusal()
+        ? new InventoryRules(this, change).findRefusal()
         : new InventoryRefusal.Conflict();
   }
 

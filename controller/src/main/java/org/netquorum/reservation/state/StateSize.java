@@ -1,26 +1,32 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
 
 /**
  * The number of records, released ones included, and the heap that they need at worst: on a
  * controller that owns all their switches and reads their tables, while it loads a snapshot beside
- * its old state (journal/state-limit.md). Only the count affects the outcome of a command.
+ * its old state (journal/state-limit.md). Applying a decision depends on no estimate.
  */
 public final class StateSize {
+  public static final long HOP_BYTES = 280;
+
   private static final long RECORD_BYTES = 1300;
-  private static final long HOP_BYTES = 280;
   private static final long ID_CHARACTER_BYTES = 8;
   private static final long MATCH_BYTES = 400;
 
-  /** The path length that is assumed while no record has a path. */
+  /** The part of {@code HOP_BYTES} that the owner of the ingress needs: a link and a label. */
+  static final long INGRESS_HOP_BYTES = 2 * Integer.BYTES;
+
+  /** The path length that is assumed while there is no record. */
   private static final int TYPICAL_HOP_COUNT = 5;
 
   private int recordCount;
   private int downCount;
-  private long routedHopCount;
   private long heapBytes;
+  private long overlapBytes;
+  private long[] ingressBytesBySwitch = LongArrays.EMPTY_ARRAY;
 
   public static long estimateRecordBytes(int idLength, boolean hasMatch, int hopCount) {
     return RECORD_BYTES
@@ -33,8 +39,9 @@ public final class StateSize {
     StateSize copy = new StateSize();
     copy.recordCount = recordCount;
     copy.downCount = downCount;
-    copy.routedHopCount = routedHopCount;
     copy.heapBytes = heapBytes;
+    copy.overlapBytes = overlapBytes;
+    copy.ingressBytesBySwitch = ingressBytesBySwitch.clone();
     return copy;
   }
 
@@ -46,13 +53,19 @@ public final class StateSize {
     return recordCount;
   }
 
-  /** Includes a path of the mean length for each {@code DOWN} record, which may be restored. */
+  /** Includes the last path of each {@code DOWN} record, so that it can always get one as long. */
   public long getHeapBytes() {
-    int routedCount = recordCount - downCount;
-    return heapBytes
-        + HOP_BYTES
-            * downCount
-            * (routedCount == 0 ? TYPICAL_HOP_COUNT : Math.ceilDiv(routedHopCount, routedCount));
+    return heapBytes;
+  }
+
+  /** Returns the part of {@link #getHeapBytes} for the paths besides each record's longest. */
+  long getOverlapBytes() {
+    return overlapBytes;
+  }
+
+  /** Returns the part of {@link #getHeapBytes} for the ingress rules of one switch. */
+  long getIngressBytes(int switchIndex) {
+    return switchIndex < ingressBytesBySwitch.length ? ingressBytesBySwitch[switchIndex] : 0;
   }
 
   public long getMeanRecordBytes() {
@@ -65,12 +78,25 @@ public final class StateSize {
   /** {@code sign} is 1 for a record that is added, and -1 for one that is removed. */
   void countRecord(EncodedRecord record, int sign) {
     int hopCount = record.getTotalHopCount();
+    long pathlessBytes = estimateRecordBytes(record.getIdByteCount(), record.hasMatch(), 0);
     recordCount += sign;
     if (record.getPhase() == ReservationRecord.Phase.DOWN) {
       downCount += sign;
-    } else {
-      routedHopCount += (long) sign * hopCount;
     }
-    heapBytes += sign * estimateRecordBytes(record.getIdByteCount(), record.hasMatch(), hopCount);
+    heapBytes += sign * (pathlessBytes + HOP_BYTES * Math.max(hopCount, record.getLastHopCount()));
+    overlapBytes += sign * HOP_BYTES * (hopCount - findMaxHopCount(record));
+    ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);
+    ingressBytesBySwitch[record.getSource()] +=
+        sign * (pathlessBytes + INGRESS_HOP_BYTES * hopCount);
+  }
+
+  private static int findMaxHopCount(EncodedRecord record) {
+    int maxHopCount = 0;
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      maxHopCount = Math.max(maxHopCount, record.getHopCount(path));
+    }
+    return maxHopCount;
   }
 }

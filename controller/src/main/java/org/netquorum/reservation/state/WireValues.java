@@ -56,7 +56,7 @@ public final class WireValues {
             : null);
   }
 
-  static StoredRecord encodeRecord(ReservationRecord record) {
+  public static StoredRecord encodeRecord(ReservationRecord record) {
     StoredRecord.Builder stored =
         StoredRecord.newBuilder()
             .setId(record.id())
@@ -70,7 +70,8 @@ public final class WireValues {
             .setRetiredRevision(record.retiredRevision())
             .setModifiedIndex(record.modifiedIndex())
             .setAwaitedRevision(record.awaitedRevision())
-            .setSupersededRevision(record.supersededRevision());
+            .setSupersededRevision(record.supersededRevision())
+            .setLastHopCount(record.paths().isEmpty() ? record.lastHopCount() : 0);
     for (PathVersion path : record.paths()) {
       StoredRecord.Path.Builder storedPath =
           StoredRecord.Path.newBuilder()
@@ -108,7 +109,8 @@ public final class WireValues {
         stored.getModifiedIndex(),
         List.of(paths),
         stored.getAwaitedRevision(),
-        stored.getSupersededRevision());
+        stored.getSupersededRevision(),
+        paths.length == 0 ? stored.getLastHopCount() : paths[paths.length - 1].links().length);
   }
 
   /** Copies a repeated field without boxing. */

@@ -146,6 +146,7 @@ class RecordPagesTest {
             .limit(hopCount > 100 ? 1 : random.nextInt(4))
             .toList(),
         random.nextLong(),
-        random.nextLong());
+        random.nextLong(),
+        hopCount);
   }
 }

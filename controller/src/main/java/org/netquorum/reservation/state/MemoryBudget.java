@@ -1,0 +1,82 @@
+package org.netquorum.reservation.state;
+
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.wire.InventoryChange;
+
+/**
+ * Tells which decisions fit a heap of {@code heapBytes} (journal/state-limit.md). Admission asks
+ * before each decision that adds bytes. Applying a decision never asks, so every log replays.
+ *
+ * <p>The shares are sixteenths of the heap above {@code FIXED_BYTES}. Reservations and inventory
+ * may fill 12, and longer paths 14. Paths that replace one at least as long, and incomplete
+ * uploads, have one each, so that a full state can still be restored and changed.
+ */
+public record MemoryBudget(long heapBytes) {
+  /**
+   * The leader's two request histories, the log's cache, the watch buffers, the libraries, and the
+   * queues under overload.
+   */
+  private static final long FIXED_BYTES = 192 << 20;
+
+  /** A larger heap has 8-byte references, for which the estimates do not hold. */
+  private static final long MAX_HEAP_BYTES = 31L << 30;
+
+  private static final long SWITCH_BYTES = 6 << 10;
+  private static final long LINK_BYTES = 1 << 10;
+
+  private static final int SHARE_COUNT = 16;
+  private static final int ADDITION_SHARE_COUNT = 12;
+  private static final int PATH_SHARE_COUNT = 14;
+
+  public static final MemoryBudget LARGEST = new MemoryBudget(MAX_HEAP_BYTES);
+
+  /** Returns the bytes left for new reservations and inventory, which may be negative. */
+  public long computeFreeBytes(ReplicaState state) {
+    return ADDITION_SHARE_COUNT * getShareBytes() - computeUsedBytes(state);
+  }
+
+  /** Returns whether {@code record} may get a further path of {@code hopCount} hops. */
+  public boolean canAddPath(ReplicaState state, ReservationRecord record, int hopCount) {
+    long pathBytes = StateSize.HOP_BYTES * hopCount;
+    if (hopCount <= record.lastHopCount()
+        && (record.paths().isEmpty()
+            || state.store.size.getOverlapBytes() + pathBytes <= getShareBytes())) {
+      return true;
+    }
+    return computeUsedBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
+  }
+
+  /** Returns false if {@code change} adds switches or links that do not fit. */
+  public boolean canChangeInventory(ReplicaState state, InventoryChange change) {
+    Inventory base = state.getInventory();
+    long addedBytes =
+        SWITCH_BYTES * InventoryChanges.countSwitches(base, change)
+            + LINK_BYTES * InventoryChanges.countLinks(base, change)
+            - estimateInventoryBytes(base);
+    return addedBytes == 0 || addedBytes <= computeFreeBytes(state);
+  }
+
+  /** Returns the limit on all incomplete uploads. It holds any one inventory that fits. */
+  public long getUploadBytes() {
+    return getShareBytes();
+  }
+
+  /** Returns the limit on one controller's rule tables. It holds all rules of a state that fits. */
+  public long computeRuleBytes(Inventory inventory) {
+    return SHARE_COUNT * getShareBytes() - estimateInventoryBytes(inventory);
+  }
+
+  private long getShareBytes() {
+    return (Math.min(heapBytes, MAX_HEAP_BYTES) - FIXED_BYTES) / SHARE_COUNT;
+  }
+
+  private static long computeUsedBytes(ReplicaState state) {
+    return estimateInventoryBytes(state.getInventory()) + state.store.size.getHeapBytes();
+  }
+
+  private static long estimateInventoryBytes(Inventory inventory) {
+    return SWITCH_BYTES * inventory.getSwitchCount()
+        + LINK_BYTES * (inventory.getDirectedLinkCount() / 2);
+  }
+}
