@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The node and link attributes that the importer reads, with the keys that formats use. */
 enum Attribute {
   ID("id"),
-  LABEL("label", "name"),
+  LABEL("label", "name", "Edge Label", "edgegraphics"),
   ROLE("role"),
   REGION("region"),
   DPID("dpid", "datapath_id"),

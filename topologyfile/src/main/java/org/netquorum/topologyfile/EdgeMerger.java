@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Link;
 import org.netquorum.config.InvalidFileException;
@@ -20,6 +22,9 @@ final class EdgeMerger {
     final Link.Builder link;
     final Element element;
 
+    /** Of this edge and those that were merged into it. */
+    final List<LabelRates> labelRates = new ArrayList<>(0);
+
     /** Whether {@code link} runs from the element's target to its source. */
     private final boolean isSwapped;
 
@@ -30,6 +35,19 @@ final class EdgeMerger {
       this.element = element;
       isSwapped = !link.getSource().equals(element.findText(Attribute.SOURCE));
       lacksReverse = isDirected;
+      Optional.ofNullable(LabelRates.findRates(element)).ifPresent(labelRates::add);
+    }
+
+    /**
+     * Returns the stated capacity, else that of a label, else -1. It tells parallel edges apart.
+     */
+    long findCapacityMbps() {
+      return link.hasCapacityMbps()
+          ? link.getCapacityMbps()
+          : labelRates.stream()
+              .flatMap(rates -> Stream.ofNullable(rates.mbps()))
+              .min(Long::compare)
+              .orElse(-1L);
     }
 
     /** Returns the ends in the direction that the file states. */
@@ -68,20 +86,20 @@ final class EdgeMerger {
       throws InvalidFileException {
     // Parallel links need not be listed in the same order in both directions, so edges with equal
     // values are paired first.
-    List<Function<Link.Builder, List<Long>>> valueSelectors =
+    List<Function<Edge, List<Long>>> valueSelectors =
         List.of(
-            link -> List.of(link.getCapacityMbps(), link.getDelayUs()),
-            link -> List.of(link.getCapacityMbps()),
-            link -> List.of(link.getDelayUs()),
+            edge -> List.of(edge.findCapacityMbps(), edge.link.getDelayUs()),
+            edge -> List.of(edge.findCapacityMbps()),
+            edge -> List.of(edge.link.getDelayUs()),
             _ -> List.of());
     List<Edge> merged = edges;
     for (boolean needsEqualPorts : List.of(true, false)) {
-      for (Function<Link.Builder, List<Long>> getValues : valueSelectors) {
+      for (Function<Edge, List<Long>> getValues : valueSelectors) {
         merged =
             pairEdges(
                 merged,
                 edge ->
-                    edge.createKey(getValues.apply(edge.link))
+                    edge.createKey(getValues.apply(edge))
                         .selectPorts(needsEqualPorts, needsEqualPorts));
       }
     }
@@ -138,7 +156,7 @@ final class EdgeMerger {
         Edge reverse = candidates == null ? null : removeReverse(candidates, edge);
         if (reverse != null) {
           reverse.lacksReverse = false;
-          mergeValues(reverse.link, edge.link, "pairs of directed edges");
+          mergeValues(reverse, edge, "pairs of directed edges");
           continue;
         }
         unpaired.computeIfAbsent(key, _ -> new ArrayDeque<>(1)).add(edge);
@@ -159,13 +177,16 @@ final class EdgeMerger {
       if (first == null) {
         merged.add(edge);
       } else {
-        mergeValues(first.link, edge.link, "repeated edges of a graph that is no multigraph");
+        mergeValues(first, edge, "repeated edges of a graph that is no multigraph");
       }
     }
     return merged;
   }
 
-  private void mergeValues(Link.Builder link, Link.Builder other, String description) {
+  private void mergeValues(Edge edge, Edge otherEdge, String description) {
+    edge.labelRates.addAll(otherEdge.labelRates);
+    Link.Builder link = edge.link;
+    Link.Builder other = otherEdge.link;
     boolean isReversed = !link.getSource().equals(other.getSource());
     if (link.getSourcePort() == 0) {
       link.setSourcePort(isReversed ? other.getTargetPort() : other.getSourcePort());

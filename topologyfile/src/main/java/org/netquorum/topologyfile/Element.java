@@ -103,6 +103,16 @@ final class Element {
     return text;
   }
 
+  boolean readFlag(Attribute attribute, boolean defaultValue) throws InvalidFileException {
+    return switch (values
+        .getOrDefault(attribute, String.valueOf(defaultValue))
+        .toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default -> throw createValueException(attribute, "must be true, false, 1 or 0");
+    };
+  }
+
   /** Returns null if the attribute is absent or NaN. */
   @Nullable BigDecimal findNumber(Attribute attribute, long minimum, long maximum)
       throws InvalidFileException {

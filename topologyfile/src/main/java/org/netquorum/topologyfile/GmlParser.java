@@ -12,10 +12,13 @@ import java.util.regex.Pattern;
 import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.topologyfile.ParsedGraph.Producer;
 
 /** Parses the Graph Modelling Language: nested lists of key-value pairs. */
 final class GmlParser {
   private static final Pattern KEY = Pattern.compile("[A-Za-z_][A-Za-z0-9_.-]*");
+  private static final Pattern NETWORKX_NODE =
+      Pattern.compile("\n  node \\[\\R    id 0\\R    label ");
   private static final int MAX_DEPTH = 100;
   private static final char BYTE_ORDER_MARK = 0xfeff;
 
@@ -75,9 +78,15 @@ final class GmlParser {
         default -> readValue(attributes, "graph." + key, 0);
       }
     }
-    return new ParsedGraph(
-            nodes, edges, directed, isMultigraph, text.contains("\n  node [\n    id 0\n    label "))
+    return new ParsedGraph(nodes, edges, directed, isMultigraph, detectProducer())
         .applyDefaults(attributes);
+  }
+
+  private Producer detectProducer() {
+    if (text.contains("Creator \"igraph")) {
+      return Producer.IGRAPH;
+    }
+    return NETWORKX_NODE.matcher(text).find() ? Producer.NETWORKX_GML : Producer.OTHER;
   }
 
   private Element parseElement(String listKey) throws InvalidFileException {

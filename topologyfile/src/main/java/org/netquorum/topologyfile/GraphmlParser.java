@@ -17,6 +17,7 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.topologyfile.ParsedGraph.Producer;
 
 /** Parses GraphML with one flat graph. DTDs and external entities are never loaded. */
 final class GraphmlParser {
@@ -31,6 +32,7 @@ final class GraphmlParser {
   private final boolean hasPythonDeclaration;
   private final XMLStreamReader reader;
   private final Map<String, Key> keys = new LinkedHashMap<>();
+  private boolean hasIgraphComment;
 
   private GraphmlParser(Path file, XMLStreamReader reader, boolean hasPythonDeclaration) {
     this.hasPythonDeclaration = hasPythonDeclaration;
@@ -95,7 +97,7 @@ final class GraphmlParser {
 
   private void parseKey() throws XMLStreamException {
     String id = getAttribute("id", "");
-    String name = getAttribute("attr.name", id);
+    String name = getAttribute("attr.name", getAttribute("yfiles.type", id));
     boolean isNumeric = !getAttribute("attr.type", "string").equals("string");
     String domain = getAttribute("for", "all");
     String defaultValue = null;
@@ -114,7 +116,9 @@ final class GraphmlParser {
             new ArrayList<>(),
             getAttribute("edgedefault", "undirected").equals("directed"),
             true,
-            hasNetworkxKeys());
+            hasIgraphComment
+                ? Producer.IGRAPH
+                : hasNetworkxKeys() ? Producer.NETWORKX : Producer.OTHER);
     while (advanceToChild()) {
       switch (reader.getLocalName()) {
         case "node" -> graph.nodes().add(parseElement("node"));
@@ -141,8 +145,9 @@ final class GraphmlParser {
     Set<String> statedNames = new HashSet<>();
     for (int index = 0; index < reader.getAttributeCount(); index++) {
       String name = reader.getAttributeLocalName(index);
-      // GraphML's own sourceport and targetport name the connection points of a drawing.
-      if (!name.equals("sourceport") && !name.equals("targetport")) {
+      // Unless they are numbers, GraphML's own ports name the connection points of a drawing.
+      if (!name.matches("(source|target)port")
+          || reader.getAttributeValue(index).matches("[1-9][0-9]*")) {
         element.addValue(name, reader.getAttributeValue(index), false);
         statedNames.add(name);
       }
@@ -172,6 +177,8 @@ final class GraphmlParser {
   private boolean advanceToChild() throws XMLStreamException {
     while (reader.hasNext()) {
       int event = reader.next();
+      hasIgraphComment |=
+          event == XMLStreamConstants.COMMENT && reader.getText().contains("Created by igraph");
       if (event == XMLStreamConstants.START_ELEMENT || event == XMLStreamConstants.END_ELEMENT) {
         return event == XMLStreamConstants.START_ELEMENT;
       }

@@ -2,9 +2,11 @@ package org.netquorum.topologyfile;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Link;
@@ -16,13 +18,15 @@ import org.netquorum.topologyfile.NodeImporter.ImportedNode;
 /** Turns a file's edges into links, and gives new links the values that the file omits. */
 final class LinkImporter {
   private static final Pattern PORT_KEY =
-      Pattern.compile("\\b(ports\\b|ofport|[sd]port$|port( no| number| [abz]| src| dst)? ?$)");
+      Pattern.compile(
+          "\\b(ports\\b|ofport|[sd]port$|port( no| num(ber)?| id| index| [abz]| src| dst)? ?$)");
 
   private final Map<String, ImportedNode> nodes;
 
   /** The switches of the file in its order, and then the other stored switches. */
   private final Map<String, Integer> switchIndexes = new HashMap<>();
 
+  private final Set<String> nodeLabels = new HashSet<>();
   private final ImportDefaults defaults;
   private final ImportSummary summary;
   private final LinkValues values;
@@ -38,6 +42,11 @@ final class LinkImporter {
     this.summary = summary;
     values = new LinkValues(summary);
     ports = new PortAssigner(stored, summary);
+    nodes
+        .values()
+        .forEach(node ->
+            Optional.ofNullable(node.element().findText(Attribute.LABEL))
+                .ifPresent(nodeLabels::add));
     nodes.keySet().forEach(id -> switchIndexes.put(id, switchIndexes.size()));
     stored
         .getNodesList()
@@ -46,16 +55,20 @@ final class LinkImporter {
 
   List<Link> importLinks(ParsedGraph graph) throws InvalidFileException {
     boolean mayHaveSwappedEnds =
-        graph.hasNetworkxLayout() && !defaults.portsAsWritten() && isSortedByNode(graph.edges());
+        !defaults.portsAsWritten()
+            && switch (graph.producer()) {
+              case NETWORKX, NETWORKX_GML -> isSortedByNode(graph.edges());
+              case IGRAPH -> true;
+              case OTHER -> false;
+            };
     List<Edge> edges = new ArrayList<>();
     for (Element element : graph.edges()) {
-      Link.Builder link = readEnds(element);
+      Link.Builder link = readEnds(element, graph.producer());
       if (link.getSource().equals(link.getTarget())) {
         summary.count("self-loops, omitted because no path can use them");
         continue;
       }
-      String directed = element.findText(Attribute.DIRECTED);
-      boolean isDirected = directed == null ? graph.directed() : Boolean.parseBoolean(directed);
+      boolean isDirected = element.readFlag(Attribute.DIRECTED, graph.directed());
       if (mayHaveSwappedEnds && !isDirected) {
         requireKnownOrientation(element, link);
       }
@@ -66,21 +79,26 @@ final class LinkImporter {
     edges =
         new EdgeMerger(summary).mergeEdges(edges, graph.isMultigraph(), defaults.portsAsWritten());
     ports.assignPorts(edges);
-    edges.stream()
-        .map(edge -> edge.link)
-        .filter(link -> !ports.isStored(link))
-        .forEach(this::applyDefaults);
+    for (Edge edge : edges) {
+      if (!ports.isStored(edge.link)) {
+        applyLabelRates(edge);
+        applyDefaults(edge.link);
+      }
+    }
     return edges.stream().map(edge -> edge.link.build()).toList();
   }
 
-  private Link.Builder readEnds(Element edge) throws InvalidFileException {
+  private Link.Builder readEnds(Element edge, ParsedGraph.Producer producer)
+      throws InvalidFileException {
     getSwitchIndex(edge, Attribute.SOURCE);
     getSwitchIndex(edge, Attribute.TARGET);
     String source = edge.getText(Attribute.SOURCE);
     String target = edge.getText(Attribute.TARGET);
     String portOwner = edge.findText(Attribute.SOURCE_SWITCH);
-    boolean isSwapped = portOwner != null && hasName(target, portOwner);
-    if (portOwner != null && isSwapped == hasName(source, portOwner) && !source.equals(target)) {
+    boolean isSwapped = portOwner != null && hasName(target, portOwner, producer);
+    if (portOwner != null
+        && isSwapped == hasName(source, portOwner, producer)
+        && !source.equals(target)) {
       throw edge.createValueException(
           Attribute.SOURCE_SWITCH,
           isSwapped
@@ -100,9 +118,10 @@ final class LinkImporter {
   }
 
   /** In GML, NetworkX numbers the nodes and writes their names as labels. */
-  private boolean hasName(String switchId, String name) {
+  private boolean hasName(String switchId, String name, ParsedGraph.Producer producer) {
     ImportedNode node = nodes.get(switchId);
-    return name.equals(switchId)
+    return (name.equals(switchId)
+            && (producer != ParsedGraph.Producer.NETWORKX_GML || !nodeLabels.contains(name)))
         || (node != null && name.equals(node.element().findText(Attribute.LABEL)));
   }
 
@@ -136,7 +155,7 @@ final class LinkImporter {
         && edge.findText(Attribute.SOURCE_SWITCH) == null
         && !ports.isStored(link)) {
       throw createOrientationException(
-          edge, link, "NetworkX reorders the ends of undirected edges");
+          edge, link, "NetworkX reorders the ends of undirected edges, as does igraph");
     }
   }
 
@@ -146,6 +165,19 @@ final class LinkImporter {
         link.getSourcePort() == 0 ? Attribute.TARGET_PORT : Attribute.SOURCE_PORT,
         "may belong to \"%s\" or \"%s\", since %s; add source_switch to name the switch of source_port, or pass --ports-as-written to topology load or convert"
             .formatted(link.getSource(), link.getTarget(), cause));
+  }
+
+  /** Free text gives a capacity only to a new link that states none. */
+  private void applyLabelRates(Edge edge) throws InvalidFileException {
+    if (edge.link.hasCapacityMbps() || edge.labelRates.isEmpty()) {
+      return;
+    }
+    long mbps = Long.MAX_VALUE;
+    for (LabelRates rates : edge.labelRates) {
+      mbps = Math.min(mbps, rates.requireMbps());
+    }
+    edge.link.setCapacityMbps(mbps);
+    summary.count("links with capacity from " + edge.labelRates.getFirst().attribute());
   }
 
   private void applyDefaults(Link.Builder link) {

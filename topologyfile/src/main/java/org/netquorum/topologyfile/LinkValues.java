@@ -4,9 +4,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BinaryOperator;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +39,7 @@ final class LinkValues {
           "capacity_mbps",
           MAX_CAPACITY_MBPS,
           Pattern.compile(
-              "(?:link)?(?:capacity|bandwidth|bw|speed|rate|throughput)(raw|[kmgt]?(?:bps|bits?))?"),
+              "(?:link)?(?:capacity|bandwidth|bw|speed|(?:data)?rate|throughput)(raw|[kmgt]?(?:bps|bits?))?"),
           Map.of(
               "raw", "1e-6", "bps", "1e-6", "kbps", "1e-3", "mbps", "1", "gbps", "1e3", "tbps",
               "1e6"),
@@ -65,9 +63,10 @@ final class LinkValues {
 
   private static final Pattern CAPACITY_KEY =
       Pattern.compile(
-          "capacity|bandwidth|speed|throughput|\\b(cap|bw|rate|bitrate|[kmgt]?bps|[kmgt]bits?)\\b");
+          "capacity|bandwidth|speed|throughput|\\b(cap|bw|(data|bit|line)?rate|[kmgt]?bps|[kmgt]bits?)\\b");
   private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(rtt|[num]s)\\b");
-  private static final Pattern DISTANCE_KEY = Pattern.compile("distance|\\b(dist|km|mi|miles)\\b");
+  private static final Pattern DISTANCE_KEY =
+      Pattern.compile("distance|kilomet|^length |\\b(dist|km|mi|miles)\\b");
   private static final Pattern DISTANCE_UNIT_KEY = Pattern.compile("(dist|distance|length) unit");
   private static final Pattern NUMBER_AND_UNIT = Pattern.compile("([-+0-9.eE]+)\\s*(.*)");
 
@@ -75,23 +74,6 @@ final class LinkValues {
   private static final String RATE_UNIT = "([kKmMgGtT])(?:b(?:ps|/s|its?(?:/s)?)?)?";
 
   private static final Pattern RATE_UNIT_PATTERN = Pattern.compile(RATE_UNIT);
-
-  /**
-   * A rate, a range of rates, or a SONET, SDH or PDH level, as in the Topology Zoo's link labels.
-   */
-  private static final Pattern LABEL_RATE =
-      Pattern.compile(
-          "(?<![0-9.,])([0-9]{1,9}(?:\\.[0-9]{1,9})?)(?: ?- ?[0-9.]+)? ?"
-              + RATE_UNIT
-              + "E?\\b|\\b(OC|STM)[- ]?([0-9]{1,4})|\\b(T|DS|E)-?([13])\\b");
-
-  /** Also matches the rates that {@link #LABEL_RATE} cannot read, such as "2,5 Gbit/s". */
-  private static final Pattern RATE_MENTION = Pattern.compile("(?i)[0-9] ?[kmgt]b");
-
-  private static final Map<String, String> LEVEL_MBPS =
-      Map.of(
-          "OC", "51.84", "STM", "155.52", "T1", "1.544", "DS1", "1.544", "T3", "44.736", "DS3",
-          "44.736", "E1", "2.048", "E3", "34.368");
 
   private final ImportSummary summary;
 
@@ -104,16 +86,6 @@ final class LinkValues {
     BigDecimal mbps = readQuantity(edge, CAPACITY);
     if (mbps == null) {
       edge.refuseUnreadField(CAPACITY_KEY, CAPACITY.standardKey());
-      mbps = readLabelMbps(edge, Attribute.LINK_LABEL);
-    }
-    if (mbps == null) {
-      mbps = readLabelMbps(edge, Attribute.LINK_TYPE);
-    }
-    // In a plain label, a level such as "E1" is more likely the name of the edge.
-    String label = Objects.requireNonNullElse(edge.findText(Attribute.LABEL), "");
-    if (mbps == null
-        && LABEL_RATE.matcher(label).results().anyMatch(rate -> rate.group(1) != null)) {
-      mbps = readLabelMbps(edge, Attribute.LABEL);
     }
     return mbps == null
         ? null
@@ -202,38 +174,6 @@ final class LinkValues {
                     ? rate.group(1).toLowerCase(Locale.ROOT) + "bps"
                     : unit);
     return factor == null ? null : new BigDecimal(factor);
-  }
-
-  /** Returns the lowest rate that the label names, or null if it names none. */
-  private @Nullable BigDecimal readLabelMbps(Element edge, Attribute attribute)
-      throws InvalidFileException {
-    String label = Objects.requireNonNullElse(edge.findText(attribute), "");
-    BigDecimal mbps =
-        LABEL_RATE
-            .matcher(label)
-            .results()
-            .map(LinkValues::convertLabelRate)
-            .reduce(BigDecimal::min)
-            .orElse(null);
-    if (mbps == null) {
-      if (RATE_MENTION.matcher(label).find()) {
-        throw edge.createValueException(attribute, "is not read; state it as capacity_mbps");
-      }
-      return null;
-    }
-    summary.count("links with capacity from " + attribute);
-    return checkRange(edge, new Field(attribute.toString(), label), mbps, CAPACITY);
-  }
-
-  /** Returns the Mbit/s of a match of {@link #LABEL_RATE}. */
-  private static BigDecimal convertLabelRate(MatchResult rate) {
-    if (rate.group(1) != null) {
-      return new BigDecimal(rate.group(1))
-          .multiply(Objects.requireNonNull(findFactor(CAPACITY, rate.group(2))));
-    }
-    return rate.group(3) != null
-        ? new BigDecimal(LEVEL_MBPS.get(rate.group(3))).multiply(new BigDecimal(rate.group(4)))
-        : new BigDecimal(LEVEL_MBPS.get(rate.group(5) + rate.group(6)));
   }
 
   private static BigDecimal checkRange(

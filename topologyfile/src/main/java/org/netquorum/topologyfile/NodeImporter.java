@@ -31,8 +31,9 @@ final class NodeImporter {
 
   /** Returns the switches by id, in file order. Those of {@code stored} get no defaults. */
   static Map<String, ImportedNode> importNodes(
-      List<Element> elements, ImportDefaults defaults, Topology stored, ImportSummary summary)
+      ParsedGraph graph, ImportDefaults defaults, Topology stored, ImportSummary summary)
       throws InvalidFileException {
+    List<Element> elements = graph.nodes();
     Map<String, ImportedNode> nodes = new LinkedHashMap<>();
     Map<Long, Element> elementByDpid = new HashMap<>();
     boolean hasPositions = hasGeographicPositions(elements, summary);
@@ -49,20 +50,29 @@ final class NodeImporter {
       if (element.findText(Attribute.DPID) == null) {
         element.refuseUnreadField(DPID_KEY, "dpid");
       } else {
-        node.setDpid(parseDpid(element));
+        node.setDpid(parseDpid(element, graph.producer()));
         requireUnique(element, Attribute.DPID, elementByDpid.put(node.getDpid(), element));
       }
     }
     checkRegionSpellings(nodes.values(), defaults);
     Set<String> storedIds = stored.getNodesList().stream().map(Node::getId).collect(toSet());
-    Set<Long> storedDpids = stored.getNodesList().stream().map(Node::getDpid).collect(toSet());
+    Set<Long> storedDpids =
+        Stream.concat(stored.getNodesList().stream(), stored.getRemovedNodesList().stream())
+            .map(Node::getDpid)
+            .collect(toSet());
+    Map<String, Long> removedDpids = new HashMap<>();
+    stored.getRemovedNodesList().forEach(node -> removedDpids.put(node.getId(), node.getDpid()));
     List<ImportedNode> newNodes =
         nodes.values().stream()
             .filter(imported -> !storedIds.contains(imported.node().getId()))
             .toList();
     long dpid = 0;
     for (ImportedNode imported : newNodes) {
-      if (!imported.node().hasDpid()) {
+      Long previousDpid = removedDpids.get(imported.node().getId());
+      if (!imported.node().hasDpid() && previousDpid != null) {
+        imported.node().setDpid(previousDpid);
+        summary.count("switches without dpid, given the one from before their removal");
+      } else if (!imported.node().hasDpid()) {
         do {
           dpid++;
         } while (elementByDpid.containsKey(dpid) || storedDpids.contains(dpid));
@@ -160,13 +170,17 @@ final class NodeImporter {
   }
 
   /** Accepts decimal and the hexadecimal forms that switches print. */
-  private static long parseDpid(Element element) throws InvalidFileException {
+  private static long parseDpid(Element element, ParsedGraph.Producer producer)
+      throws InvalidFileException {
     String text = element.getText(Attribute.DPID);
     String digits = text.toLowerCase(Locale.ROOT).replaceFirst("^(0x|of:)", "").replace(":", "");
     boolean hexadecimal =
         digits.length() != text.length()
             || (digits.length() == 16 && digits.matches("0.*|.*[a-f].*"));
-    if (!hexadecimal && !element.hasNumericDpid() && digits.matches("[0-9]{16}|0+[1-9][0-9]+")) {
+    boolean isNumber =
+        element.hasNumericDpid()
+            || (producer == ParsedGraph.Producer.NETWORKX_GML && !digits.startsWith("0"));
+    if (!hexadecimal && !isNumber && digits.matches("[0-9]{16}|0+[1-9][0-9]+")) {
       throw element.createValueException(
           Attribute.DPID,
           "may be decimal or hexadecimal; add the prefix 0x, or write a decimal dpid as a number and not as a string");

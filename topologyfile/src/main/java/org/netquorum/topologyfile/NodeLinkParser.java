@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.config.JsonFiles;
+import org.netquorum.topologyfile.ParsedGraph.Producer;
 
 /** Parses NetworkX node-link JSON. */
 final class NodeLinkParser {
@@ -68,7 +69,12 @@ final class NodeLinkParser {
     hasNetworkxLayout |=
         keys.containsAll(List.of("directed", "graph", "multigraph"))
             && keys.equals(keys.stream().sorted().toList());
-    return new ParsedGraph(nodes, edges, directed, isMultigraph, hasNetworkxLayout)
+    return new ParsedGraph(
+            nodes,
+            edges,
+            directed,
+            isMultigraph,
+            hasNetworkxLayout ? Producer.NETWORKX : Producer.OTHER)
         .applyDefaults(attributes);
   }
 

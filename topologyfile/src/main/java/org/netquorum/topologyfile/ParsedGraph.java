@@ -7,14 +7,21 @@ import org.netquorum.config.InvalidFileException;
  * The content of a topology file in any format, before validation.
  *
  * @param isMultigraph false only if the file states that it has no parallel edges
- * @param hasNetworkxLayout whether the file is formatted as NetworkX writes it
+ * @param producer the library whose formatting the file has
  */
 record ParsedGraph(
     List<Element> nodes,
     List<Element> edges,
     boolean directed,
     boolean isMultigraph,
-    boolean hasNetworkxLayout) {
+    Producer producer) {
+  enum Producer {
+    NETWORKX,
+    /** Its nodes are numbered, and its integers from 2^31 are quoted. */
+    NETWORKX_GML,
+    IGRAPH,
+    OTHER
+  }
 
   /**
    * Applies the graph attributes node_default and edge_default, in which NetworkX keeps the key

@@ -80,19 +80,27 @@ final class PortAssigner {
     return peer != null && peer.switchId().equals(switchId) ? peer.number() : 0;
   }
 
-  /** Pairs parallel edges with the stored links of the same switches, in the order of both. */
+  /**
+   * Pairs parallel edges with the stored links of the same switches: by their values if the file
+   * changes none of those, and otherwise in the order of both.
+   */
   private void copyStoredPorts(List<Edge> edges, List<Link> links) throws InvalidFileException {
-    if (edges.size() < links.size()) {
-      throw edges
-          .getFirst()
-          .element
-          .createException(
-              "the inventory has %d links between \"%s\" and \"%s\"; state source_port to select one"
-                  .formatted(
-                      links.size(), links.getFirst().getSource(), links.getFirst().getTarget()));
+    List<Edge> pairedEdges = findUnchangedEdges(edges, links);
+    if (pairedEdges.size() < links.size()) {
+      if (edges.size() < links.size()
+          || (edges.size() > links.size() && haveDifferentValues(edges))) {
+        throw edges
+            .getFirst()
+            .element
+            .createException(
+                "the inventory has %d links between \"%s\" and \"%s\"; state source_port to select one"
+                    .formatted(
+                        links.size(), links.getFirst().getSource(), links.getFirst().getTarget()));
+      }
+      pairedEdges = edges;
     }
     for (int index = 0; index < links.size(); index++) {
-      Edge edge = edges.get(index);
+      Edge edge = pairedEdges.get(index);
       Link link = links.get(index);
       boolean isReversed = !link.getSource().equals(edge.link.getSource());
       edge.link
@@ -100,6 +108,31 @@ final class PortAssigner {
           .setTargetPort(isReversed ? link.getSourcePort() : link.getTargetPort());
       claimPorts(edge);
     }
+  }
+
+  private static List<Edge> findUnchangedEdges(List<Edge> edges, List<Link> links) {
+    List<Edge> unpairedEdges = new ArrayList<>(edges);
+    List<Edge> pairedEdges = new ArrayList<>();
+    for (Link link : links) {
+      unpairedEdges.stream()
+          .filter(edge ->
+              edge.findCapacityMbps() < 0 || edge.findCapacityMbps() == link.getCapacityMbps())
+          .filter(edge -> !edge.link.hasDelayUs() || edge.link.getDelayUs() == link.getDelayUs())
+          .findFirst()
+          .ifPresent(edge -> {
+            unpairedEdges.remove(edge);
+            pairedEdges.add(edge);
+          });
+    }
+    return pairedEdges;
+  }
+
+  private static boolean haveDifferentValues(List<Edge> edges) {
+    return edges.stream()
+            .map(edge -> List.of(edge.findCapacityMbps(), edge.link.getDelayUs()))
+            .distinct()
+            .count()
+        > 1;
   }
 
   private void claimPorts(Edge edge) throws InvalidFileException {

@@ -53,8 +53,7 @@ public final class TopologyFiles {
       throw new InvalidFileException(file, "contains no nodes");
     }
     ImportSummary summary = new ImportSummary();
-    Map<String, ImportedNode> nodes =
-        NodeImporter.importNodes(graph.nodes(), defaults, stored, summary);
+    Map<String, ImportedNode> nodes = NodeImporter.importNodes(graph, defaults, stored, summary);
     Topology topology =
         Topology.newBuilder()
             .addAllNodes(nodes.values().stream().map(imported -> imported.node().build()).toList())

@@ -188,12 +188,18 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private static Topology encodeInventory(Inventory inventory) {
     Topology.Builder topology = Topology.newBuilder();
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
-      if (inventory.isSwitchRemoved(index)) {
-        continue;
-      }
       Inventory.Switch value = inventory.getSwitch(index);
-      topology.addNodes(
-          Node.newBuilder().setId(value.id()).setDpid(value.dpid()).setRegion(value.region()));
+      Node node =
+          Node.newBuilder()
+              .setId(value.id())
+              .setDpid(value.dpid())
+              .setRegion(value.region())
+              .build();
+      if (inventory.isSwitchRemoved(index)) {
+        topology.addRemovedNodes(node);
+      } else {
+        topology.addNodes(node);
+      }
     }
     for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
       if (inventory.isLinkRemoved(link)) {

@@ -1,0 +1,107 @@
+package org.netquorum.topologyfile;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.config.InvalidFileException;
+
+/**
+ * The rates that the free text of an edge names. Every reading is a lower bound, and text that has
+ * none is refused.
+ *
+ * @param mbps the lowest rate, or null if the text mentions a rate that is ambiguous
+ */
+record LabelRates(Element edge, Attribute attribute, @Nullable Long mbps) {
+  private static final String NUMBER = "[0-9]{1,9}(?:\\.[0-9]{1,9})?";
+  private static final String BIT_UNIT = "[bB](?:ps|/?s|its?(?:/s)?)?";
+
+  /** A rate, a range of rates, an Ethernet type, or a SONET, SDH or PDH level. */
+  private static final Pattern RATE =
+      Pattern.compile(
+          "(?<![0-9.,])(?:(?<grouped>(?<![\\w/-])[0-9]{1,3}(?: [0-9]{3}){1,3})|"
+              + "(?:(?<first>%1$s) ?- ?)?(?<number>%1$s)) ?".formatted(NUMBER)
+              + "(?:(?<prefix>[kKmMgGtT])(?<unit>%1$sE?|E|igE)?|bps|bits?/s)\\b".formatted(BIT_UNIT)
+              + "|\\b(?<ethernet>GigE|Gige|GbE|GE|FE)\\b"
+              + "|\\b(?<optical>OC|STM)[- ]?(?<multiple>[0-9]{1,4})|\\b(?<level>(?:T|DS|E)-?[13])\\b");
+
+  /** Also matches the rates that {@link #RATE} cannot read, such as "2,5 Gbit/s". */
+  private static final Pattern RATE_MENTION =
+      Pattern.compile(
+          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit)|[0-9],[0-9]+ ?[gt]\\b");
+
+  private static final Map<String, String> LEVEL_MBPS =
+      Map.of(
+          "OC", "51.84", "STM", "155.52", "T1", "1.544", "DS1", "1.544", "T3", "44.736", "DS3",
+          "44.736", "E1", "2.048", "E3", "34.368");
+
+  /** Returns null if no label of {@code edge} mentions a rate. */
+  static @Nullable LabelRates findRates(Element edge) {
+    for (Attribute attribute :
+        List.of(Attribute.LINK_LABEL, Attribute.LINK_TYPE, Attribute.LABEL)) {
+      String text = edge.findText(attribute);
+      if (text == null) {
+        continue;
+      }
+      boolean isName = attribute == Attribute.LABEL;
+      List<MatchResult> rates =
+          RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
+      if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
+          || rates.stream()
+              .anyMatch(
+                  rate -> rate.group("grouped") != null || (isName && isAmbiguous(rate, text)))) {
+        return new LabelRates(edge, attribute, null);
+      }
+      if (!rates.isEmpty()) {
+        long mbps =
+            rates.stream().mapToLong(rate -> convertRate(rate).longValue()).min().orElseThrow();
+        return new LabelRates(edge, attribute, mbps > LinkValues.MAX_CAPACITY_MBPS ? null : mbps);
+      }
+    }
+    return null;
+  }
+
+  long requireMbps() throws InvalidFileException {
+    if (mbps == null) {
+      throw edge.createValueException(attribute, "is not read; state it as capacity_mbps");
+    }
+    return mbps;
+  }
+
+  /** In a name, "E1" and "GE" more likely identify the edge, and "3 m" is a length. */
+  private static boolean isRateInName(MatchResult rate) {
+    return (rate.group("number") != null || rate.group("grouped") != null)
+        && !rate.group().endsWith("m");
+  }
+
+  /** Within other text, "5G" and the 12 of "Link 12 - 100 Mbps" need not be rates. */
+  private static boolean isAmbiguous(MatchResult rate, String text) {
+    return !rate.group().equals(text)
+        && (isRange(rate) || (rate.group("prefix") != null && rate.group("unit") == null));
+  }
+
+  private static boolean isRange(MatchResult rate) {
+    return rate.group("first") != null
+        && Double.parseDouble(rate.group("first")) < Double.parseDouble(rate.group("number"));
+  }
+
+  /** Returns Mbit/s. "GB/s" counts as bits, which is its lower reading. */
+  private static BigDecimal convertRate(MatchResult rate) {
+    if (rate.group("number") != null) {
+      String prefix = rate.group("prefix");
+      int exponent = prefix == null ? 0 : 3 + 3 * "kmgt".indexOf(prefix.toLowerCase(Locale.ROOT));
+      return new BigDecimal(rate.group(isRange(rate) ? "first" : "number"))
+          .scaleByPowerOfTen(exponent - 6);
+    }
+    if (rate.group("ethernet") != null) {
+      return BigDecimal.valueOf(rate.group().equals("FE") ? 100 : 1000);
+    }
+    return rate.group("optical") != null
+        ? new BigDecimal(LEVEL_MBPS.get(rate.group("optical")))
+            .multiply(new BigDecimal(rate.group("multiple")))
+        : new BigDecimal(LEVEL_MBPS.get(rate.group("level").replace("-", "")));
+  }
+}
