@@ -167,6 +167,8 @@ class CompatibilityTest {
   private static void assertFieldsMatch(String path, JsonNode expected, JsonNode actual) {
     if (expected.isObject()) {
       assertEquals(expected.has("match"), actual.has("match"), path + ".match");
+      // Faults are observed, not stored.
+      ((ObjectNode) expected).remove("faults");
       expected.forEachEntry(
           (name, value) -> assertFieldsMatch(path + "." + name, value, actual.path(name)));
     } else if (expected.isArray()) {

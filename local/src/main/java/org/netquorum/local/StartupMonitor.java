@@ -61,7 +61,7 @@ final class StartupMonitor {
       int freshCount =
           statuses.stream().mapToInt(ClusterStatus::getFreshLinkCount).min().orElseThrow();
       if (readyCount == statuses.size()
-          && reconciledCount == switchCount
+          && reconciledCount >= switchCount
           && freshCount >= linkCount) {
         return;
       }
