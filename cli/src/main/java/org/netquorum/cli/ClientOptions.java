@@ -89,10 +89,14 @@ final class ClientOptions {
 
   /** Uses the credentials that {@link #connect()} has resolved. */
   NetquorumClient connect(List<URI> selectedUrls) throws IOException {
+    return connectWithToken(selectedUrls, tokenFile == null ? null : readToken(tokenFile));
+  }
+
+  NetquorumClient connectWithToken(List<URI> selectedUrls, @Nullable String token) {
     return NetquorumClient.newBuilder(selectedUrls)
         .setThreadCount(1)
         .setAuthorityCertificate(authorityFile)
-        .setToken(tokenFile == null ? null : readToken(tokenFile))
+        .setToken(token)
         .build()
         .withTimeout(Duration.ofMillis(Math.round(timeoutSeconds * 1_000)));
   }

@@ -33,6 +33,10 @@ abstract class ConnectedCommand implements Callable<Integer> {
     return options.connect(List.of(URI.create(apiUrl)));
   }
 
+  final NetquorumClient connectWithoutToken(String apiUrl) {
+    return options.connectWithToken(List.of(URI.create(apiUrl)), null);
+  }
+
   final boolean printsJson() {
     return json;
   }

@@ -58,12 +58,18 @@ final class LifecycleCommands {
             "%s has cluster_id %s, but the cluster has %s; create it with \"init --add\""
                 .formatted(configFile, config.clusterId(), clusterId));
       }
-      try (NetquorumClient added = connectController(config.getApiUrl(member))) {
+      // A controller cannot verify a token before it is a member, but it reports a missing one.
+      try (NetquorumClient added = connectWithoutToken(config.getApiUrl(member))) {
         added.getStatus();
       } catch (NetquorumException failure) {
-        throw new IOException(
-            "start " + Member.formatId(member.id()) + " before adding it: " + failure.getMessage(),
-            failure);
+        if (failure.getReason() != Reason.UNAUTHENTICATED) {
+          throw new IOException(
+              "start "
+                  + Member.formatId(member.id())
+                  + " before adding it: "
+                  + failure.getMessage(),
+              failure);
+        }
       }
       AddControllerRequest request =
           AddControllerRequest.newBuilder()

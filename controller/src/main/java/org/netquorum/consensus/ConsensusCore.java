@@ -8,6 +8,7 @@ import org.netquorum.consensus.configuration.Administration;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.configuration.IncarnationTable;
 import org.netquorum.consensus.configuration.MemberCodec;
+import org.netquorum.consensus.election.ElectionDiagnosis;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
@@ -266,7 +267,7 @@ final class ConsensusCore {
             .map(stateClass -> replica.commitTracker().getVisibleIndex(stateClass.ordinal()))
             .toList(),
         members,
-        replica.configurations().getNewest().stored().getMembersList().stream()
+        ElectionDiagnosis.getKnownConfiguration(replica).stored().getMembersList().stream()
             .map(MemberRecord::getId)
             .toList(),
         administration.getStalledIds(),

@@ -110,7 +110,7 @@ public final class ConsensusModule implements ReplicatedLog {
     return applier.getView().members();
   }
 
-  /** Returns the members of the newest configuration in the local log. */
+  /** Returns the voters of the newest known membership; during joint consensus, the new ones. */
   public List<Integer> getVoterIds() {
     return applier.getView().voterIds();
   }

@@ -76,9 +76,8 @@ final class AssignmentPlanner {
     for (int switchIndex = 0; switchIndex < switchCount; switchIndex++) {
       ControllerStatus owner = round.findRunningOwner(switchIndex);
       boolean retained = owner != null && owner.state() != State.DRAINING;
-      if (owner != null
-          && retained
-          && (owner.state() == State.SILENT || owner.connectedSwitches().get(switchIndex))) {
+      boolean connected = owner != null && owner.connectedSwitches().get(switchIndex);
+      if (owner != null && retained && (owner.state() == State.SILENT || connected)) {
         bulkConnections.setAwaited(switchIndex, false);
         continue;
       }
@@ -95,7 +94,7 @@ final class AssignmentPlanner {
             nowNanos - sinceNanos >= (connecting ? BULK_SETTLE_NANOS : SETTLE_NANOS)
                 ? successor
                 : null;
-      } else if (successor == null && !retained) {
+      } else if (successor == null && !retained && !connected) {
         // An interim owner has no connection, but it lets the view report the switch as
         // unreachable.
         long sinceNanos = orphanedSinceNanos.getOrDefault(switchIndex, nowNanos);

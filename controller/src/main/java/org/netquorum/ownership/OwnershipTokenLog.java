@@ -3,6 +3,7 @@ package org.netquorum.ownership;
 import java.util.List;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.OwnershipCommand;
 import org.netquorum.token.TokenLog;
@@ -30,10 +31,25 @@ public final class OwnershipTokenLog implements TokenLog {
   }
 
   @Override
+  public List<Integer> getMemberIds() {
+    return log.getMembers().stream().map(Member::id).toList();
+  }
+
+  @Override
   public ReplicatedLog.Admission proposeCommand(TokenCommand command) {
+    long term = Math.max(command.getTerm(), log.getAppliedTerm());
+    return proposeWithKeys(command.toBuilder().setTerm(term).build(), KEY);
+  }
+
+  @Override
+  public void proposeBarrier(TokenCommand barrier) {
+    proposeWithKeys(barrier);
+  }
+
+  private ReplicatedLog.Admission proposeWithKeys(TokenCommand command, long... keys) {
     return log.propose(
         StateClass.OWNERSHIP,
-        new long[] {KEY},
+        keys,
         OwnershipCommand.newBuilder().setTokenCommand(command).build().toByteString());
   }
 

@@ -107,7 +107,8 @@ public final class ControllerAssembly {
             environment.createRandom());
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);
-    readiness = new Readiness(log, new QuorumProblems(log, health), stateThread);
+    QuorumProblems quorum = new QuorumProblems(log, health, this::areTokensCurrent);
+    readiness = new Readiness(log, quorum, stateThread);
     reservationState = new ReservationStateMachine(config.id());
     view =
         new NetworkView(
@@ -231,6 +232,7 @@ public final class ControllerAssembly {
             southbound,
             reservations.getStateLimit(),
             networkMonitor,
+            quorum,
             readiness,
             stateThread);
     services = createServices();
@@ -247,10 +249,14 @@ public final class ControllerAssembly {
     view.start();
     ownership.start();
     southbound.start();
-    new IsolationDetector(log::getMembers, network.getHealth(), southbound::setIsolated)
+    new IsolationDetector(log::getVoterIds, network.getHealth(), southbound::setIsolated)
         .start(stateThread);
     policy.start();
     stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);
+  }
+
+  private boolean areTokensCurrent() {
+    return tokens.isCurrent();
   }
 
   private void logNetworkFaults() {

@@ -119,6 +119,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
         ? null
         : new FileTokenStore(
             config.dataDirectory(),
+            config.clusterId(),
             FileLogStorage.containsLog(config.dataDirectory()),
             credentials.tokens(),
             owner);

@@ -11,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
@@ -102,7 +103,8 @@ final class StatusMetrics {
       NetworkMonitor network,
       Executor backgroundPool) {
     AtomicReference<ClusterStatus> latest =
-        new AtomicReference<>(ClusterStatus.getDefaultInstance());
+        new AtomicReference<>(
+            CompletableFuture.supplyAsync(reporter::getStatus, stateThread).join());
     stateThread.execute(
         () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> latest.set(reporter.getStatus())));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

@@ -12,7 +12,6 @@ import org.netquorum.server.service.TokenGrpcService;
 import org.netquorum.token.TokenLog;
 import org.netquorum.token.TokenManager;
 import org.netquorum.token.TokenReplica;
-import org.netquorum.token.TokenSource;
 import org.netquorum.token.TokenStateMachine;
 import org.netquorum.token.TokenStore;
 
@@ -21,7 +20,12 @@ import org.netquorum.token.TokenStore;
  *
  * @param source null without credentials
  */
-record TokenModule(@Nullable TokenSource source, TokenGrpcService service) {
+record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
+  /** Returns whether the tokens are recent enough for every request. Callable from any thread. */
+  boolean isCurrent() {
+    return source == null || source.isCurrent();
+  }
+
   /** Runs before the log starts. {@code store} is null without credentials. */
   static TokenModule start(
       @Nullable TokenStore store,

@@ -31,6 +31,7 @@ public final class FileTokenStore implements TokenStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileTokenStore.class);
 
   private final Path dataDirectory;
+  private final String clusterId;
   private final Executor stateThread;
   private final Executor fileThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tokens").daemon().factory());
@@ -42,29 +43,54 @@ public final class FileTokenStore implements TokenStore {
    *
    * @param hadLog whether {@code dataDirectory} held a log before this process opened it
    */
-  public FileTokenStore(Path dataDirectory, boolean hadLog, Path tokenFile, Executor stateThread)
+  public FileTokenStore(
+      Path dataDirectory, String clusterId, boolean hadLog, Path tokenFile, Executor stateThread)
       throws IOException {
     this.dataDirectory = dataDirectory;
+    this.clusterId = clusterId;
     this.stateThread = stateThread;
-    Path file = dataDirectory.resolve(TABLE_FILE);
-    if (Files.exists(file)) {
-      initialTable = readStoredTable(file);
+    TokenState stored = readStoredState(dataDirectory.resolve(TABLE_FILE), clusterId);
+    if (stored != null) {
+      initialTable = stored.equals(TokenState.getDefaultInstance()) ? null : new TokenTable(stored);
     } else if (hadLog) {
       initialTable = TokenTable.readFile(tokenFile);
     } else {
-      writeMessage(file, TokenState.getDefaultInstance());
+      writeTable(TokenTable.EMPTY);
       initialTable = null;
     }
   }
 
-  private static @Nullable TokenTable readStoredTable(Path file) {
-    try {
-      TokenState state = readMessage(file, TokenState.parser());
-      return state.equals(TokenState.getDefaultInstance()) ? null : new TokenTable(state);
-    } catch (IOException failure) {
-      LOGGER.warn("{} is damaged ({}); it will be copied from the peers", file, failure.toString());
+  /**
+   * Writes a file without a table. If {@code dataDirectory} is copied over that of an earlier
+   * cluster, it replaces a file from release 0.2.0, which does not name its cluster.
+   */
+  public static void writePlaceholder(Path dataDirectory) throws IOException {
+    writeMessage(
+        dataDirectory.resolve(TABLE_FILE), TokenState.newBuilder().setPlaceholder(true).build());
+  }
+
+  /** Returns null if no controller of the cluster wrote {@code file}, and no tokens if damaged. */
+  private static @Nullable TokenState readStoredState(Path file, String clusterId) {
+    if (!Files.exists(file)) {
       return null;
     }
+    try {
+      TokenState state = readMessage(file, TokenState.parser());
+      boolean isForeign =
+          !state.getClusterId().isEmpty() && !state.getClusterId().equals(clusterId);
+      return isForeign || state.getPlaceholder()
+          ? null
+          : state.toBuilder().clearClusterId().build();
+    } catch (IOException failure) {
+      LOGGER.warn("{} is damaged ({}); it will be copied from the peers", file, failure.toString());
+      return TokenState.getDefaultInstance();
+    }
+  }
+
+  private void writeTable(TokenTable table) throws IOException {
+    writeMessage(
+        dataDirectory.resolve(TABLE_FILE),
+        table.getState().toBuilder().setClusterId(clusterId).build());
   }
 
   @Override
@@ -76,7 +102,7 @@ public final class FileTokenStore implements TokenStore {
   public void saveTable(TokenTable table, Runnable onDurable) {
     fileThread.execute(() -> {
       try {
-        writeMessage(dataDirectory.resolve(TABLE_FILE), table.getState());
+        writeTable(table);
         stateThread.execute(onDurable);
       } catch (IOException failure) {
         // An exception on the state thread stops the process, as any failed write does.

@@ -18,8 +18,8 @@ import org.netquorum.token.wire.TokenRecord;
 public final class TokenManager {
   private static final long TIMEOUT_NANOS = 5_000_000_000L;
   private static final long RESEND_INTERVAL_NANOS = 500_000_000L;
-  private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long POLL_INTERVAL_NANOS = 20_000_000L;
+  private static final int MAX_QUEUED_CHANGES = 1024;
 
   /** A request, and its latest command while that may still take effect. */
   private static final class Change {
@@ -60,47 +60,32 @@ public final class TokenManager {
 
   /** Adds {@code token}, and returns the controllers that have not confirmed that. */
   public CompletableFuture<List<Integer>> createToken(TokenRecord token) {
-    return changeTokens(table -> table.planCreation(token))
-        .thenCompose(revision ->
-            collectConfirmations(
-                revision,
-                () -> replica.listUnconfirmedIds(revision).stream().noneMatch(health::isAlive),
-                CONFIRMATION_TIMEOUT_NANOS));
+    return changeTokens(table -> table.planCreation(token));
   }
 
-  /**
-   * Removes a token, and returns the controllers that have not confirmed that. By then they are no
-   * longer current.
-   */
+  /** Removes a token, and returns the controllers that have not confirmed that. */
   public CompletableFuture<List<Integer>> revokeToken(String name) {
-    return changeTokens(table -> table.planRevocation(name))
-        .thenCompose(revision ->
-            collectConfirmations(
-                revision,
-                () -> !replica.hasUnconfirmedRecentVoter(revision),
-                TokenReplica.EXPIRY_NANOS));
+    return changeTokens(table -> table.planRevocation(name));
   }
 
   public CompletableFuture<TokenTable> readTokens() {
     return readLog().thenCompose(_ -> waitUntilVisible(stateMachine.getTable(), Reason.NO_QUORUM));
   }
 
-  /** Returns the new revision. */
-  private CompletableFuture<Long> changeTokens(Function<TokenTable, TokenCommand> planner) {
+  private CompletableFuture<List<Integer>> changeTokens(
+      Function<TokenTable, TokenCommand> planner) {
     return readLog()
         .thenCompose(_ -> commitChange(new Change(planner)))
         .thenCompose(table -> waitUntilVisible(table, Reason.OUTCOME_UNKNOWN))
-        .thenApply(TokenTable::getRevision);
+        .thenCompose(table -> collectConfirmations(table.getVersion()));
   }
 
-  /** Also waits for the import of {@code tokens.json}, which must be the first command. */
+  /** Also waits for the import of {@code tokens.json} or of lost changes, which must come first. */
   private CompletableFuture<Void> readLog() {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     log.readTokens(result::complete);
     return result
-        .thenCombine(
-            waitUntil(() -> stateMachine.getTable().getRevision() > 0, TIMEOUT_NANOS),
-            Boolean::logicalAnd)
+        .thenCombine(waitUntil(replica::isAppliedTableNewest, TIMEOUT_NANOS), Boolean::logicalAnd)
         .thenAccept(confirmed -> {
           if (!confirmed) {
             throw new ApiException(Reason.NO_QUORUM, "no read quorum answered in time");
@@ -109,6 +94,10 @@ public final class TokenManager {
   }
 
   private CompletableFuture<TokenTable> commitChange(Change change) {
+    if (changes.size() >= MAX_QUEUED_CHANGES) {
+      throw new ApiException(
+          Reason.OVERLOADED, MAX_QUEUED_CHANGES + " other token changes are queued");
+    }
     changes.add(change);
     proposeFirstChange();
     scheduler.schedule(
@@ -186,34 +175,55 @@ public final class TokenManager {
         });
   }
 
-  private CompletableFuture<List<Integer>> collectConfirmations(
-      long revision, BooleanSupplier isComplete, long timeoutNanos) {
-    BooleanSupplier queryLiveControllers =
+  /**
+   * Waits until a majority has stored {@code version}, so that it is known without a leader, and
+   * then until each other controller has confirmed it or has lost its lease.
+   */
+  private CompletableFuture<List<Integer>> collectConfirmations(TokenVersion version) {
+    return queryUntil(
+            version,
+            () -> 2 * replica.listUnconfirmedIds(version).size() < log.getVoterIds().size(),
+            TIMEOUT_NANOS)
+        .thenCompose(isStored -> {
+          if (!isStored) {
+            throw createUnknownOutcome();
+          }
+          return queryUntil(
+              version,
+              () -> replica.listUnconfirmedLeaseHolders(version).isEmpty(),
+              TokenLease.EXPIRY_NANOS);
+        })
+        .thenApply(_ -> replica.listUnconfirmedIds(version));
+  }
+
+  private CompletableFuture<Boolean> queryUntil(
+      TokenVersion version, BooleanSupplier condition, long timeoutNanos) {
+    return waitUntil(
         () -> {
-          replica.listUnconfirmedIds(revision).stream()
+          replica.listUnconfirmedLeaseHolders(version).stream()
               .filter(health::isAlive)
               .forEach(replica::sendQuery);
-          return isComplete.getAsBoolean();
-        };
-    return waitUntil(queryLiveControllers, timeoutNanos)
-        .thenApply(_ -> replica.listUnconfirmedIds(revision));
+          return condition.getAsBoolean();
+        },
+        timeoutNanos);
   }
 
   /** The result is false if {@code condition} is still false after {@code timeoutNanos}. */
   private CompletableFuture<Boolean> waitUntil(BooleanSupplier condition, long timeoutNanos) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    pollCondition(condition, scheduler.getNanos() + timeoutNanos, result);
+    pollCondition(condition, result);
+    if (!result.isDone()) {
+      // Unlike getNanos, a timer does not follow a step of the wall clock.
+      scheduler.schedule(timeoutNanos, () -> result.complete(false));
+    }
     return result;
   }
 
-  private void pollCondition(
-      BooleanSupplier condition, long deadlineNanos, CompletableFuture<Boolean> result) {
-    boolean satisfied = condition.getAsBoolean();
-    if (satisfied || scheduler.getNanos() - deadlineNanos >= 0) {
-      result.complete(satisfied);
-    } else {
-      scheduler.schedule(
-          POLL_INTERVAL_NANOS, () -> pollCondition(condition, deadlineNanos, result));
+  private void pollCondition(BooleanSupplier condition, CompletableFuture<Boolean> result) {
+    if (condition.getAsBoolean()) {
+      result.complete(true);
+    } else if (!result.isDone()) {
+      scheduler.schedule(POLL_INTERVAL_NANOS, () -> pollCondition(condition, result));
     }
   }
 }

@@ -42,7 +42,7 @@ public final class TokenRecovery {
           return secret;
         }
         if (table.getRevision() > 0 && !Files.exists(commandFile)) {
-          FileTokenStore.writeMessage(commandFile, table.planCreation(token));
+          FileTokenStore.writeMessage(commandFile, table.planRecovery(token));
         }
         Thread.sleep(POLL_INTERVAL);
       }

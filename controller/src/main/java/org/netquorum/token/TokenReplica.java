@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,6 @@ import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenMessage;
 import org.netquorum.token.wire.TokenMessage.Query;
 import org.netquorum.token.wire.TokenMessage.Report;
@@ -26,12 +27,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which tokens this controller accepts. State thread only, except for {@link #getTable}.
+ * Decides which tokens this controller accepts. State thread only, except for the methods of {@link
+ * TokenSource}.
  *
  * <p>A controller starts <em>unverified</em> and accepts no token, since its disk may predate a
  * revocation. It merges the tables of its peers into its own, and is <em>verified</em> once it has
  * those of a majority, or that of a current peer. That needs no leader, and suffices for requests
- * that need no quorum. It is <em>current</em> while it follows a leader, and then serves all.
+ * that need no quorum. It is <em>current</em> while its {@link TokenLease} is valid, and then
+ * serves all. It never returns to an older table, not even to that of its own log.
  *
  * <p>Until the log has tokens, each controller's table is its {@code tokens.json}. The same merge
  * then yields the tokens that all files have, and the first command imports those.
@@ -39,17 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class TokenReplica implements TokenSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenReplica.class);
   private static final long TICK_NANOS = 100_000_000L;
-
-  /** How long a controller stays current after it is paused or has lost its leader. */
-  private static final long MAX_AGE_NANOS = 1_000_000_000L;
-
-  /**
-   * A controller that is cut off or removed is no longer current after this time. It covers the
-   * quorum timeout of a leader, the election timeout of its follower, and {@link #MAX_AGE_NANOS}.
-   */
-  static final long EXPIRY_NANOS = 3_000_000_000L;
-
-  private static final int TICKS_PER_PROPOSAL = 5;
+  private static final int TICKS_PER_QUERY = 5;
 
   private final int localId;
   private final Scheduler scheduler;
@@ -58,27 +51,20 @@ public final class TokenReplica implements TokenSource {
   private final PeerChannel channel;
   private final PeerHealth health;
   private final TokenStore store;
-  private final RandomGenerator random;
-  private final Map<Integer, Report> reportsById = new HashMap<>();
+  private final TokenLease lease;
+  private final Map<Integer, Report> reportsById = new ConcurrentHashMap<>();
 
-  /** When each controller was last seen among the voters. */
-  private final Map<Integer, Long> lastVoterNanos = new HashMap<>();
+  /** When each controller was last seen among the members. */
+  private final Map<Integer, Long> lastMemberNanos = new HashMap<>();
 
   /** The peers whose tables {@code knownTable} includes. */
   private final Set<Integer> mergedIds = new HashSet<>();
 
   private @Nullable TokenTable knownTable;
-  private long storedRevision;
+  private TokenVersion storedVersion = TokenTable.EMPTY.getVersion();
   private long tickCount;
   private boolean caughtUp;
-  private boolean lostReadiness;
-  private long lastReadyNanos;
-
-  /** The command that must be applied before this controller is current again. */
-  private @Nullable TokenCommand barrier;
-
   private volatile @Nullable TokenTable verifiedTable;
-  private volatile long lastCurrentNanos;
   private volatile String unverifiedCause = "it is reading its disk";
 
   public TokenReplica(
@@ -97,22 +83,24 @@ public final class TokenReplica implements TokenSource {
     this.channel = channel;
     this.health = health;
     this.store = store;
-    this.random = random;
     knownTable = store.getInitialTable();
-    lastCurrentNanos = scheduler.getNanos() - MAX_AGE_NANOS;
+    lease = new TokenLease(scheduler, log, random, this::proposeLocalChanges);
   }
 
   public void start() {
     channel.setReceiver(this::receiveMessage);
     stateMachine.addListener(this::useAppliedTable);
-    stateMachine.setIgnoredCommandListener(this::onIgnoredCommand);
+    stateMachine.setIgnoredCommandListener(lease::onIgnoredCommand);
     scheduler.repeat(TICK_NANOS, this::onTick);
   }
 
-  /** Is called after entries are applied, so that a controller that reports ready is current. */
+  /** Is called after entries are applied. */
   public void onLogProgress() {
-    if (!caughtUp) {
-      updateFreshness();
+    if (!caughtUp && log.isReady() && (stateMachine.getTable().getRevision() > 0 || canImport())) {
+      caughtUp = true;
+      useAppliedTable();
+      warnOfOmittedTokens();
+      lease.requestRenewal();
     }
   }
 
@@ -136,98 +124,84 @@ public final class TokenReplica implements TokenSource {
     return table;
   }
 
-  /** Returns the voters that have not reported that they enforce and store {@code revision}. */
-  List<Integer> listUnconfirmedIds(long revision) {
-    return log.getVoterIds().stream().filter(id -> !hasConfirmed(id, revision)).toList();
+  @Override
+  public boolean hasAllChanges() {
+    return isCurrent()
+        || hasMajorityOfTables(
+            id -> id == localId || lease.isRecentProbe(getReport(id).getProbeId()));
   }
 
-  /**
-   * Returns whether a controller that was recently a voter may be current without {@code revision}.
-   */
-  boolean hasUnconfirmedRecentVoter(long revision) {
-    lastVoterNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos >= EXPIRY_NANOS);
-    recordVoters();
-    return lastVoterNanos.keySet().stream().anyMatch(id -> !hasConfirmed(id, revision));
+  /** Callable from any thread. */
+  public boolean isCurrent() {
+    return lease.isValid();
   }
 
-  private void recordVoters() {
-    log.getVoterIds().forEach(id -> lastVoterNanos.put(id, scheduler.getNanos()));
+  /** Returns whether the applied log has tokens, and lacks no change that this controller knows. */
+  boolean isAppliedTableNewest() {
+    TokenTable appliedTable = stateMachine.getTable();
+    return appliedTable.getRevision() > 0 && !getKnownVersion().isAfter(appliedTable.getVersion());
   }
 
-  private boolean hasConfirmed(int id, long revision) {
-    return getReport(id).getStoredRevision() >= revision;
+  /** Returns the voters that have not reported that they enforce and store {@code version}. */
+  List<Integer> listUnconfirmedIds(TokenVersion version) {
+    return log.getVoterIds().stream().filter(id -> !hasConfirmed(id, version)).toList();
+  }
+
+  /** Returns the present and recent members that may be current without {@code version}. */
+  List<Integer> listUnconfirmedLeaseHolders(TokenVersion version) {
+    lastMemberNanos
+        .values()
+        .removeIf(nanos -> scheduler.getNanos() - nanos >= TokenLease.EXPIRY_NANOS);
+    recordMembers();
+    return lastMemberNanos.keySet().stream().filter(id -> !hasConfirmed(id, version)).toList();
+  }
+
+  private void recordMembers() {
+    log.getMemberIds().forEach(id -> lastMemberNanos.put(id, scheduler.getNanos()));
+  }
+
+  private boolean hasConfirmed(int id, TokenVersion version) {
+    Report report = getReport(id);
+    return !version.isAfter(new TokenVersion(report.getStoredTerm(), report.getStoredRevision()));
   }
 
   void sendQuery(int id) {
     if (id != localId) {
+      TokenVersion known = getKnownVersion();
       sendMessage(
           id,
           TokenMessage.newBuilder()
               .setQuery(
                   Query.newBuilder()
-                      .setKnownRevision(knownTable == null ? 0 : knownTable.getRevision())));
+                      .setKnownTerm(known.term())
+                      .setKnownRevision(known.revision())
+                      .setProbeId(lease.createProbeId())));
     }
   }
 
-  private boolean isCurrent() {
-    return scheduler.getNanos() - lastCurrentNanos < MAX_AGE_NANOS;
+  private TokenVersion getKnownVersion() {
+    return (knownTable == null ? TokenTable.EMPTY : knownTable).getVersion();
   }
 
   private void onTick() {
     tickCount++;
-    recordVoters();
-    updateFreshness();
-    if (!caughtUp) {
-      queryPeers();
-      verifyKnownTable();
-    } else if (isCurrent() && tickCount % TICKS_PER_PROPOSAL == 0) {
-      proposeImport();
-      store.pollRecoveryCommand(log::proposeCommand);
-    }
-  }
-
-  private void updateFreshness() {
-    long nowNanos = scheduler.getNanos();
-    if (!log.isReady()) {
-      lostReadiness = true;
-      return;
-    }
-    if (!caughtUp) {
-      if (stateMachine.getTable().getRevision() == 0 && !canImport()) {
-        return;
-      }
-      caughtUp = true;
-      useAppliedTable();
-      warnOfOmittedTokens();
-      scheduler.execute(this::proposeImport);
-    } else if (lostReadiness || nowNanos - lastReadyNanos >= MAX_AGE_NANOS) {
-      // After a pause or a partition, the log is ready before it has applied what it missed. A read
-      // would wait for a pinned write quorum, and so block the request that removes the pin.
-      barrier =
-          TokenCommand.newBuilder().setBaseRevision(-1).setCommandId(random.nextLong()).build();
-    }
-    lostReadiness = false;
-    lastReadyNanos = nowNanos;
-    if (barrier == null) {
-      lastCurrentNanos = nowNanos;
+    recordMembers();
+    if (caughtUp) {
+      lease.renewIfDue();
     } else {
-      log.proposeCommand(barrier);
+      onLogProgress();
+      verifyKnownTable();
+    }
+    if (lease.isRenewalOverdue()) {
+      queryPeers();
     }
   }
 
-  private void onIgnoredCommand(TokenCommand command) {
-    if (command.equals(barrier)) {
-      barrier = null;
-      scheduler.execute(this::updateFreshness);
-    }
-  }
-
-  /** Queries the peers that have reported no tokens yet, and one other in turn. */
+  /** Queries the peers that have reported no tokens yet, and the others in turn. */
   private void queryPeers() {
-    List<Integer> ids = listLiveIds();
-    for (int index = 0; index < ids.size(); index++) {
-      if (!getReport(ids.get(index)).getHasTokens() || index == tickCount % ids.size()) {
-        sendQuery(ids.get(index));
+    for (int id : listLiveIds()) {
+      if (!hasTokens(id) || (tickCount + id) % TICKS_PER_QUERY == 0) {
+        sendQuery(id);
       }
     }
   }
@@ -243,9 +217,11 @@ public final class TokenReplica implements TokenSource {
   private void receiveMessage(int senderId, byte[] encoded) throws IOException {
     TokenMessage message = TokenMessage.parseFrom(encoded);
     if (message.hasQuery()) {
-      long knownRevision = message.getQuery().getKnownRevision();
-      Report.Builder report = getReport(localId).toBuilder();
-      if (knownTable != null && (knownRevision == 0 || knownRevision < knownTable.getRevision())) {
+      Query query = message.getQuery();
+      var peerVersion = new TokenVersion(query.getKnownTerm(), query.getKnownRevision());
+      Report.Builder report = getReport(localId).toBuilder().setProbeId(query.getProbeId());
+      if (knownTable != null
+          && (peerVersion.revision() == 0 || knownTable.getVersion().isAfter(peerVersion))) {
         report.setState(knownTable.getState());
       }
       sendMessage(senderId, TokenMessage.newBuilder().setReport(report));
@@ -257,11 +233,13 @@ public final class TokenReplica implements TokenSource {
         && !log.getVoterIds().contains(senderId)) {
       return; // The tokens.json of a removed controller does not count.
     }
+    if (report.hasState()) {
+      knownTable = mergeTable(senderId, new TokenTable(report.getState()));
+      // Other threads must see the table before the report that makes hasAllChanges true.
+      verifyKnownTable();
+    }
     reportsById.put(senderId, report.toBuilder().clearState().build());
     if (!caughtUp) {
-      if (report.hasState()) {
-        knownTable = mergeTable(senderId, new TokenTable(report.getState()));
-      }
       mergedIds.add(senderId);
       verifyKnownTable();
     }
@@ -272,10 +250,12 @@ public final class TokenReplica implements TokenSource {
     if (knownTable == null) {
       return table;
     }
-    if (table.getRevision() > knownTable.getRevision()) {
+    if (table.isNewerThan(knownTable)) {
       return table.awaitsImport(localId) ? table.intersectImports(knownTable) : table;
     }
-    return knownTable.awaitsImport(senderId) ? knownTable.intersectImports(table) : knownTable;
+    return !caughtUp && knownTable.awaitsImport(senderId)
+        ? knownTable.intersectImports(table)
+        : knownTable;
   }
 
   private void sendMessage(int id, TokenMessage.Builder message) {
@@ -286,16 +266,23 @@ public final class TokenReplica implements TokenSource {
     return id != localId
         ? reportsById.getOrDefault(id, Report.getDefaultInstance())
         : Report.newBuilder()
-            .setHasTokens(store.getInitialTable() != null || verifiedTable != null)
+            .setHasTokens(hasTokens(id))
             .setCurrent(isCurrent())
-            .setStoredRevision(storedRevision)
+            .setStoredTerm(storedVersion.term())
+            .setStoredRevision(storedVersion.revision())
             .build();
+  }
+
+  private boolean hasTokens(int id) {
+    return id == localId
+        ? store.getInitialTable() != null || verifiedTable != null
+        : getReport(id).getHasTokens();
   }
 
   private void verifyKnownTable() {
     if (knownTable != null
         && (verifiedTable != null
-            || hasMajorityOfTables()
+            || hasMajorityOfTables(_ -> true)
             || reportsById.values().stream().anyMatch(Report::getCurrent))) {
       publishTable(knownTable);
     } else {
@@ -307,7 +294,7 @@ public final class TokenReplica implements TokenSource {
     List<String> silentIds = new ArrayList<>();
     List<String> emptyIds = new ArrayList<>();
     for (int id : log.getVoterIds()) {
-      if (!getReport(id).getHasTokens()) {
+      if (!hasTokens(id)) {
         (isMerged(id) ? emptyIds : silentIds).add(Member.formatId(id));
       }
     }
@@ -323,9 +310,9 @@ public final class TokenReplica implements TokenSource {
     return causes.toString();
   }
 
-  private boolean hasMajorityOfTables() {
+  private boolean hasMajorityOfTables(IntPredicate isCounted) {
     List<Integer> voterIds = log.getVoterIds();
-    return voterIds.stream().filter(id -> getReport(id).getHasTokens()).count()
+    return voterIds.stream().filter(id -> hasTokens(id) && isCounted.test(id)).count()
         > voterIds.size() / 2;
   }
 
@@ -343,10 +330,13 @@ public final class TokenReplica implements TokenSource {
       return;
     }
     TokenTable appliedTable = stateMachine.getTable();
-    if (knownTable == null || !appliedTable.awaitsImport(localId)) {
+    if (knownTable == null) {
       knownTable = appliedTable;
-    } else if (appliedTable.getRevision() > 0) {
-      knownTable = appliedTable.intersectImports(knownTable);
+    } else if (isAppliedTableNewest()) {
+      knownTable =
+          appliedTable.awaitsImport(localId)
+              ? appliedTable.intersectImports(knownTable)
+              : appliedTable;
     }
     publishTable(knownTable);
   }
@@ -355,7 +345,19 @@ public final class TokenReplica implements TokenSource {
     TokenTable previous = verifiedTable;
     if (previous == null || !previous.getState().equals(table.getState())) {
       verifiedTable = table;
-      store.saveTable(table, () -> storedRevision = table.getRevision());
+      store.saveTable(table, () -> storedVersion = table.getVersion());
+    }
+  }
+
+  private void proposeLocalChanges() {
+    TokenTable appliedTable = stateMachine.getTable();
+    if (knownTable != null && knownTable.isNewerThan(appliedTable)) {
+      // Restores the changes that accept-disks has lost. If the log has them, this has no effect.
+      log.proposeCommand(
+          appliedTable.planImport(knownTable, knownTable.getState().getPendingImportIdsList()));
+    } else {
+      proposeImport();
+      store.pollRecoveryCommand(log::proposeCommand);
     }
   }
 

@@ -41,7 +41,7 @@ public final class TokenStateMachine {
     LOGGER.info(
         "token revision {}: removed {}, added {}",
         table.getRevision(),
-        command.getRemovedNamesList(),
+        command.getReplacesTokens() ? "all" : command.getRemovedNamesList(),
         command.getAddedTokensList().stream()
             .map(token -> token.getName() + " (" + TokenTable.getRole(token).getName() + ")")
             .toList());

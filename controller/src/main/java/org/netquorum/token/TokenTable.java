@@ -27,6 +27,9 @@ public final class TokenTable {
 
   private static final int MAX_NAME_BYTES = 128;
 
+  /** Leaves room for recoveries in a full table. A command with all tokens stays below 1 MiB. */
+  private static final int MAX_TOKEN_COUNT_AFTER_RECOVERY = TokenFile.MAX_TOKEN_COUNT + 500;
+
   private final TokenState state;
   private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
   private final Map<String, TokenRecord> tokensByName = new HashMap<>();
@@ -90,21 +93,38 @@ public final class TokenTable {
     return state.getRevision();
   }
 
+  TokenVersion getVersion() {
+    return new TokenVersion(state.getTerm(), getRevision());
+  }
+
+  boolean isNewerThan(TokenTable other) {
+    return getVersion().isAfter(other.getVersion());
+  }
+
   public @Nullable TokenRecord findToken(ByteString hash) {
     return tokensByHash.get(hash);
   }
 
   /** Returns the command that adds {@code token}, or throws {@link ApiException}. */
   TokenCommand planCreation(TokenRecord token) {
+    return planAddition(token, TokenFile.MAX_TOKEN_COUNT);
+  }
+
+  /** Like {@link #planCreation}, for an operator who has no token with which to revoke others. */
+  TokenCommand planRecovery(TokenRecord token) {
+    return planAddition(token, MAX_TOKEN_COUNT_AFTER_RECOVERY);
+  }
+
+  private TokenCommand planAddition(TokenRecord token, int maxTokenCount) {
     if (tokensByName.containsKey(token.getName())) {
       throw new ApiException(
           Reason.ALREADY_EXISTS, "a token with name \"" + token.getName() + "\" already exists");
     }
-    if (state.getTokensCount() >= TokenFile.MAX_TOKEN_COUNT) {
+    if (state.getTokensCount() >= maxTokenCount) {
       throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "the cluster has reached its limit of %d tokens; revoke one first"
-              .formatted(TokenFile.MAX_TOKEN_COUNT));
+              .formatted(maxTokenCount));
     }
     return createCommand().addAddedTokens(token).build();
   }
@@ -132,16 +152,14 @@ public final class TokenTable {
 
   /** Returns the command after which this table has the tokens of {@code target}. */
   TokenCommand planImport(TokenTable target, List<Integer> pendingImportIds) {
-    TokenCommand.Builder command =
-        createCommand().clearPendingImportIds().addAllPendingImportIds(pendingImportIds);
-    listTokensNotIn(target).forEach(token -> command.addRemovedNames(token.getName()));
-    return command.addAllAddedTokens(target.listTokensNotIn(this)).build();
-  }
-
-  private List<TokenRecord> listTokensNotIn(TokenTable other) {
-    return state.getTokensList().stream()
-        .filter(token -> !token.equals(other.findToken(token.getSha256())))
-        .toList();
+    return TokenCommand.newBuilder()
+        .setBaseRevision(getRevision())
+        // The result must be newer than the target.
+        .setTerm(target.isNewerThan(this) ? target.state.getTerm() + 1 : 0)
+        .setReplacesTokens(true)
+        .addAllAddedTokens(target.state.getTokensList())
+        .addAllPendingImportIds(pendingImportIds)
+        .build();
   }
 
   private TokenCommand.Builder createCommand() {
@@ -154,10 +172,11 @@ public final class TokenTable {
   TokenTable applyCommand(long index, TokenCommand command) {
     Set<String> removedNames = Set.copyOf(command.getRemovedNamesList());
     List<TokenRecord> tokens = new ArrayList<>(state.getTokensList());
-    tokens.removeIf(token -> removedNames.contains(token.getName()));
+    tokens.removeIf(token -> command.getReplacesTokens() || removedNames.contains(token.getName()));
     return new TokenTable(
         TokenState.newBuilder()
             .setRevision(getRevision() + 1)
+            .setTerm(Math.max(state.getTerm(), command.getTerm()))
             .setIndex(index)
             .setCommandId(command.getCommandId())
             .addAllTokens(tokens)

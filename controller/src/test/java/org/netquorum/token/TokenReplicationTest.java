@@ -1,6 +1,8 @@
 package org.netquorum.token;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.CreateTokenRequest;
@@ -201,6 +205,82 @@ class TokenReplicationTest {
       advanceMillis(300);
     }
     assertEquals("[c3]", getOutcome(revocation));
+  }
+
+  @Test
+  void followerThatGetsHeartbeatsButNoEntriesRefusesARevokedToken() {
+    startCluster();
+    withholdEntriesFromThird();
+    var revocation = revokeToken(1, "b");
+    revocation.addCallback(() -> forbidSecret("b", true, 3));
+    advanceMillis(8_000);
+    assertTrue(revocation.isSuccessful(), revocation::toString);
+  }
+
+  @Test
+  void isolatedControllerDoesNotClaimAllChangesAfterTheReplyToACreation() {
+    startCluster();
+    setThirdIsolated(true);
+    createToken(1, "new").awaitResponse();
+    assertFalse(deployment.getHost(3).getAssembly().getTokenSource().hasAllChanges());
+    assertEquals("NO_QUORUM", authenticateSecret(3, "new", true));
+  }
+
+  @Test
+  void controllerThatWasIsolatedLearnsARevocationWithoutALeader() {
+    startCluster();
+    setThirdIsolated(true);
+    assertEquals("[c3]", awaitOutcome(revokeToken(1, "b")));
+    preventElections();
+    deployment.getHost(1).killProcess();
+    setThirdIsolated(false);
+    deployment.runUntil(
+        5_000,
+        "c3 has a majority",
+        deployment.getHost(3).getAssembly().getTokenSource()::hasAllChanges);
+    assertEquals("UNAUTHENTICATED", authenticateSecret(3, "b", false));
+  }
+
+  @Test
+  void acceptedDisksWhoseLogsLackTokenChangesDoNotUndoThem() {
+    startCluster();
+    deployment.getHosts().forEach(ControllerHost::takeBackup);
+    TokenTable oldTable = getDisk(1).table;
+    awaitOutcome(createToken(1, "new"));
+    awaitOutcome(revokeToken(1, "b"));
+    for (ControllerHost host : deployment.getHosts()) {
+      host.cutPower();
+      host.restoreBackup(1);
+    }
+    getDisk(1).table = oldTable;
+    restartControllers(1, 2);
+    forbidSecret("b", false, 1, 2);
+    advanceMillis(3_000);
+    deployment.startCall(
+        1, ClusterServiceGrpc.getAcceptDisksMethod(), AcceptDisksRequest.getDefaultInstance());
+    advanceMillis(8_000);
+    assertResults("new", "operator");
+    assertEquals("[c3]", awaitOutcome(revokeToken(2, "new")));
+    assertResults("new", "UNAUTHENTICATED");
+  }
+
+  @Test
+  void recoveryAndImportFitInAFullTableOfLongNames() {
+    Function<Role, TokenTable> createFullTable =
+        role ->
+            convertEntries(
+                IntStream.range(0, TokenFile.MAX_TOKEN_COUNT)
+                    .mapToObj("%0128d"::formatted)
+                    .map(name -> createEntry(name, name, role))
+                    .toArray(TokenFile.Entry[]::new));
+    TokenTable table = createFullTable.apply(Role.OPERATOR);
+    TokenRecord token =
+        TokenTable.createRecord("rescue", Role.OPERATOR, TokenFile.computeHash("x"));
+    assertThrows(ApiException.class, () -> table.planCreation(token));
+    assertEquals(List.of(token), table.planRecovery(token).getAddedTokensList());
+    assertTrue(
+        table.planImport(createFullTable.apply(Role.APPLICATION), List.of()).getSerializedSize()
+            < ReplicatedLog.MAX_COMMAND_BYTES * 0.9);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.security.PrivateFiles;
+import org.netquorum.token.FileTokenStore;
 
 /** Writes one self-contained directory per controller, and never replaces an existing one. */
 public final class ClusterInitializer {
@@ -128,6 +129,9 @@ public final class ClusterInitializer {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {
       state.writeDataDirectory(config);
+      if (secure) {
+        FileTokenStore.writePlaceholder(config.dataDirectory());
+      }
     }
     ConfigFile.write(config, output.resolve(CONFIG_FILE));
     return output.resolve(CONFIG_FILE);

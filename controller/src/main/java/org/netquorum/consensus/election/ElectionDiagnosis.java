@@ -22,14 +22,18 @@ public final class ElectionDiagnosis {
   public ElectionDiagnosis(Replica replica, PeerRegistry peers) {
     this.replica = replica;
     this.peers = peers;
+    configuration = getKnownConfiguration(replica);
+  }
+
+  /** Returns the newest members in the log, the membership record or {@code config.json}. */
+  public static Configuration getKnownConfiguration(Replica replica) {
     Configuration newest = replica.configurations().getNewest();
     if (replica.containsFloor() && newest.getMemberCount() > 0) {
-      configuration = newest;
-    } else {
-      List<Member> members =
-          replica.containsFloor() ? replica.options().members() : replica.floor().getMembers();
-      configuration = Configuration.decode(0, Configuration.createRecord(members).build());
+      return newest;
     }
+    List<Member> members =
+        replica.containsFloor() ? replica.options().members() : replica.floor().getMembers();
+    return Configuration.decode(0, Configuration.createRecord(members).build());
   }
 
   /** Returns whether the log of every reachable member is known to end below the vote floor. */

@@ -63,7 +63,6 @@ final class Authorizer implements ServerInterceptor {
       Stream.of(
               ClusterServiceGrpc.getGetStatusMethod(),
               ClusterServiceGrpc.getAcceptDisksMethod(),
-              ClusterServiceGrpc.getDrainMethod(),
               QuorumServiceGrpc.getGetQuorumsMethod(),
               ViewServiceGrpc.getGetTopologyMethod(),
               ViewServiceGrpc.getGetLoadMethod(),
@@ -71,6 +70,10 @@ final class Authorizer implements ServerInterceptor {
               CallServiceGrpc.getMultiplexCallsMethod())
           .map(MethodDescriptor::getFullMethodName)
           .collect(Collectors.toUnmodifiableSet());
+
+  /** The only one of {@link #METHODS_WITHOUT_QUORUM} that changes anything. */
+  private static final String ACCEPT_DISKS_METHOD =
+      ClusterServiceGrpc.getAcceptDisksMethod().getFullMethodName();
 
   private static final long STREAM_CHECK_INTERVAL_MILLIS = 250;
 
@@ -166,6 +169,12 @@ final class Authorizer implements ServerInterceptor {
     context.log().whenComplete().thenRun(() -> timer.cancel(false));
   }
 
+  private static ApiException createUnverifiedTokenError() {
+    return new ApiException(
+        Reason.NO_QUORUM,
+        "no quorum: this controller cannot verify the bearer token until it reaches a majority");
+  }
+
   /** The holder of a token. Each check uses the newest tokens, and throws {@link ApiException}. */
   final class Caller {
     private final ByteString tokenHash;
@@ -175,6 +184,12 @@ final class Authorizer implements ServerInterceptor {
     }
 
     void authorizeMethod(MethodDescriptor<?, ?> method) {
+      if (tokens != null
+          && method.getFullMethodName().equals(ACCEPT_DISKS_METHOD)
+          && !tokens.hasAllChanges()) {
+        requireRole(Role.OPERATOR, false); // Its refusal is more specific.
+        throw createUnverifiedTokenError();
+      }
       requireRole(
           getRequiredRole(method), !METHODS_WITHOUT_QUORUM.contains(method.getFullMethodName()));
     }
@@ -183,7 +198,11 @@ final class Authorizer implements ServerInterceptor {
       if (tokens == null) {
         return;
       }
+      boolean hasAllChanges = needsQuorum || tokens.hasAllChanges();
       TokenRecord token = tokens.getTable(needsQuorum).findToken(tokenHash);
+      if (token == null && !hasAllChanges) {
+        throw createUnverifiedTokenError();
+      }
       if (token == null) {
         throw new ApiException(
             Reason.UNAUTHENTICATED, "the bearer token is not valid for this cluster");

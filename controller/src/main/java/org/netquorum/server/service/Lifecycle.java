@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
@@ -17,14 +18,14 @@ import org.netquorum.runtime.PeerHealth;
 
 /** Membership changes and draining. State thread only. */
 public final class Lifecycle {
-  private final ReplicatedLog log;
+  private final ConsensusModule log;
   private final LogAdministration administration;
   private final PeerHealth health;
   private final OwnershipManager ownership;
   private boolean isDraining;
 
   public Lifecycle(
-      ReplicatedLog log,
+      ConsensusModule log,
       LogAdministration administration,
       PeerHealth health,
       OwnershipManager ownership) {
@@ -94,7 +95,8 @@ public final class Lifecycle {
       throw new ApiException(
           Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
-    requireMajorityWithout(id, remaining.size());
+    requireMajorityWithout(
+        id, (int) log.getVoterIds().stream().filter(voterId -> voterId != id).count());
     return remaining;
   }
 
@@ -103,26 +105,33 @@ public final class Lifecycle {
   }
 
   DrainResponse setDraining(boolean draining) {
+    DrainResponse remaining =
+        DrainResponse.newBuilder()
+            .setLeader(log.getLeaderId() == log.getLocalId())
+            .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
+            .build();
     // With fewer than 3 members, no controller can ever be stopped without losing the majority.
-    if (draining && !isDraining && log.getMembers().size() >= 3) {
-      requireMajorityWithout(log.getLocalId(), log.getMembers().size());
+    int voterCount = log.getVoterIds().size();
+    if (draining
+        && voterCount >= 3
+        && (!isDraining || remaining.equals(DrainResponse.getDefaultInstance()))) {
+      requireMajorityWithout(log.getLocalId(), voterCount);
     }
     isDraining = draining;
     ownership.setDraining(draining);
-    return DrainResponse.newBuilder()
-        .setLeader(log.getLeaderId() == log.getLocalId())
-        .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
-        .build();
+    return remaining;
   }
 
   private void requireMajorityWithout(int id, int memberCount) {
+    List<Integer> stalledIds = administration.getStalledIds();
     long liveCount =
-        log.getMembers().stream()
-            .filter(member -> member.id() != id && health.isAlive(member.id()))
+        log.getVoterIds().stream()
+            .filter(voterId ->
+                voterId != id && health.isAlive(voterId) && !stalledIds.contains(voterId))
             .count();
     if (liveCount <= memberCount / 2) {
       throw Arguments.createError(
-          "without id %s, %d of %d controllers answer, which is no majority"
+          "without id %s, %d of %d controllers answer and store the log, which is no majority"
               .formatted(Member.formatId(id), liveCount, memberCount));
     }
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
@@ -17,15 +18,17 @@ import org.netquorum.runtime.PeerHealth;
 public final class QuorumProblems {
   private final ConsensusModule log;
   private final PeerHealth health;
+  private final BooleanSupplier areTokensCurrent;
 
-  public QuorumProblems(ConsensusModule log, PeerHealth health) {
+  public QuorumProblems(ConsensusModule log, PeerHealth health, BooleanSupplier areTokensCurrent) {
     this.log = log;
     this.health = health;
+    this.areTokensCurrent = areTokensCurrent;
   }
 
   /** The policy soon lowers an adaptive write quorum, but only an operator lowers a pinned one. */
   boolean isReady() {
-    if (!log.isReady()) {
+    if (!log.isReady() || !areTokensCurrent.getAsBoolean() || isMajorityStalled()) {
       return false;
     }
     LogAdministration.QuorumSetting quorum =
@@ -33,9 +36,18 @@ public final class QuorumProblems {
     return quorum.adaptive() || countWorkingMembers() >= quorum.size().write();
   }
 
+  /** A stalled member answers heartbeats, so it can keep a leader in office that cannot commit. */
+  private boolean isMajorityStalled() {
+    List<Integer> stalledIds = log.getAdministration().getStalledIds();
+    return stalledIds.stream().anyMatch(health::isAlive)
+        && countVoters(id -> health.isAlive(id) && !stalledIds.contains(id))
+            <= log.getVoterIds().size() / 2;
+  }
+
   List<String> describeProblems() {
     if (selectIds(id -> id == log.getLocalId()).isEmpty()) {
-      return List.of("this controller is not a member; if it was removed, stop its process");
+      return List.of(
+          "this controller is not a member; if it was removed, stop its process, and if it is new, run \"netquorum add-controller\"");
     }
     List<String> problems = new ArrayList<>();
     LogAdministration.LogStatus status = log.getAdministration().getStatus();
@@ -63,8 +75,8 @@ public final class QuorumProblems {
               + formatIds(stalledIds)
               + "; check for a hung or slow disk");
     }
-    int memberCount = log.getMembers().size();
-    int liveCount = memberCount - silentIds.size();
+    int memberCount = log.getVoterIds().size();
+    int liveCount = countVoters(health::isAlive);
     if (liveCount <= memberCount / 2) {
       problems.add(
           "no quorum: this controller reaches %d of %d controllers and needs %d"
@@ -79,7 +91,8 @@ public final class QuorumProblems {
     if (log.isAdmissionStalled()) {
       problems.add(
           "the admission thread of this controller is stalled; restart the controller if this persists");
-    } else if (!log.isReady() && !stalledIds.contains(log.getLocalId())) {
+    } else if (!(log.isReady() && areTokensCurrent.getAsBoolean())
+        && !stalledIds.contains(log.getLocalId())) {
       problems.add(
           "this controller is catching up and has applied the log through index "
               + log.getAppliedIndex());
@@ -107,13 +120,26 @@ public final class QuorumProblems {
   private int countWorkingMembers() {
     List<Integer> confirmedIds = log.getAdministration().getStatus().confirmedIds();
     List<Integer> stalledIds = log.getAdministration().getStalledIds();
-    return selectIds(
-            id -> health.isAlive(id) && confirmedIds.contains(id) && !stalledIds.contains(id))
-        .size();
+    return countVoters(
+        id -> health.isAlive(id) && confirmedIds.contains(id) && !stalledIds.contains(id));
+  }
+
+  private int countVoters(Predicate<Integer> condition) {
+    return (int) log.getVoterIds().stream().filter(condition).count();
+  }
+
+  /**
+   * Until it is ready, the log also dials the members of {@code config.json}, which may have been
+   * removed. Only the voters are returned then.
+   */
+  List<Member> listMembers() {
+    return log.getMembers().stream()
+        .filter(member -> log.isReady() || log.getVoterIds().contains(member.id()))
+        .toList();
   }
 
   private List<Integer> selectIds(Predicate<Integer> condition) {
-    return log.getMembers().stream().map(Member::id).filter(condition).toList();
+    return listMembers().stream().map(Member::id).filter(condition).toList();
   }
 
   private static String formatIds(List<Integer> ids) {

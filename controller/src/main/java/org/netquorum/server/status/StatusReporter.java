@@ -46,6 +46,7 @@ public final class StatusReporter {
       Southbound southbound,
       StateLimit stateLimit,
       NetworkMonitor network,
+      QuorumProblems quorum,
       Readiness readiness,
       Scheduler stateThread) {
     this.config = config;
@@ -61,7 +62,7 @@ public final class StatusReporter {
     this.stateThread = stateThread;
     this.stateLimit = stateLimit;
     startNanos = stateThread.getNanos();
-    quorum = new QuorumProblems(log, health);
+    this.quorum = quorum;
   }
 
   public ClusterStatus getStatus() {
@@ -94,7 +95,7 @@ public final class StatusReporter {
             .setDownReservationCount(counts.down())
             .setPendingReservationCount(counts.unsettled())
             .setViewAgeMs(getViewAgeMillis(scan));
-    for (Member member : log.getMembers()) {
+    for (Member member : quorum.listMembers()) {
       status.addControllers(
           ControllerStatus.newBuilder()
               .setId(Member.formatId(member.id()))

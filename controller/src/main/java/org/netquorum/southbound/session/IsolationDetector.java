@@ -3,7 +3,6 @@ package org.netquorum.southbound.session;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.slf4j.Logger;
@@ -20,14 +19,14 @@ public final class IsolationDetector {
   /** Counted in ticks, so that a pause of this process is no isolation. */
   private static final int TIMEOUT_TICKS = 12;
 
-  private final Supplier<List<Member>> members;
+  private final Supplier<List<Integer>> voterIds;
   private final PeerHealth health;
   private final Consumer<Boolean> listener;
   private int minorityTicks;
 
   public IsolationDetector(
-      Supplier<List<Member>> members, PeerHealth health, Consumer<Boolean> listener) {
-    this.members = members;
+      Supplier<List<Integer>> voterIds, PeerHealth health, Consumer<Boolean> listener) {
+    this.voterIds = voterIds;
     this.health = health;
     this.listener = listener;
   }
@@ -37,8 +36,8 @@ public final class IsolationDetector {
   }
 
   private void checkMajority() {
-    List<Member> current = members.get();
-    long liveCount = current.stream().filter(member -> health.isAlive(member.id())).count();
+    List<Integer> current = voterIds.get();
+    long liveCount = current.stream().filter(health::isAlive).count();
     if (liveCount > current.size() / 2) {
       if (minorityTicks == TIMEOUT_TICKS) {
         LOG.info("Accepting switches again: a majority answers");

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,6 +191,40 @@ class AuthorizationTest {
               .build()) {
         assertEquals(401, getGrpcStatus(client.reserveAsync(ReserveRequest.getDefaultInstance())));
       }
+    }
+  }
+
+  @Test
+  void isolatedControllerRefusesUnknownTokensAndAllChangesWithNoQuorum() throws Exception {
+    TokenTable table = TokenTable.readFile(credentials.tokens());
+    Authorizer authorizer =
+        new Authorizer(
+            new TokenSource() {
+              @Override
+              public TokenTable getTable(boolean needsQuorum) {
+                if (needsQuorum) {
+                  throw new ApiException(Reason.NO_QUORUM, "isolated");
+                }
+                return table;
+              }
+
+              @Override
+              public boolean hasAllChanges() {
+                return false;
+              }
+            });
+    Authorizer.Caller operator = authorizer.getCaller("Bearer operator");
+    operator.authorizeMethod(ClusterServiceGrpc.getGetStatusMethod());
+    List<Executable> refusedCalls =
+        List.of(
+            () ->
+                authorizer
+                    .getCaller("Bearer new")
+                    .authorizeMethod(ClusterServiceGrpc.getGetStatusMethod()),
+            () -> operator.authorizeMethod(ClusterServiceGrpc.getAcceptDisksMethod()),
+            () -> operator.authorizeMethod(ClusterServiceGrpc.getDrainMethod()));
+    for (Executable call : refusedCalls) {
+      assertEquals(Reason.NO_QUORUM, assertThrows(ApiException.class, call).getReason());
     }
   }
 
