@@ -123,21 +123,38 @@ inline end_lease() {
 #ifdef NAIVE_READ_REPLY_OF_REPLACED_PROCESS
 #define IS_COMPATIBLE_WITH(slot) true
 #else
-#define IS_COMPATIBLE_WITH(slot) (POSITION(log_term[node_id], replacement_index) <= slot)
+#define IS_COMPATIBLE_WITH(slot) (POSITION(log_term[node_id], found_index) <= slot)
 #endif
 
+/* Clears is_compatible unless the reply of node_id fits the responder of a duplicated member. */
+inline check_responder(duplicated_id, confirming_index) {
+  member_id = duplicated_id;
+  FIND_NEWEST(log_term[node_id], log_length[node_id], NAMES_DUPLICATE);
+  is_compatible = is_compatible &&
+      (MEMBER(node_id) == member_id
+           -> confirming_index < log_index &&
+              confirmation_slot[node_id] == POSITION(commit_term, confirming_index)
+           : confirming_index == log_index ||
+             IS_COMPATIBLE_WITH(POSITION(commit_term, confirming_index)))
+}
+
 /*
- * The reader discards a reply of the duplicated member if any other reply replaces its sender.
+ * The reader discards a reply of a duplicated member if any other reply replaces its sender.
  * A process that lacks the write at log_index was confirmed by an earlier entry.
  */
 inline add_unleased_reply() {
 #if DUPLICATE
-  for (confirmation_index : 0 .. log_index - 1) {
-    ADD(compatible_reply_set[INDEX_PAIR(log_index, confirmation_index)], MEMBER(node_id),
-        (node_id < N - 1 -> IS_COMPATIBLE_WITH(POSITION(commit_term, confirmation_index))
-                          : confirmation_slot[node_id] == POSITION(commit_term, confirmation_index)));
-    CHECK(reads_are_linearizable,
-          COUNT(compatible_reply_set[INDEX_PAIR(log_index, confirmation_index)]) < UNLEASED_R)
+  for (confirmation_index : 0 .. log_index - (DUPLICATE == 1)) {
+    for (other_index : 0 .. (DUPLICATE - 1) * log_index) {
+      is_compatible = true;
+      check_responder(N - 1, confirmation_index);
+#if DUPLICATE > 1
+      check_responder(N - 2, other_index);
+#endif
+      ack_slot = REPLY_SLOT(log_index, confirmation_index, other_index);
+      ADD(compatible_reply_set[ack_slot], MEMBER(node_id), is_compatible);
+      CHECK(reads_are_linearizable, COUNT(compatible_reply_set[ack_slot]) < UNLEASED_R)
+    }
   }
 #endif
   ADD(stale_reply_set[log_index], node_id, node_id < N - DUPLICATE)
@@ -150,10 +167,6 @@ inline add_unleased_reply() {
  */
 inline collect_read_replies() {
   for (node_id : 0 .. PROCESS_COUNT - 1) {
-#if DUPLICATE
-    FIND_NEWEST(log_term[node_id], log_length[node_id], NAMES_DUPLICATE);
-    replacement_index = found_index;
-#endif
     FIND_NEWEST(log_term[node_id], log_length[node_id], IS_WRITE);
     for (log_index : 1 .. visible_index) {
       if

@@ -12,10 +12,17 @@ inline find_membership(source_term, length) {
 #endif
 }
 
+#ifdef NAIVE_CONFIRMED_HALF
+#define CONFIRMED_QUORUM(group) (MINORITY(group) + 1)
+#else
+#define CONFIRMED_QUORUM(group) MAJORITY(group)
+#endif
+
 #define IS_GROUP_QUORUM(group, counted_set, confirmed_set) \
   (COUNT(counted_set & group) >= MAJORITY(group) && \
-   (COUNT(confirmed_set & group) > MINORITY(group) || \
-    COUNT(counted_set & group) > MINORITY(group) + TOLERATED(group)))
+   (COUNT(confirmed_set & group) >= CONFIRMED_QUORUM(group) || \
+    COUNT(counted_set & group) > MINORITY(group) + TOLERATED(group) && \
+    (COUNT(counted_set & group) > MAJORITY(group) || TOLERATED(group) == 0 || BARE_MAJORITY)))
 
 /* Both use membership_kind. */
 #define IS_QUORUM(counted_set, confirmed_set) \
@@ -50,7 +57,7 @@ inline collect_memberships() {
 
 /* A removed member may campaign, since it need not know that its removal is committed. */
 #define CAN_CAMPAIGN \
-  (term[SELF] < MAX_TERM && REACHES_FLOOR(SELF) && \
+  (term[SELF] < MAX_TERM && HAS(CANDIDATE_SET, SELF) && REACHES_FLOOR(SELF) && \
    (HAS(OLD_SET, MEMBER(SELF)) || !HAS(initial_set, SELF)))
 
 /* A controller learns of a committed membership at any time, from its log or from a peer. */

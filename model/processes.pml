@@ -1,15 +1,16 @@
 /* The runtime record, and two processes of one member. */
 
-#define NAMES_DUPLICATE(kind) (kind > CONFIRM && HAS(duplicate_boots, kind - CONFIRM))
+#define NAMES_DUPLICATE(kind) (kind > CONFIRM && HAS(duplicate_boots[member_id], kind - CONFIRM))
 
 /*
  * Sets is_replaced if the log (source_term, length) names a boot of the process's member after the
- * entry that confirmed the process. Only the duplicated member has a process that can outlive that.
+ * entry that confirmed the process. Only a duplicated member has a process that can outlive that.
  */
 inline find_replacement(process_id, source_term, length) {
 #if DUPLICATE
+  member_id = MEMBER(process_id);
   FIND_NEWEST(source_term, length, NAMES_DUPLICATE);
-  is_replaced = MEMBER(process_id) == N - 1 && IS_CONFIRMED(process_id) &&
+  is_replaced = IS_DUPLICATED(process_id) && IS_CONFIRMED(process_id) &&
                 POSITION(source_term, found_index) > confirmation_slot[process_id]
 #else
   is_replaced = false
@@ -18,9 +19,9 @@ inline find_replacement(process_id, source_term, length) {
 
 inline collect_replacements() {
 #if DUPLICATE
-  for (node_id : N - 1 .. N) {
+  for (node_id : N - DUPLICATE .. PROCESS_COUNT - 1) {
     refusing_set[node_id] = 0;
-    for (peer_id : 0 .. N) {
+    for (peer_id : 0 .. PROCESS_COUNT - 1) {
       find_replacement(node_id, log_term[peer_id], log_length[peer_id]);
       ADD(refusing_set[node_id], peer_id, is_replaced)
     }

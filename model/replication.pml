@@ -14,7 +14,7 @@ inline set_role(controller_id, new_role) {
   role[controller_id] = new_role;
   confirmed_vote_set[controller_id] = 0;
   counted_vote_set[controller_id] = 0;
-  booted_before_set[controller_id] = (new_role == CANDIDATE -> BIT(N) - 1 : 0)
+  booted_before_set[controller_id] = (new_role == CANDIDATE -> BIT(PROCESS_COUNT) - 1 : 0)
 }
 
 inline adopt_term(new_term) {
@@ -77,6 +77,9 @@ inline select_candidate() {
   :: CAN_VOTE(2) -> candidate = 2
   :: PROCESS_COUNT > 3 && CAN_VOTE(3) -> candidate = 3
   :: PROCESS_COUNT > 4 && CAN_VOTE(4) -> candidate = 4
+  :: PROCESS_COUNT > 5 && CAN_VOTE(5) -> candidate = 5
+  :: PROCESS_COUNT > 6 && CAN_VOTE(6) -> candidate = 6
+  :: PROCESS_COUNT > 7 && CAN_VOTE(7) -> candidate = 7
   fi
 }
 
@@ -277,7 +280,7 @@ inline restart_controller() {
     printf("c%d boots as incarnation %d\n", SELF, boot_count);
     incarnation[SELF] = boot_count;
     confirmation_slot[SELF] = 0;
-    ADD(duplicate_boots, boot_count, DUPLICATE && MEMBER(SELF) == N - 1);
+    ADD(duplicate_boots[MEMBER(SELF)], boot_count, IS_DUPLICATED(SELF));
 #ifndef NAIVE_VOTE_AFTER_LATE_BOOT
     for (node_id : 0 .. PROCESS_COUNT - 1) {
       REMOVE(booted_before_set[node_id], SELF)
@@ -293,7 +296,7 @@ inline confirm_incarnation() {
   d_step {
     printf("c%d is confirmed\n", SELF);
     if
-    :: DUPLICATE && MEMBER(SELF) == N - 1 ->
+    :: IS_DUPLICATED(SELF) ->
        found_index = 1;
        do
        :: !IS_OWN_CONFIRMATION(KIND_AT(commit_term, found_index)) -> found_index++

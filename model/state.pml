@@ -1,7 +1,7 @@
 /* Bounds, state and properties. */
 
 #ifndef N
-#define N 3 /* Controllers; at most 5, a duplicate included. */
+#define N 3 /* Controllers; at most 8, duplicates included. */
 #endif
 #ifndef MAX_TERM
 #define MAX_TERM 2
@@ -30,17 +30,24 @@
 #ifndef RESTART_SET
 #define RESTART_SET 255 /* The processes that may restart. */
 #endif
+#ifndef CANDIDATE_SET
+#define CANDIDATE_SET 255 /* The processes that may campaign. */
+#endif
 #ifndef RUNTIME_RECORD
 #define RUNTIME_RECORD 0 /* 1 adds restarts that keep the runtime record. */
 #endif
 #ifndef DUPLICATE
-#define DUPLICATE 0 /* 1 adds process N, which runs as member N - 1 on another host. */
+#define DUPLICATE 0 /* The last 1 or 2 members each have a second process on another host. */
+#endif
+#ifndef BARE_MAJORITY
+#define BARE_MAJORITY 0 /* 1 adds the quorums of N - M + 1 + S members that do not exceed M. */
 #endif
 #define BIT(node_id) (1 << (node_id))
 #define CHANGING_MEMBERS (OLD_SET != NEW_SET)
 #define PROCESS_COUNT (N + DUPLICATE)
-#define MEMBER(process_id) ((process_id) - ((process_id) == N))
-#if RESIZING + DUPLICATE + CHANGING_MEMBERS > 1
+#define MEMBER(process_id) ((process_id) - DUPLICATE * ((process_id) >= N))
+#define IS_DUPLICATED(process_id) ((process_id) >= N - DUPLICATE)
+#if RESIZING + (DUPLICATE > 0) + CHANGING_MEMBERS > 1
 #error "RESIZING, DUPLICATE and a membership change cannot be combined"
 #endif
 #define M (N / 2 + 1)
@@ -57,7 +64,12 @@
 /* A _set variable has one bit per controller. */
 #define SELF _pid
 #define HAS(set, node_id) (((set) >> (node_id)) & 1)
-#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define COUNT_FIVE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#if PROCESS_COUNT > 5
+#define COUNT(set) (COUNT_FIVE(set) + HAS(set, 5) + HAS(set, 6) + HAS(set, 7))
+#else
+#define COUNT(set) COUNT_FIVE(set)
+#endif
 #define ADD(set, node_id, condition) set = set | ((condition) << (node_id))
 #define REMOVE(set, node_id) set = set & ~BIT(node_id)
 #define MAJORITY(group) (COUNT(group) / 2 + 1)
@@ -114,8 +126,9 @@ byte role[PROCESS_COUNT] = { LEADER, FOLLOWER };
 byte incarnation[PROCESS_COUNT]; /* The boot number while unconfirmed, otherwise 0. */
 byte confirmed_vote_set[PROCESS_COUNT], counted_vote_set[PROCESS_COUNT];
 byte booted_before_set[PROCESS_COUNT];
-byte boot_count, duplicate_boots; /* One bit per boot number of the duplicated member. */
-byte rolled_back_set = DUPLICATE * BIT(N - 1); /* A duplicate counts as a permanent rollback. */
+byte boot_count;
+byte duplicate_boots[N]; /* One bit per boot number of a duplicated member. */
+byte rolled_back_set; /* A duplicated member never leaves it. */
 byte once_confirmed_set[MAX_TERM + 1]; /* Only for NAIVE_SUPERSEDED_REPLY. */
 #define IS_CONFIRMED(node_id) (incarnation[node_id] == 0)
 
@@ -129,16 +142,23 @@ bit lease_was_granted;
 /* By log_index: the stale replies to a read that began when the write there became visible. */
 byte stale_reply_set[MAX_INDEX + 1], stale_leased_reply_set[MAX_INDEX + 1];
 
-/* The same by the index that confirmed a duplicate: the stale replies that do not replace it. */
-#define INDEX_PAIR(write_index, confirming_index) ((write_index - 1) * MAX_INDEX + confirming_index)
-byte compatible_reply_set[MAX_INDEX * MAX_INDEX];
+/*
+ * The same by the index that confirmed the responder of each duplicated member: the stale replies
+ * that replace neither. An index that equals write_index stands for no responder.
+ */
+#define REPLY_SLOT(write_index, last_index, other_index) \
+  (((write_index - 1) * (MAX_INDEX + 1) + last_index) * (MAX_INDEX + 1) + other_index)
+#if DUPLICATE
+byte compatible_reply_set[REPLY_SLOT(MAX_INDEX + 1, 0, 0)];
+#endif
 
 /* Parameters of the current step; 0 between steps. */
 byte candidate, append_term, append_length, entry_kind;
 
 /* Scratch variables, used only inside a d_step. They become C globals of the verifier. */
 hidden byte term_id, log_index, node_id, peer_id, ack_slot, common_index, found_index;
-hidden byte is_raised, is_replaced, membership_kind, confirmation_index, replacement_index;
+hidden byte is_raised, is_replaced, membership_kind, confirmation_index, other_index;
+hidden byte is_compatible, member_id;
 
 /* The skip keeps the loop's exit from jumping into a following d_step, which Spin rejects. */
 inline select_value(variable, minimum, maximum) {
@@ -211,7 +231,7 @@ inline check_properties() {
   CHECK(goal_unreached,
         !(role[N - 1] == LEADER && COUNT(rolled_back_set & OLD_SET) >= MAJORITY(OLD_SET)));
 #elif defined(REACH_DUPLICATE_LEADS)
-  CHECK(goal_unreached, !(role[N] == LEADER && IS_CONFIRMED(N) && IS_CONFIRMED(N - 1)));
+  CHECK(goal_unreached, !(role[N] == LEADER && IS_CONFIRMED(N) && IS_CONFIRMED(MEMBER(N))));
 #endif
   skip
 }

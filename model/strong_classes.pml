@@ -30,12 +30,13 @@ inline finish_step() {
 
 active [PROCESS_COUNT] proctype controller() {
 #if DUPLICATE
-  /* The second process boots first, which allows the most; it may then stay idle for any time. */
+  /* Second processes boot first, which allows the most; they may then stay idle for any time. */
   atomic {
     if
-    :: SELF == N -> erase_disk(); restart_controller()
-    :: boot_count > 0
-    fi
+    :: SELF == N + boot_count -> erase_disk(); restart_controller()
+    :: SELF < N
+    fi;
+    boot_count >= DUPLICATE
   }
 #endif
   do

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.configuration.ConfigurationHistory;
@@ -63,6 +65,9 @@ final class CandidateRole implements Role {
   /** The voters that refused {@link #preVote}, usually because they still expected the leader. */
   private final List<Integer> refusingIds = new ArrayList<>();
 
+  /** The controllers that the voters of {@link #preVote} await, if it rests on accepted disks. */
+  private final Set<Integer> awaitedIds = new HashSet<>();
+
   private @Nullable Ballot preVote;
 
   /** It stays open for its whole term, since slow disks can delay votes beyond any timeout. */
@@ -97,6 +102,7 @@ final class CandidateRole implements Role {
   void postpone(long delayNanos) {
     preVote = null;
     refusingIds.clear();
+    awaitedIds.clear();
     startTimer(addStagger(delayNanos));
   }
 
@@ -178,6 +184,7 @@ final class CandidateRole implements Role {
       } else if (!reply.hasTail()
           || (canCampaign() && CandidateCatchUp.appendTail(replica.log(), reply.getTail()))) {
         preVote.grants().put(senderId, reply.getStatus());
+        awaitedIds.addAll(reply.getAwaitedIdsList());
         startElectionIfDue();
       }
     } else if (reply.getGranted() && election != null && reply.getNonce() == election.nonce()) {
@@ -323,9 +330,21 @@ final class CandidateRole implements Role {
   private void startElectionIfDue() {
     if (preVote != null
         && replica.getNanos() - preVoteStartNanos >= electionDelayNanos
-        && hasQuorum(preVote, preVote.grants())) {
+        && hasQuorum(preVote, preVote.grants())
+        && (preVote.toleratedRollbacks() != QuorumRules.TRUST_ALL_DISKS
+            || hasAwaitedPreVotes(preVote))) {
       startElection();
     }
+  }
+
+  /**
+   * A majority of accepted disks may lack entries that another member holds. With the pre-vote of
+   * every reachable voter, the candidate has the newest log that remains.
+   */
+  private boolean hasAwaitedPreVotes(Ballot ballot) {
+    awaitedIds.addAll(replica.confirmation().getAwaitedIds());
+    return replica.confirmation().areDisksAccepted()
+        && awaitedIds.stream().filter(getVoters()::contains).allMatch(ballot.grants()::containsKey);
   }
 
   private void countVote(Ballot ballot, int voterId, ReplicaStatus status) {

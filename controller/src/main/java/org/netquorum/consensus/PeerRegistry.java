@@ -102,6 +102,13 @@ public final class PeerRegistry {
           .forEach(member -> forkedIds.clear(member.id()));
       previousMembers = members;
     }
+    replica
+        .confirmation()
+        .setReachableIds(
+            members.stream()
+                .map(Member::id)
+                .filter(id -> replica.health().isAlive(id) && !hasForkedProcess(id))
+                .toList());
     // This controller is then about to stop, and no peer may have noticed the fork yet.
     boolean contradictsFloor = replica.contradictsFloor();
     for (Member member : members) {
@@ -191,6 +198,10 @@ public final class PeerRegistry {
     }
     peers[id].duplicateUntilTick = tickCount + DUPLICATE_REPORT_TICKS;
     dueIds.set(id);
+  }
+
+  private boolean hasForkedProcess(int id) {
+    return forkedIds.get(id) && peers[id].forkedIncarnation == peers[id].status.getIncarnation();
   }
 
   private boolean hasSameFloor(Peer peer) {

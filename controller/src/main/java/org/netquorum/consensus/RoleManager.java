@@ -203,6 +203,7 @@ public final class RoleManager implements Role.Transitions {
             VoteReply.newBuilder()
                 .setNonce(request.getNonce())
                 .setGranted(granted)
+                .addAllAwaitedIds(replica.confirmation().getAwaitedIds())
                 .setStatus(replica.confirmation().getStatus()));
   }
 }

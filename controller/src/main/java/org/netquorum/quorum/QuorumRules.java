@@ -62,9 +62,12 @@ public final class QuorumRules {
   /**
    * Returns whether {@code presentCount} members may elect a leader or commit an entry.
    *
-   * <p>They must be a majority, and must share with every other majority a member that has lost
-   * nothing. N - M + 1 confirmed members do. So do N - M + 1 + s members of which at most s were
-   * rolled back; a disk that is known to be damaged counts toward s even beyond the setting.
+   * <p>M confirmed members may. Half of the members and an unconfirmed process may not: that
+   * process can be a second one of a member of the other half, which can do the same.
+   *
+   * <p>Any other quorum must share with every majority a member that has lost nothing and has one
+   * process. That takes N - M + 1 + s members if s may not, and more than M unless s is 0. A disk
+   * that is known to be damaged never helps to reach M, whatever s is.
    */
   public static boolean isQuorum(
       int memberCount,
@@ -73,12 +76,13 @@ public final class QuorumRules {
       int damagedCount,
       int toleratedRollbacks) {
     int majority = getMajority(memberCount);
-    int intersecting = getIntersectingCount(memberCount);
-    int rollbackCount =
-        toleratedRollbacks == TRUST_ALL_DISKS
-            ? 0
-            : Math.max(damagedCount, Math.min(toleratedRollbacks, memberCount - majority));
-    return presentCount >= majority
-        && (confirmedCount >= intersecting || presentCount >= intersecting + rollbackCount);
+    if (toleratedRollbacks == TRUST_ALL_DISKS) {
+      return presentCount >= majority;
+    }
+    int rollbackCount = Math.min(toleratedRollbacks, memberCount - majority);
+    return confirmedCount >= majority
+        || (presentCount - damagedCount >= majority
+            && presentCount >= getIntersectingCount(memberCount) + rollbackCount
+            && (presentCount > majority || rollbackCount == 0));
   }
 }

@@ -28,15 +28,17 @@ class QuorumRulesTest {
   }
 
   @Test
-  void quorumIsAMajorityThatSharesAnIntactMemberWithEveryOtherMajority() {
+  void quorumIsAConfirmedMajorityOrSharesAnIntactMemberWithEveryMajority() {
     for (int memberCount = 1; memberCount <= 7; memberCount++) {
       for (int present = 0; present <= memberCount; present++) {
         for (int confirmed = 0; confirmed <= present; confirmed++) {
           for (int tolerated = 0; 2 * tolerated < memberCount; tolerated++) {
-            int intactCount = Math.max(confirmed, present - tolerated);
+            int singleProcessCount = Math.max(0, present - Math.min(tolerated, 1));
             boolean expected =
-                alwaysIntersect(memberCount, present, present)
-                    && alwaysIntersect(memberCount, intactCount, memberCount / 2 + 1);
+                alwaysIntersect(memberCount, confirmed, confirmed)
+                    || (alwaysIntersect(memberCount, singleProcessCount, singleProcessCount)
+                        && alwaysIntersect(
+                            memberCount, Math.max(0, present - tolerated), memberCount / 2 + 1));
             assertEquals(
                 expected, QuorumRules.isQuorum(memberCount, present, confirmed, 0, tolerated));
           }
@@ -46,10 +48,23 @@ class QuorumRulesTest {
   }
 
   @Test
+  void emptyDisksNeverCompleteAMajority() {
+    for (int memberCount = 2; memberCount <= 48; memberCount++) {
+      int half = memberCount / 2;
+      for (int damaged = 1; half + damaged <= memberCount; damaged++) {
+        for (int tolerated = 0; tolerated <= half; tolerated++) {
+          assertFalse(QuorumRules.isQuorum(memberCount, half + damaged, half, damaged, tolerated));
+        }
+      }
+    }
+  }
+
+  @Test
   void fullRestartNeeds47Of48UnlessDisksAreTrusted() {
     assertFalse(QuorumRules.isQuorum(48, 46, 0, 0, QuorumRules.ANY_MINORITY));
-    assertTrue(QuorumRules.isQuorum(48, 47, 0, 23, QuorumRules.ANY_MINORITY));
-    assertFalse(QuorumRules.isQuorum(48, 48, 0, 25, QuorumRules.ANY_MINORITY));
+    assertTrue(QuorumRules.isQuorum(48, 47, 0, 22, QuorumRules.ANY_MINORITY));
+    assertTrue(QuorumRules.isQuorum(48, 48, 0, 23, QuorumRules.ANY_MINORITY));
+    assertFalse(QuorumRules.isQuorum(48, 48, 0, 24, QuorumRules.ANY_MINORITY));
     assertFalse(QuorumRules.isQuorum(48, 25, 0, 2, 0));
     assertTrue(QuorumRules.isQuorum(48, 25, 0, 2, QuorumRules.TRUST_ALL_DISKS));
   }

@@ -17,9 +17,9 @@ import org.netquorum.model.Member;
  * The entries that name an unconfirmed boot. Each replaces the earlier boots of its controller as
  * soon as it is in the local log, committed or not.
  *
- * <p>The new boot is confirmed only once N - M + 1 other members hold the entry. Every majority
- * that includes the replaced process has M - 1 of the N - 1 other members, and so includes one of
- * those holders. Two processes of one member therefore never count in two disjoint quorums.
+ * <p>The new boot is confirmed only once at least N - M + 1 other members hold the entry. Every
+ * majority that includes the replaced process has M - 1 of the N - 1 other members, and so includes
+ * one of those holders. Two processes of one member therefore never count in two disjoint quorums.
  */
 public final class IncarnationTable implements EntryObserver {
   private final NavigableMap<Long, Incarnation> entriesByIndex = new TreeMap<>();

@@ -1,5 +1,8 @@
 package org.netquorum.consensus.election;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.configuration.IncarnationTable;
@@ -51,6 +54,8 @@ public final class Confirmation implements EntryObserver {
   private long tickCount;
   private long leaseExpiryTick;
   private long acceptedUntilNanos;
+  private List<Integer> reachableIds = List.of();
+  private final Set<Integer> awaitedIds = new TreeSet<>();
 
   /** This observer must see each entry before {@code incarnations} does. */
   public Confirmation(
@@ -186,6 +191,23 @@ public final class Confirmation implements EntryObserver {
 
   public void acceptDisks() {
     acceptedUntilNanos = scheduler.getNanos() + ACCEPTANCE_NANOS;
+    awaitedIds.retainAll(reachableIds);
+  }
+
+  public void setReachableIds(List<Integer> ids) {
+    reachableIds = ids;
+    if (!areDisksAccepted()) {
+      awaitedIds.clear();
+    }
+    awaitedIds.addAll(ids);
+  }
+
+  /**
+   * Returns the controllers that are reachable, or have been since the disks were accepted. The
+   * operator has accepted only the loss of what none of them holds.
+   */
+  public List<Integer> getAwaitedIds() {
+    return List.copyOf(awaitedIds);
   }
 
   public void endDiskAcceptance() {

@@ -79,66 +79,67 @@ class DiskScenarioTest {
     scenario.assertRecovers();
   }
 
-  /** With an even N, a quorum can consist of one confirmed half and one unconfirmed member. */
+  /** Three confirmed and two unconfirmed members of six are a quorum. */
   @Test
   void voteOfAnIncarnationThatBootedDuringTheElectionIsNotCounted() {
-    Scenario scenario = new Scenario(4);
-    scenario.getController(3).takeBackup();
+    Scenario scenario = new Scenario(6);
+    scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
     List<PeerMessage> heldRequests = new ArrayList<>();
     scenario.network.setDropFilter((senderId, receiverId, message) -> {
       boolean vote = message.hasVoteRequest() && !message.getVoteRequest().getPreVote();
-      return (message.hasVoteRequest() && senderId != 4)
-          || (vote && receiverId == 2 && heldRequests.add(message));
+      return (message.hasVoteRequest() && senderId != 6)
+          || (vote && receiverId <= 3 && heldRequests.add(message));
     });
     scenario.getController(1).pause();
     scenario.network.partition(List.of(1));
     scenario.waitUntil(() -> !heldRequests.isEmpty());
     scenario.runFor(20);
 
-    // Controller 3 forgets its vote, and helps the old leader to commit with controller 2.
-    scenario.network.partition(List.of(4));
-    scenario.getController(3).restoreBackup();
-    scenario.getController(3).start();
+    // Controllers 4 and 5 forget their votes, and help the old leader to commit with 2 and 3.
+    scenario.network.partition(List.of(6));
+    scenario.restartControllers(List.of(4, 5), SimulatedController::restoreBackup);
     scenario.runFor(20);
     scenario.getController(1).start();
-    scenario.waitUntil(scenario.getController(3).getLog()::isReady);
+    scenario.waitUntil(scenario.getController(4).getLog()::isReady);
+    scenario.waitUntil(scenario.getController(5).getLog()::isReady);
     scenario.write(1);
 
-    // Controller 2 forgets the write, and then receives the delayed request.
-    scenario.getController(2).wipeDisk();
-    scenario.network.partition(List.of(2, 4));
-    scenario.getController(2).start();
-    scenario.runFor(2500);
-    scenario.network.deliver(4, 2, heldRequests.getFirst());
+    // Controllers 2 and 3 forget the write, and then receive the delayed request.
+    scenario.network.partition(List.of(2, 3, 6));
     scenario.runFor(20);
-    assertFalse(scenario.getController(4).isLeader());
+    scenario.restartControllers(List.of(2, 3), SimulatedController::restoreBackup);
+    scenario.runFor(2500);
+    scenario.network.deliver(6, 2, heldRequests.getFirst());
+    scenario.network.deliver(6, 3, heldRequests.getFirst());
+    scenario.runFor(20);
+    assertFalse(scenario.getController(6).isLeader());
     scenario.assertRecovers();
   }
 
   @Test
   void ackOfAnIncarnationThatBootedAfterTheEntryIsNotCounted() {
-    Scenario scenario = new Scenario(4);
-    scenario.getController(3).takeBackup();
-    scenario.network.partition(List.of(1, 2));
+    Scenario scenario = new Scenario(6);
+    scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
+    scenario.network.partition(List.of(1, 2, 3));
     var write = scenario.startWrite(1);
     scenario.runFor(20);
 
-    // Controller 2 forgets the entry, and elects a new leader with 3 and 4.
+    // Controllers 2 and 3 forget the entry, and elect a new leader with 4 to 6.
     scenario.getController(1).pause();
-    scenario.getController(2).restoreBackup();
     scenario.network.partition(List.of(1));
-    scenario.getController(2).start();
-    scenario.awaitLeader(List.of(2, 3, 4));
+    scenario.restartControllers(List.of(2, 3), SimulatedController::restoreBackup);
+    scenario.awaitLeader(SimulatedCluster.listIds(2, 6));
     scenario.runFor(50);
 
-    // Controller 3 forgets its vote, and acknowledges the entry to the old leader.
-    scenario.getController(3).restoreBackup();
-    scenario.network.partition(List.of(1, 3));
-    scenario.getController(3).start();
+    // Controllers 4 and 5 forget their votes, and acknowledge the entry to the old leader.
+    scenario.network.partition(List.of(1, 4, 5));
+    scenario.runFor(20);
+    scenario.restartControllers(List.of(4, 5), SimulatedController::restoreBackup);
     scenario.runFor(20);
     scenario.getController(1).start();
     long commitIndex = scenario.getStatus(1).commitIndex();
-    scenario.waitUntil(() -> scenario.getStatus(3).lastIndex() > commitIndex);
+    scenario.waitUntil(() -> scenario.getStatus(4).lastIndex() > commitIndex);
+    scenario.waitUntil(() -> scenario.getStatus(5).lastIndex() > commitIndex);
     scenario.runFor(50);
     assertEquals(commitIndex, scenario.getStatus(1).commitIndex());
     assertFalse(write.isDone());

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.AckBatch;
 import org.netquorum.consensus.wire.Origin;
@@ -24,7 +25,7 @@ class DuplicateProcessScenarioTest {
     assertFalse(clone.isLeader());
     scenario.write(1);
     scenario.assertReadRefused(3);
-    scenario.cluster.removeDuplicate(false);
+    scenario.cluster.removeDuplicate(2, false);
     scenario.assertRecovers();
   }
 
@@ -112,9 +113,14 @@ class DuplicateProcessScenarioTest {
     scenario.assertReadRefused(4);
   }
 
+  /** Only without tolerated rollbacks can the other half confirm a clone. */
   @Test
   void halfOfTheMembersAnswerNoReadWithoutALease() {
-    Scenario scenario = new Scenario(4);
+    Scenario scenario =
+        new Scenario(
+            ClusterSettings.create(4)
+                .withOptions(
+                    options -> ConsensusOptions.create(options.localId(), options.members(), 0)));
     replaceBehindPartition(scenario, List.of(3, 4));
     scenario.write(1);
     scenario.assertReadRefused(3);
@@ -219,7 +225,7 @@ class DuplicateProcessScenarioTest {
     replaceBehindPartition(scenario, List.of(3));
     assertEquals(lastIndex, scenario.getStatus(3).lastIndex());
 
-    scenario.network.partition(List.of(scenario.network.getCloneAddress()));
+    scenario.network.partition(List.of(scenario.network.getCloneAddress(3)));
     scenario.waitUntil(() -> scenario.getStatus(3).commitIndex() == lastIndex + 2);
     scenario.network.partition(List.of(3));
     scenario.waitUntil(() -> scenario.getStatus(3).confirmed());

@@ -22,6 +22,7 @@ final class FaultInjector {
     CRASH,
     CRASH_ALL,
     CLONE_HOST,
+    REPLACE_ACROSS_PARTITION,
     ACCEPT_DISKS,
     PAUSE,
     STALL_THREAD,
@@ -62,6 +63,7 @@ final class FaultInjector {
         scheduleRecovery(target::start);
       }
       case CLONE_HOST -> cloneHost(target.getId());
+      case REPLACE_ACROSS_PARTITION -> replaceAcrossPartition();
       case ACCEPT_DISKS -> {
         if (cluster.findLeader().isEmpty() && budget.tryAcceptDisks()) {
           administer(LogAdministration::acceptDisks);
@@ -152,7 +154,7 @@ final class FaultInjector {
   }
 
   void endFaults() {
-    cluster.findClone().ifPresent(_ -> cluster.removeDuplicate(random.nextBoolean()));
+    cluster.listClonedIds().forEach(id -> cluster.removeDuplicate(id, random.nextBoolean()));
     cluster.getNetwork().heal();
     cluster.getNetwork().setDropFilter(null);
     cluster.getNetwork().setFaultProbability(0);
@@ -190,22 +192,44 @@ final class FaultInjector {
   /** Starts a second host of a member, separates its two hosts, or destroys one of them. */
   private void cloneHost(int targetId) {
     if (budget.allowsClone(targetId)) {
-      cluster.startClone(targetId);
-    } else if (cluster.findClone().isPresent() && random.nextInt(6) == 0) {
-      cluster.removeDuplicate(random.nextBoolean());
+      startClone(targetId);
+    } else if (cluster.findClone(targetId).isPresent() && random.nextBoolean()) {
+      cluster.removeDuplicate(targetId, random.nextBoolean());
     }
-    cluster
-        .findClone()
-        .ifPresent(clone -> {
-          SimulatedController original = cluster.getController(clone.getId());
-          // A supervisor restarts the process that exits.
-          scheduleRecovery(original::start);
-          scheduleRecovery(clone::start);
-          if (random.nextInt(4) > 0) {
-            cluster.getNetwork().partition(drawSide(original));
-            scheduleLateHealing();
-          }
-        });
+    for (int id : cluster.listClonedIds()) {
+      SimulatedController original = cluster.getController(id);
+      // A supervisor restarts the process that exits.
+      scheduleRecovery(original::start);
+      scheduleRecovery(cluster.findClone(id).orElseThrow()::start);
+      if (random.nextInt(4) > 0) {
+        cluster.getNetwork().partition(drawSide(original));
+        scheduleLateHealing();
+      }
+    }
+  }
+
+  private void startClone(int id) {
+    if (random.nextBoolean()) {
+      cluster.startClone(id);
+    } else {
+      cluster.startEmptyClone(id);
+    }
+  }
+
+  /** Splits the members into halves, each of which gets second hosts for members of the other. */
+  private void replaceAcrossPartition() {
+    List<SimulatedController> members = new ArrayList<>(cluster.getMembers());
+    Collections.shuffle(members, random);
+    List<Integer> firstSide = new ArrayList<>();
+    for (int index = 0; index < members.size(); index++) {
+      int id = members.get(index).getId();
+      firstSide.add(index % 2 == 0 ? id : cluster.getNetwork().getCloneAddress(id));
+      if (budget.allowsClone(id)) {
+        startClone(id);
+      }
+    }
+    cluster.getNetwork().partition(firstSide);
+    scheduleLateHealing();
   }
 
   /** The partition can outlast the wait of unconfirmed boots and the election that follows. */

@@ -15,7 +15,7 @@ import javax.tools.ToolProvider;
 /** Loads the protocol classes and their tests afresh, with one edit compiled into one class. */
 public final class MutantLoader extends ClassLoader {
   private static final Pattern RELOADED_CLASSES =
-      Pattern.compile("org\\.netquorum\\.(consensus|migration|reservation)\\.(?!wire\\.).*");
+      Pattern.compile("org\\.netquorum\\.(consensus|migration|quorum|reservation)\\.(?!wire\\.).*");
 
   private final Pattern reloadedClasses;
   private final Path outputDirectory;

@@ -35,7 +35,7 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           vote for an older log ~ RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|Liveness|NoFalseAlarms
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|RegisterMachine|Liveness|NoFalseAlarms
           omit the tail from the start of a producer ~ replication/BlockQueue \
           ~ listTail(appliedIndex), ~ List.of(), \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ created for another state
@@ -150,6 +150,12 @@ class MutationTest {
           let two processes act as one member ~ configuration/IncarnationTable \
           ~ return status.getConfirmed() ~ return false \
           ~ SimulationTest.clonedHostsKeepEveryInvariant ~ SingleLeader|CommittedLogAgreement|Register
+          let half of the members confirm a boot ~ ../quorum/QuorumRules \
+          ~ confirmedCount >= majority ~ (presentCount >= majority && 2 * confirmedCount >= memberCount) \
+          ~ SimulationTest.replacementsAcrossPartitionsKeepEveryInvariant ~ SingleLeader|CommittedLogAgreement|Register
+          elect on accepted disks without a reachable member ~ CandidateRole \
+          ~ || hasAwaitedPreVotes(preVote) ~ || true \
+          ~ AcceptedDisksScenarioTest.intactMemberWinsTheElection ~ CommittedLogAgreement
           answer a replaced process ~ PeerRegistry \
           ~ replica.incarnations().isReplaced(id, origin.getStatus()) ~ false \
           ~ DuplicateProcessScenarioTest.replacedProcessThatIsNotToldCompletesNoQuorum ~ a leader was elected

@@ -21,24 +21,6 @@ final class RollbackBudget {
 
   /** Returns whether {@code targetId} may lose its disk, and optionally its membership record. */
   boolean allowsRollback(int targetId, boolean losesRecord) {
-    return allowsFault(targetId, losesRecord, getClonedId());
-  }
-
-  /** Returns whether a second process of {@code targetId} may start; it counts as a rollback. */
-  boolean allowsClone(int targetId) {
-    return getClonedId() == 0 && allowsFault(targetId, false, targetId);
-  }
-
-  /**
-   * Returns whether an operator can truthfully accept the disks; if so, none is rolled back later.
-   */
-  boolean tryAcceptDisks() {
-    disksAccepted |=
-        cluster.getControllers().stream().noneMatch(controller -> isRolledBack(controller.getId()));
-    return disksAccepted;
-  }
-
-  private boolean allowsFault(int targetId, boolean losesRecord, int clonedId) {
     IntPredicate rolledBack = id -> id == targetId || isRolledBack(id);
     for (CommittedLogAgreement.Membership membership : cluster.getMemberships()) {
       List<Integer> ids = membership.ids();
@@ -53,18 +35,31 @@ final class RollbackBudget {
                                   && host.getRecords().getMembership().getPosition().getIndex()
                                       < membership.endIndex()));
       int unconfirmedQuorum = Math.ceilDiv(ids.size(), 2) + getToleratedCount(ids);
-      if (!tolerates(ids, rolledBack, clonedId) && uninformedCount >= unconfirmedQuorum) {
+      if (!tolerates(ids, rolledBack) && uninformedCount >= unconfirmedQuorum) {
         return false;
       }
     }
     return !disksAccepted
-        && requestedMemberships.stream().allMatch(ids -> tolerates(ids, rolledBack, clonedId));
+        && requestedMemberships.stream().allMatch(ids -> tolerates(ids, rolledBack));
+  }
+
+  /** Returns whether a second process of {@code targetId} may start; it counts as a rollback. */
+  boolean allowsClone(int targetId) {
+    return cluster.findClone(targetId).isEmpty() && allowsRollback(targetId, false);
+  }
+
+  /**
+   * Returns whether an operator can truthfully accept the disks; if so, none is rolled back later.
+   */
+  boolean tryAcceptDisks() {
+    disksAccepted |=
+        cluster.getControllers().stream().noneMatch(controller -> isRolledBack(controller.getId()));
+    return disksAccepted;
   }
 
   /** Adds a membership that may become current, unless it has too many rolled-back disks. */
   boolean tryAddRequest(List<Integer> memberIds) {
-    return tolerates(memberIds, this::isRolledBack, getClonedId())
-        && requestedMemberships.add(memberIds);
+    return tolerates(memberIds, this::isRolledBack) && requestedMemberships.add(memberIds);
   }
 
   /** Removes a request whose change is committed. */
@@ -73,27 +68,11 @@ final class RollbackBudget {
   }
 
   private boolean isRolledBack(int id) {
-    return id == getClonedId() || cluster.getController(id).isRolledBack();
+    return cluster.findClone(id).isPresent() || cluster.getController(id).isRolledBack();
   }
 
-  /**
-   * Returns the member that has two hosts, or whose remaining one may be the replaced one, or 0.
-   */
-  private int getClonedId() {
-    return cluster
-        .findClone()
-        .or(() ->
-            cluster.getControllers().stream()
-                .filter(host -> host.wasCloned() && host.isRolledBack())
-                .findFirst())
-        .map(SimulatedController::getId)
-        .orElse(0);
-  }
-
-  private boolean tolerates(List<Integer> memberIds, IntPredicate rolledBack, int clonedId) {
-    long count = countIds(memberIds, rolledBack);
-    boolean excludesOthers = memberIds.size() % 2 == 0 && memberIds.contains(clonedId);
-    return count <= getToleratedCount(memberIds) && !(excludesOthers && count > 1);
+  private boolean tolerates(List<Integer> memberIds, IntPredicate rolledBack) {
+    return countIds(memberIds, rolledBack) <= getToleratedCount(memberIds);
   }
 
   private int getToleratedCount(List<Integer> memberIds) {

@@ -3,7 +3,9 @@ package org.netquorum.consensus.simulation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,8 +25,8 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private List<Invariant> invariants;
 
-  /** A second host of one member, or null. */
-  private SimulatedController clone;
+  /** The second hosts of members. */
+  private final Map<Integer, SimulatedController> clonesById = new TreeMap<>();
 
   public SimulatedCluster(ClusterSettings settings, Workload workload, RandomGenerator random) {
 
@@ -105,28 +107,41 @@ public final class SimulatedCluster {
     return committedLog.getLastIndex();
   }
 
-  /** Returns the controllers, followed by the clone if there is one. */
+  /** Returns the controllers, followed by the clones. */
   List<SimulatedController> getHosts() {
-    return Stream.concat(controllers.stream(), findClone().stream()).toList();
+    return Stream.concat(controllers.stream(), clonesById.values().stream()).toList();
   }
 
-  Optional<SimulatedController> findClone() {
-    return Optional.ofNullable(clone);
+  Optional<SimulatedController> findClone(int id) {
+    return Optional.ofNullable(clonesById.get(id));
+  }
+
+  List<Integer> listClonedIds() {
+    return List.copyOf(clonesById.keySet());
   }
 
   /** Starts a second process of a member, on a copy of its host. */
   SimulatedController startClone(int id) {
-    clone = getController(id).cloneHost();
+    SimulatedController clone = getController(id).cloneHost();
+    clonesById.put(id, clone);
     clone.start();
     return clone;
   }
 
-  /** Destroys one of the cloned member's two hosts. */
-  void removeDuplicate(boolean keepsClone) {
-    SimulatedController destroyed = keepsClone ? controllers.set(clone.getId() - 1, clone) : clone;
-    clone = null;
+  /** Starts a second process of a member, on a host without its data directory. */
+  SimulatedController startEmptyClone(int id) {
+    SimulatedController clone = startClone(id);
+    clone.wipeDisk();
+    clone.start();
+    return clone;
+  }
+
+  /** Destroys one of a cloned member's two hosts. */
+  void removeDuplicate(int id, boolean keepsClone) {
+    SimulatedController clone = clonesById.remove(id);
+    SimulatedController destroyed = keepsClone ? controllers.set(id - 1, clone) : clone;
     destroyed.destroyHost();
-    getController(destroyed.getId()).succeedHost(destroyed);
+    getController(id).succeedHost(destroyed);
   }
 
   RandomGenerator getRandom() {

@@ -31,8 +31,8 @@ public final class SimulatedNetwork {
   private final boolean[][] blocked;
   private final boolean[][] alive;
   private final long[][] lastArrivalNanos;
-  private final int cloneAddress;
-  private final boolean[] prefersClone;
+  private final int controllerCount;
+  private final boolean[][] prefersClone;
   private Filter dropFilter;
   private double faultProbability;
   private IntBinaryOperator roundTripMillis;
@@ -41,16 +41,17 @@ public final class SimulatedNetwork {
 
   SimulatedNetwork(SimulatedCluster cluster, int controllerCount) {
     this.cluster = cluster;
-    cloneAddress = controllerCount + 1;
-    prefersClone = new boolean[cloneAddress + 1];
-    blocked = new boolean[cloneAddress + 1][cloneAddress + 1];
-    alive = new boolean[cloneAddress + 1][cloneAddress + 1];
-    lastArrivalNanos = new long[cloneAddress + 1][cloneAddress + 1];
+    this.controllerCount = controllerCount;
+    int addressCount = 2 * controllerCount + 1;
+    prefersClone = new boolean[addressCount][addressCount];
+    blocked = new boolean[addressCount][addressCount];
+    alive = new boolean[addressCount][addressCount];
+    lastArrivalNanos = new long[addressCount][addressCount];
   }
 
-  /** Returns the number that stands for the clone in a partition. */
-  int getCloneAddress() {
-    return cloneAddress;
+  /** Returns the number that stands for the clone of {@code id} in a partition. */
+  int getCloneAddress(int id) {
+    return controllerCount + id;
   }
 
   /** Returns a hash of every message so far, with its time and endpoints. */
@@ -140,7 +141,7 @@ public final class SimulatedNetwork {
   }
 
   void send(SimulatedController sender, int receiverId, byte[] bytes) {
-    if (receiverId >= cloneAddress) {
+    if (receiverId > controllerCount) {
       // A damaged message can name a controller that does not exist. It has no connection.
       return;
     }
@@ -190,20 +191,19 @@ public final class SimulatedNetwork {
   }
 
   private int getAddress(SimulatedController host) {
-    return host.equals(cluster.getController(host.getId())) ? host.getId() : cloneAddress;
+    return host.equals(cluster.getController(host.getId()))
+        ? host.getId()
+        : getCloneAddress(host.getId());
   }
 
   private SimulatedController selectHost(int source, int receiverId) {
     SimulatedController original = cluster.getController(receiverId);
-    SimulatedController clone = cluster.findClone().orElse(null);
-    if (clone == null
-        || clone.getId() != receiverId
-        || !clone.isRunning()
-        || blocked[source][cloneAddress]) {
+    SimulatedController clone = cluster.findClone(receiverId).orElse(null);
+    if (clone == null || !clone.isRunning() || blocked[source][getCloneAddress(receiverId)]) {
       return original;
     }
-    prefersClone[source] ^= cluster.getRandom().nextInt(50) == 0;
-    return prefersClone[source] || !original.isRunning() || blocked[source][receiverId]
+    prefersClone[source][receiverId] ^= cluster.getRandom().nextInt(50) == 0;
+    return prefersClone[source][receiverId] || !original.isRunning() || blocked[source][receiverId]
         ? clone
         : original;
   }

@@ -24,24 +24,32 @@ class SimulationTest {
 
   @Test
   void rollbacksAcrossMembershipChangesKeepEveryInvariant() {
-    runSeedsWith(Fault.ROLL_BACK_MEMBERSHIP, Fault.KILL_PROCESS);
+    runSeedsWith(3, Fault.ROLL_BACK_MEMBERSHIP, Fault.KILL_PROCESS);
   }
 
   @Test
   void clonedHostsKeepEveryInvariant() {
-    runSeedsWith(Fault.CLONE_HOST, Fault.KILL_PROCESS);
+    runSeedsWith(3, Fault.CLONE_HOST, Fault.KILL_PROCESS);
+  }
+
+  @Test
+  void replacementsAcrossPartitionsKeepEveryInvariant() {
+    runSeedsWith(5, Fault.REPLACE_ACROSS_PARTITION, Fault.ROLL_BACK_DISK);
   }
 
   /**
    * Few of the seeds that draw from all kinds of faults reach the deep states of one combination.
    */
-  private static void runSeedsWith(Fault... faults) {
+  private static void runSeedsWith(int minMemberCount, Fault... faults) {
     for (int seed = 0; seed < 100; seed++) {
       int currentSeed = seed;
       assertDoesNotThrow(
           () ->
               Simulation.runSeed(
-                  currentSeed, 3 + currentSeed % 2, new RegisterWorkload(), List.of(faults)),
+                  currentSeed,
+                  minMemberCount + currentSeed % 2,
+                  new RegisterWorkload(),
+                  List.of(faults)),
           "seed " + seed);
     }
   }
