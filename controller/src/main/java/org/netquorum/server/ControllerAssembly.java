@@ -20,6 +20,8 @@ import org.netquorum.reservation.MemberHeaps;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.ProposalExchange;
+import org.netquorum.reservation.state.LocalRuleBudget;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.PeerHealth;
@@ -193,7 +195,8 @@ public final class ControllerAssembly {
             ownership,
             view.getObserver(),
             view.getSwitchStates()::getConditions,
-            config.meterBurst());
+            config.meterBurst(),
+            new LocalRuleBudget(reservationState, new MemoryBudget(environment.getMaxHeapBytes())));
     policy =
         new PolicyRunner(
             config,

@@ -16,6 +16,7 @@ import org.netquorum.model.InstallListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.RuleBudget;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.PeerChannel;
@@ -27,6 +28,7 @@ import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.rules.EarlyRuleFeed;
 import org.netquorum.southbound.rules.RuleFeed;
+import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.SwitchSelection;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
@@ -54,7 +56,8 @@ public final class Southbound {
       ConnectionListener connectionListener,
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
-      MeterBurst meterBurst) {
+      MeterBurst meterBurst,
+      RuleBudget ruleBudget) {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
     this.log = log;
@@ -74,7 +77,8 @@ public final class Southbound {
             (slot, revision) ->
                 toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
             observer,
-            new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()));
+            new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
+            new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount));
     ownedSwitches = new OwnedSwitches(context, publishedConditions);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);
     SwitchSelection owned = new SwitchSelection();
@@ -89,7 +93,8 @@ public final class Southbound {
             owned,
             toSwitchThread,
             ownedSwitches,
-            sessions::onInventoryChanged);
+            sessions::onInventoryChanged,
+            ruleBudget);
   }
 
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */

@@ -9,6 +9,7 @@ import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.IngressGate;
+import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
 
@@ -23,4 +24,5 @@ public record SwitchContext(
     HopExchange hopExchange,
     InstallListener installListener,
     SwitchObserver observer,
-    DuplicateDetector duplicates) {}
+    DuplicateDetector duplicates,
+    SurplusRuleLimiter surplusRules) {}

@@ -30,6 +30,7 @@ import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
@@ -40,7 +41,12 @@ import org.netquorum.southbound.wire.HopId;
 
 /** A production {@link Southbound} on a replica that applies the fixture's log, and may lag. */
 public final class FakeController
-    implements ReplicatedLog, ReservationTable, OwnerTable, PeerChannel, SwitchObserver {
+    implements ReplicatedLog,
+        ReservationTable,
+        OwnerTable,
+        PeerChannel,
+        SwitchObserver,
+        RuleBudget {
   final int id;
   final PausableScheduler scheduler;
   final Southbound southbound;
@@ -60,6 +66,9 @@ public final class FakeController
   boolean failsReservationReads;
   boolean pollsLoad;
   long probeExtensionNanos;
+
+  /** Each expected rule counts as one byte. */
+  long ruleCapacity = Integer.MAX_VALUE;
 
   private final DataPlaneFixture fixture;
   private final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
@@ -102,7 +111,8 @@ public final class FakeController
             connectionListener,
             this,
             this::findPublishedConditions,
-            fixture.meterBurst);
+            fixture.meterBurst,
+            this);
     southbound.start();
     scheduler.repeat((2 + id) * MILLISECOND, this::catchUp);
   }
@@ -320,6 +330,27 @@ public final class FakeController
   @Override
   public Stream<ReservationRecord> copyRecords() {
     return List.copyOf(records.values()).stream();
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return ruleCapacity;
+  }
+
+  @Override
+  public long estimateTableBytes(int switchIndex) {
+    return records.keySet().stream()
+        .filter(slot ->
+            usesAny(
+                slot,
+                source -> source == switchIndex,
+                link -> inventory.getTarget(link) == switchIndex))
+        .count();
+  }
+
+  @Override
+  public long getMaxSurplusRuleCount() {
+    return ruleCapacity;
   }
 
   @Override

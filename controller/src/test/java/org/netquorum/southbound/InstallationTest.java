@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -43,6 +45,18 @@ class InstallationTest {
     awaitConvergence();
     assertEquals(10, fixture.countExecutedCommands());
     fixture.switches.forEach(fake -> assertEquals(1, fake.listingCount));
+  }
+
+  @Test
+  void removedSwitchDoesNotCountAsReconciled() {
+    Southbound southbound = fixture.getController(1).southbound;
+    fixture.events.runFor(500);
+    assertEquals(2, southbound.getReconciledSwitchCount());
+    var removal = InventoryChange.newBuilder().addRemovedSwitches(0).build();
+    fixture.log.add(controller ->
+        controller.applyInventory(InventoryChanges.previewChange(fixture.inventory, removal)));
+    fixture.events.runFor(500);
+    assertEquals(1, southbound.getReconciledSwitchCount());
   }
 
   @Test

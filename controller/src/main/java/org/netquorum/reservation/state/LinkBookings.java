@@ -115,8 +115,13 @@ public final class LinkBookings {
     return hasFreeLabel(link) && hasCapacity(link, bandwidthMbps, heldPaths);
   }
 
+  /** Returns the number of paths on the link that are not retired. */
+  int getPathCount(int link) {
+    return values[STRIDE * link + LABELS_IN_USE];
+  }
+
   boolean hasFreeLabel(int link) {
-    return values[STRIDE * link + LABELS_IN_USE] < RecordStore.LINK_LABEL_COUNT;
+    return getPathCount(link) < RecordStore.LINK_LABEL_COUNT;
   }
 
   /** Returns whether {@code record} has a current path that can carry {@code bandwidthMbps}. */

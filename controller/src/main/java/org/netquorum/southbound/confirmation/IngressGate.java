@@ -1,6 +1,8 @@
 package org.netquorum.southbound.confirmation;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -25,6 +27,9 @@ public final class IngressGate implements HopExchange.Listener {
   private static final long QUERY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FIRST_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long MAX_QUERY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Bounds the messages of one tick. The remaining waits come first in the next one. */
+  private static final int MAX_QUERIES_PER_TICK = 8192;
 
   /** The confirmed hops of one path; they may arrive before the record does. */
   private record Confirmations(long pathRevision, BitSet hops) {}
@@ -54,7 +59,7 @@ public final class IngressGate implements HopExchange.Listener {
   /** Only the newest path of each slot is kept, which bounds this map by the number of slots. */
   private final Int2ObjectOpenHashMap<Confirmations> confirmations = new Int2ObjectOpenHashMap<>();
 
-  private final Int2ObjectOpenHashMap<HopWait> hopWaits = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<HopWait> hopWaits = new Int2ObjectLinkedOpenHashMap<>();
 
   private final PriorityQueue<VisibilityWait> visibilityWaits =
       new PriorityQueue<>(Comparator.comparingLong(VisibilityWait::logIndex));
@@ -116,6 +121,11 @@ public final class IngressGate implements HopExchange.Listener {
   public boolean isOverdue(int slot) {
     HopWait wait = hopWaits.get(slot);
     return wait != null && wait.queryPeriodNanos > FIRST_QUERY_NANOS;
+  }
+
+  /** Ends the wait of {@code slot}, but keeps its confirmations for a later wait. */
+  public void suspendWait(int slot) {
+    hopWaits.remove(slot);
   }
 
   /** {@code entry} needs no confirmations for the path that it last awaited in {@code slot}. */
@@ -187,7 +197,12 @@ public final class IngressGate implements HopExchange.Listener {
 
   private void queryMissingHops() {
     long nowNanos = scheduler.getNanos();
+    IntArrayList queriedSlots = new IntArrayList();
+    int queryCount = 0;
     for (var slotWait : hopWaits.int2ObjectEntrySet()) {
+      if (queryCount >= MAX_QUERIES_PER_TICK) {
+        break;
+      }
       int slot = slotWait.getIntKey();
       HopWait wait = slotWait.getValue();
       if (nowNanos - wait.nextQueryNanos < 0) {
@@ -203,7 +218,10 @@ public final class IngressGate implements HopExchange.Listener {
           hop < links.length;
           hop = findMissingHop(slot, wait.path, hop + 1)) {
         exchange.sendQuery(inventory.get().getTarget(links[hop]), slot, wait.path, hop);
+        queryCount++;
       }
+      queriedSlots.add(slot);
     }
+    queriedSlots.forEach(hopWaits::getAndMoveToLast);
   }
 }

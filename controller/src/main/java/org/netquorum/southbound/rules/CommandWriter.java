@@ -154,6 +154,26 @@ public final class CommandWriter {
     }
   }
 
+  /** Schedules {@code task} once the deletions that now await their grace period have been sent. */
+  public void runAfterDeletions(Runnable task) {
+    enqueue(
+        new TableEntry() {
+          @Override
+          boolean needsGracePeriod() {
+            return true;
+          }
+
+          @Override
+          @Nullable Command getNextCommand() {
+            scheduler.execute(task);
+            return null;
+          }
+
+          @Override
+          void onSucceeded(Command command) {}
+        });
+  }
+
   public void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;

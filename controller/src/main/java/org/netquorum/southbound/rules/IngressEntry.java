@@ -116,6 +116,10 @@ public final class IngressEntry extends TableEntry {
     return installed;
   }
 
+  void suspendHopWaits() {
+    claims.forEach(claim -> context.ingressGate().suspendWait(claim.record.slot()));
+  }
+
   /** Forgets the state of the switch. */
   void reset() {
     stage = Stage.IDLE;

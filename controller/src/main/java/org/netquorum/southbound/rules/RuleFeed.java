@@ -16,6 +16,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.session.FencingReads;
@@ -29,6 +30,7 @@ import org.netquorum.southbound.session.Takeover;
  */
 public final class RuleFeed implements ReservationTable.Listener {
   private static final int SLOTS_PER_SCAN_TASK = 8192;
+  private static final long ROTATION_PERIOD_NANOS = 500_000_000L;
 
   private final Scheduler scheduler;
   private final ReplicatedLog log;
@@ -38,6 +40,9 @@ public final class RuleFeed implements ReservationTable.Listener {
   private final OwnedSwitches switches;
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
+  private final TableRotation rotation;
+
+  /** The owned switches whose tables are loaded. */
   private final SwitchSelection owned;
 
   /** By switch index: the id of its owner at the last update, or 0. */
@@ -62,7 +67,8 @@ public final class RuleFeed implements ReservationTable.Listener {
       SwitchSelection owned,
       Executor toSwitchThread,
       OwnedSwitches switches,
-      Runnable inventoryListener) {
+      Runnable inventoryListener,
+      RuleBudget budget) {
     this.scheduler = scheduler;
     this.log = log;
     this.reservations = reservations;
@@ -71,10 +77,12 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
     this.inventoryListener = inventoryListener;
+    rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
   }
 
   public void start() {
     reservations.addListener(this);
+    scheduler.repeat(ROTATION_PERIOD_NANOS, this::rotateTables);
     owners.addListener(changed -> Arrays.stream(changed).forEach(this::updateOwnership));
     onSnapshotLoaded();
   }
@@ -105,27 +113,51 @@ public final class RuleFeed implements ReservationTable.Listener {
     ownerIds.size(inventory.getSwitchCount());
     int previousOwnerId = ownerIds.set(switchIndex, owner.controllerId());
     if (FencingReads.isLocal(owner, log)) {
-      if (!owned.switches.get(switchIndex) || epochs.get(switchIndex) != owner.epoch()) {
+      if (!epochs.containsKey(switchIndex) || epochs.get(switchIndex) != owner.epoch()) {
         acquire(switchIndex, owner.epoch());
         if (previousOwnerId != 0) {
           trackTakeover(switchIndex, owner.index(), previousOwnerId);
         }
       }
-    } else if (owned.switches.get(switchIndex)) {
+    } else if (epochs.containsKey(switchIndex)) {
       epochs.remove(switchIndex);
-      owned.setSelected(inventory, switchIndex, false);
-      scanning.setSelected(inventory, switchIndex, false);
-      unscanned.clear(switchIndex);
+      rotation.removeSwitch(switchIndex);
+      deselectSwitch(switchIndex);
       toSwitchThread.execute(() -> switches.release(switchIndex));
     }
   }
 
   private void acquire(int switchIndex, long epoch) {
     epochs.put(switchIndex, epoch);
+    toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
+    rotation.addSwitch(switchIndex);
+  }
+
+  private void rotateTables() {
+    if (rotation.updateEstimates()) {
+      int[] loaded = rotation.getLoadedSwitches();
+      toSwitchThread.execute(() -> {
+        int[] converged = Arrays.stream(loaded).filter(switches::canUnloadRules).toArray();
+        scheduler.execute(() -> rotation.rotateTables(converged));
+      });
+    }
+  }
+
+  private void deselectSwitch(int switchIndex) {
+    owned.setSelected(reservations.getInventory(), switchIndex, false);
+    scanning.setSelected(reservations.getInventory(), switchIndex, false);
+    unscanned.clear(switchIndex);
+  }
+
+  private void unloadTable(int switchIndex) {
+    deselectSwitch(switchIndex);
+    toSwitchThread.execute(() -> switches.unloadRules(switchIndex));
+  }
+
+  private void loadTable(int switchIndex) {
     owned.setSelected(reservations.getInventory(), switchIndex, true);
     scanning.setSelected(reservations.getInventory(), switchIndex, false);
     unscanned.set(switchIndex);
-    toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
     if (!scanScheduled) {
       scanScheduled = true;
       scheduler.execute(this::startScan);

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.confirmation.IngressGate;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -146,6 +147,16 @@ public final class RuleTable {
         releaseMeter(meter.meterId());
       }
     }
+  }
+
+  /** Returns whether {@code rule} is a hop rule whose match this table does not know. */
+  public boolean isSurplusHop(FlowRule rule) {
+    return isHopMatch(rule.match()) && !hops.containsKey(HopRule.createKey(rule.match()));
+  }
+
+  /** See {@link IngressGate#suspendWait}. */
+  public void suspendHopWaits() {
+    ingresses.values().forEach(IngressEntry::suspendHopWaits);
   }
 
   /** Forgets the state of the switch. */

@@ -2,6 +2,7 @@ package org.netquorum.southbound.rules;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.ForeignRule;
@@ -19,8 +20,8 @@ public final class TableContents {
   /** Whether a rule was removed during the listing. */
   public boolean outdated;
 
-  public void add(SwitchMessage.Rules part) {
-    rules.addAll(part.rules());
+  public void add(SwitchMessage.Rules part, Predicate<FlowRule> isKept) {
+    part.rules().stream().filter(isKept).forEach(rules::add);
     unrecognizedRules.addAll(part.unrecognizedRules());
     foreignRules.addAll(part.foreignRules());
   }

@@ -17,6 +17,7 @@ import org.netquorum.southbound.rules.CommandWriter;
 import org.netquorum.southbound.rules.ForeignRuleAudit;
 import org.netquorum.southbound.rules.MeterAudit;
 import org.netquorum.southbound.rules.RuleAudit;
+import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.TableContents;
 
 /**
@@ -43,6 +44,8 @@ final class MasterSession {
     REQUESTING_ROLE,
     /** Other connections with the same dpid must lead to the same switch. */
     COMPARING_CONNECTIONS,
+    /** The expected rules are not in memory; see {@link OwnedSwitches#unloadRules}. */
+    AWAITING_MEMORY,
     READING_TABLES,
     WRITING,
     STOPPED
@@ -53,12 +56,14 @@ final class MasterSession {
   private final SwitchSession session;
   private final SwitchMonitor monitor;
   private final ForeignRuleAudit foreignAudit;
+  private final SurplusRuleLimiter.Account surplusRules;
   private State state = State.STOPPED;
 
   /** Increases with each state change, which invalidates earlier callbacks and timers. */
   private int transitionCount;
 
   private boolean wasFenced;
+  private boolean hasDeletedSurplusRules;
   private int roleXid;
   private int rulesXid;
   private int metersXid;
@@ -78,6 +83,7 @@ final class MasterSession {
     this.session = session;
     monitor = new SwitchMonitor(context, owned, session);
     foreignAudit = new ForeignRuleAudit(owned, session);
+    surplusRules = context.surplusRules().new Account();
   }
 
   void start() {
@@ -121,6 +127,17 @@ final class MasterSession {
     return writer != null && writer.hasWrittenDifference() && monitor.isReporting();
   }
 
+  /** Returns whether the switch is reconciled, including the deletions. */
+  boolean hasConverged() {
+    return hasDeletedSurplusRules && isReconciled();
+  }
+
+  void onRulesUnloaded() {
+    if (state == State.READING_TABLES || state == State.WRITING) {
+      enterState(State.AWAITING_MEMORY);
+    }
+  }
+
   /** Returns whether the switch has accepted this session as its master, even if demoted since. */
   boolean wasFenced() {
     return wasFenced;
@@ -162,7 +179,8 @@ final class MasterSession {
       case SwitchMessage.RoleStatus status when isMaster() && status.role() != Role.MASTER ->
           onDemoted();
       case SwitchMessage.Rules part when isTableReply(xid, rulesXid) -> {
-        contents.add(part);
+        contents.add(
+            part, rule -> !owned.getRules().isSurplusHop(rule) || surplusRules.tryAddRule());
         rulesXid = part.last() ? SwitchSession.NO_XID : rulesXid;
         owned.recordStep(Takeover.Step.TABLES_READ);
         reconcileIfReady();
@@ -247,6 +265,10 @@ final class MasterSession {
   }
 
   private void readTables() {
+    if (owned.isUnloaded()) {
+      enterState(State.AWAITING_MEMORY);
+      return;
+    }
     enterState(State.READING_TABLES);
     rulesXid = session.bufferRequest(Request.RULES, null);
     metersXid = session.sendRequest(Request.METERS);
@@ -260,6 +282,8 @@ final class MasterSession {
     if (contents.getEntryCount() > TableContents.MAX_ENTRY_COUNT) {
       session.close(
           "the switch lists more than " + TableContents.MAX_ENTRY_COUNT + " rules and meters");
+    } else if (state == State.AWAITING_MEMORY) {
+      readTables();
     } else if (state == State.READING_TABLES
         && rulesXid == SwitchSession.NO_XID
         && metersXid == SwitchSession.NO_XID
@@ -271,13 +295,24 @@ final class MasterSession {
       }
       TableContents actual = contents;
       enterState(State.WRITING);
+      hasDeletedSurplusRules = false;
       owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
       owned.getRules().attach(writer, actual);
+      writer.runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       writer.scheduleFlush();
       audit = new MeterAudit(session, writer, owned.getRules().getMeters(), owned.getIndex());
       ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
       foreignAudit.setListedRules(actual.foreignRules);
+    }
+  }
+
+  private void onSurplusRulesDeleted() {
+    if (surplusRules.hasOmittedRules()) {
+      readTables();
+    } else {
+      surplusRules.releaseRules();
+      hasDeletedSurplusRules = true;
     }
   }
 
@@ -334,6 +369,7 @@ final class MasterSession {
 
   private boolean isMaster() {
     return state == State.COMPARING_CONNECTIONS
+        || state == State.AWAITING_MEMORY
         || state == State.READING_TABLES
         || state == State.WRITING;
   }
@@ -346,6 +382,9 @@ final class MasterSession {
     owned.cancelSkippedTicks();
     state = next;
     transitionCount++;
+    if (next != State.WRITING) {
+      surplusRules.releaseRules();
+    }
     contents = new TableContents();
     if (writer != null) {
       owned.getRules().detach();

@@ -8,14 +8,19 @@ import org.netquorum.southbound.rules.RuleTable;
 
 /** One switch in one epoch: its expected rules, which outlast connections, and its fencing. */
 public final class OwnedSwitch {
+  /** Keeps a switch that never converges from holding the memory that others wait for. */
+  private static final long CONVERGENCE_TIMEOUT_NANOS = 30_000_000_000L;
+
   private final SwitchContext context;
   private final int switchIndex;
   private final long epoch;
   private final EnumSet<SwitchCondition> conditions = EnumSet.noneOf(SwitchCondition.class);
-  private final RuleTable rules;
+  private RuleTable rules;
   private @Nullable MasterSession master;
   private @Nullable Takeover takeover;
   private boolean recordsLoaded;
+  private long recordsLoadedNanos;
+  private boolean isUnloaded;
   private boolean reconciled;
   private boolean handingOver;
   private int elapsedTicks;
@@ -99,7 +104,32 @@ public final class OwnedSwitch {
     }
   }
 
+  boolean canUnloadRules() {
+    return recordsLoaded
+        && (master == null
+            || master.hasConverged()
+            || context.scheduler().getNanos() - recordsLoadedNanos > CONVERGENCE_TIMEOUT_NANOS);
+  }
+
+  void unloadRules() {
+    isUnloaded = true;
+    recordsLoaded = false;
+    RuleTable unloaded = rules;
+    unloaded.suspendHopWaits();
+    if (master != null) {
+      master.onRulesUnloaded();
+    }
+    rules = new RuleTable(context);
+    rules.copyEarlyRules(unloaded);
+  }
+
+  boolean isUnloaded() {
+    return isUnloaded;
+  }
+
   void onRecordsLoaded() {
+    isUnloaded = false;
+    recordsLoadedNanos = context.scheduler().getNanos();
     recordsLoaded = true;
     recordStep(Takeover.Step.RECORDS_LOADED);
     if (master != null) {

@@ -152,6 +152,18 @@ public final class OwnedSwitches {
     Objects.requireNonNull(switches.get(switchIndex)).onRecordsLoaded();
   }
 
+  public boolean canUnloadRules(int switchIndex) {
+    return Objects.requireNonNull(switches.get(switchIndex)).canUnloadRules();
+  }
+
+  /**
+   * Frees the table. The switch stays fenced and monitored, and keeps its rules, until {@link
+   * #onRecordsLoaded}.
+   */
+  public void unloadRules(int switchIndex) {
+    Objects.requireNonNull(switches.get(switchIndex)).unloadRules();
+  }
+
   public void onVisible(long index) {
     context.ingressGate().onVisible(index);
   }
@@ -163,7 +175,7 @@ public final class OwnedSwitches {
     }
   }
 
-  /** Returns the count at the last tick. Callable from any thread. */
+  /** Returns the count at the last tick, without removed switches. Callable from any thread. */
   public int getReconciledCount() {
     return reconciledCount;
   }
@@ -180,10 +192,11 @@ public final class OwnedSwitches {
 
   private void tick() {
     long nowNanos = context.scheduler().getNanos();
+    Inventory inventory = context.inventory().get();
     int count = 0;
     for (OwnedSwitch owned : switches.values()) {
       owned.tick(nowNanos);
-      count += owned.isReconciled() ? 1 : 0;
+      count += owned.isReconciled() && !inventory.isSwitchRemoved(owned.getIndex()) ? 1 : 0;
     }
     reconciledCount = count;
   }

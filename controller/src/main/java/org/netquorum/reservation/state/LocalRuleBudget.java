@@ -1,0 +1,31 @@
+package org.netquorum.reservation.state;
+
+import org.netquorum.model.RuleBudget;
+
+/** Measures rule tables as {@link StateSize} does, against the budget of this controller's heap. */
+public record LocalRuleBudget(ReservationStateMachine state, MemoryBudget budget)
+    implements RuleBudget {
+  /** Lets a heap that is too small for the inventory still clean its switches. */
+  private static final int MIN_SURPLUS_RULE_COUNT = 4096;
+
+  @Override
+  public long getCapacityBytes() {
+    return budget.computeRuleBytes(state.getInventory());
+  }
+
+  @Override
+  public long estimateTableBytes(int switchIndex) {
+    LinkBookings bookings = state.getBookings();
+    long hopCount = 0;
+    for (int link : bookings.getInventory().getAllOutgoingLinks(switchIndex)) {
+      hopCount += bookings.getPathCount(link ^ 1);
+    }
+    return hopCount * (StateSize.HOP_BYTES - StateSize.INGRESS_HOP_BYTES)
+        + state.getSize().getIngressBytes(switchIndex);
+  }
+
+  @Override
+  public long getMaxSurplusRuleCount() {
+    return Math.max(MIN_SURPLUS_RULE_COUNT, getCapacityBytes() / StateSize.HOP_BYTES);
+  }
+}
