@@ -24,6 +24,7 @@ import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReserveRequest;
@@ -43,14 +44,20 @@ final class CallMultiplexer {
 
   private final Channel channel;
   private final EventLoop eventLoop;
+
+  private final LatestFence latestFence;
+
   private final Map<Long, PendingCall<?>> transmittedCalls = new HashMap<>();
   private final Set<PendingCall<?>> queuedCalls = new LinkedHashSet<>();
   private final ArrayDeque<Long> cancelledIds = new ArrayDeque<>();
   private @Nullable ClientCall<CallBatch, ResultBatch> stream;
+  private boolean hasCurrentFence;
+  private boolean issuesFences;
   private long lastCallId;
   private boolean flushScheduled;
 
-  CallMultiplexer(Channel channel, EventLoop eventLoop) {
+  CallMultiplexer(Channel channel, EventLoop eventLoop, LatestFence latestFence) {
+    this.latestFence = latestFence;
     this.channel = channel;
     this.eventLoop = eventLoop;
   }
@@ -73,8 +80,11 @@ final class CallMultiplexer {
 
   /** Starts a call whose response has the type {@code R}; {@code request} runs when it is sent. */
   <R> Transmission startCall(
-      Supplier<?> request, long timeoutNanos, Transmission.Listener<R> listener) {
-    PendingCall<R> pending = new PendingCall<>(request, listener);
+      Supplier<?> request,
+      Transmission.@Nullable FenceEncoder fences,
+      long timeoutNanos,
+      Transmission.Listener<R> listener) {
+    PendingCall<R> pending = new PendingCall<>(request, fences, listener);
     eventLoop.execute(() -> {
       pending.timer =
           eventLoop.schedule(
@@ -114,7 +124,18 @@ final class CallMultiplexer {
       stream.start(new StreamListener(), new Metadata());
       stream.request(Integer.MAX_VALUE);
     }
-    while (stream != null && stream.isReady() && queuedCalls.size() + cancelledIds.size() > 0) {
+    if (stream != null
+        && hasCurrentFence
+        && issuesFences
+        && latestFence.isOld()
+        && queuedCalls.stream().anyMatch(pending -> pending.fences != null)) {
+      hasCurrentFence = false;
+      stream.sendMessage(CallBatch.getDefaultInstance());
+    }
+    while (stream != null
+        && hasCurrentFence
+        && stream.isReady()
+        && queuedCalls.size() + cancelledIds.size() > 0) {
       CallBatch.Builder batch = CallBatch.newBuilder();
       while (batch.getCallsCount() < MAX_BATCH_SIZE && !cancelledIds.isEmpty()) {
         batch.addCalls(Call.newBuilder().setCallId(cancelledIds.remove()).setCancel(true));
@@ -123,12 +144,29 @@ final class CallMultiplexer {
           batch.getCallsCount() < MAX_BATCH_SIZE && calls.hasNext(); ) {
         PendingCall<?> pending = calls.next();
         calls.remove();
+        String fence = pending.fences == null ? "" : encodeFence(pending, pending.fences);
+        if (fence == null) {
+          continue;
+        }
         transmittedCalls.put(++lastCallId, pending);
         pending.callId = lastCallId;
-        batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId));
+        batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId).setFence(fence));
       }
       stream.sendMessage(batch.build());
     }
+  }
+
+  /** Returns the fence of a write, or ends the write and returns null. */
+  private @Nullable String encodeFence(PendingCall<?> pending, Transmission.FenceEncoder fences) {
+    if (!issuesFences) {
+      pending.refuse(FencedTransmission.createOldReleaseError());
+      return null;
+    }
+    String fence = fences.encodeFence(latestFence.getFence());
+    if (fence == null) {
+      pending.fail(Status.CANCELLED, new Metadata());
+    }
+    return fence;
   }
 
   private final class StreamListener extends ClientCall.Listener<ResultBatch> {
@@ -146,6 +184,15 @@ final class CallMultiplexer {
 
     @Override
     public void onMessage(ResultBatch batch) {
+      issuesFences = !batch.getFence().isEmpty();
+      if (issuesFences) {
+        latestFence.recordFence(
+            FenceToken.parseText(batch.getFence()), /* replaces= */ !hasCurrentFence);
+      }
+      if (!hasCurrentFence) {
+        hasCurrentFence = true;
+        scheduleFlush();
+      }
       for (CallResult result : batch.getResultsList()) {
         PendingCall<?> pending = transmittedCalls.remove(result.getCallId());
         if (pending != null) {
@@ -157,6 +204,7 @@ final class CallMultiplexer {
     @Override
     public void onClose(Status status, Metadata trailers) {
       stream = null;
+      hasCurrentFence = false;
       List<PendingCall<?>> calls = new ArrayList<>(transmittedCalls.values());
       calls.addAll(queuedCalls);
       transmittedCalls.clear();
@@ -169,13 +217,16 @@ final class CallMultiplexer {
 
   private final class PendingCall<R> implements Transmission {
     final Supplier<?> request;
+    final @Nullable FenceEncoder fences;
     final Transmission.Listener<R> listener;
     @Nullable Future<?> timer;
 
     /** 0 until the call is transmitted. */
     volatile long callId;
 
-    PendingCall(Supplier<?> request, Transmission.Listener<R> listener) {
+    PendingCall(
+        Supplier<?> request, @Nullable FenceEncoder fences, Transmission.Listener<R> listener) {
+      this.fences = fences;
       this.request = request;
       this.listener = listener;
     }
@@ -201,6 +252,11 @@ final class CallMultiplexer {
         listener.onResponse(
             (R) (result.hasReleased() ? result.getReleased() : result.getReservation()));
       }
+    }
+
+    void refuse(NetquorumException refusal) {
+      Objects.requireNonNull(timer).cancel(false);
+      listener.onRefusal(refusal);
     }
 
     void fail(Status status, Metadata trailers) {

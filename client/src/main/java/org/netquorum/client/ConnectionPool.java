@@ -46,6 +46,7 @@ final class ConnectionPool {
   private final Map<URI, EndpointGroup> groups = new LinkedHashMap<>();
   private final EventLoopGroup eventLoops;
   private final RetryBudget retryBudget = new RetryBudget();
+  private final LatestFence latestFence = new LatestFence();
   private volatile boolean closed;
 
   ConnectionPool(
@@ -120,7 +121,7 @@ final class ConnectionPool {
             .maxInboundMessageSize(MAX_RESPONSE_BYTES)
             .build();
     if (token == null) {
-      return new Endpoint(url, channel, channel, eventLoop);
+      return new Endpoint(url, channel, channel, eventLoop, latestFence);
     }
     Metadata headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + token);
@@ -128,7 +129,8 @@ final class ConnectionPool {
         url,
         channel,
         ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers)),
-        eventLoop);
+        eventLoop,
+        latestFence);
   }
 
   EndpointGroup getGroup(URI url) {

@@ -4,6 +4,7 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.GetStatusRequest;
@@ -48,8 +50,13 @@ final class Endpoint {
   private volatile boolean suspended;
   private volatile boolean probing;
 
-  Endpoint(URI url, ManagedChannel channel, Channel authenticatedChannel, EventLoop eventLoop) {
-    multiplexer = new CallMultiplexer(authenticatedChannel, eventLoop);
+  Endpoint(
+      URI url,
+      ManagedChannel channel,
+      Channel authenticatedChannel,
+      EventLoop eventLoop,
+      LatestFence latestFence) {
+    multiplexer = new CallMultiplexer(authenticatedChannel, eventLoop, latestFence);
     this.url = url;
     this.channel = channel;
     this.authenticatedChannel = authenticatedChannel;
@@ -65,21 +72,27 @@ final class Endpoint {
 
   /**
    * {@code request} is evaluated again when a queued call is sent, so that its age includes the
-   * wait.
+   * wait. {@code fences} is null for a read.
    */
   <Q, R> Transmission startCall(
       MethodDescriptor<Q, R> method,
       Supplier<Q> request,
+      Transmission.@Nullable FenceEncoder fences,
       long timeoutNanos,
       Transmission.Listener<R> listener) {
     boolean isMultiplexed =
         callCount.incrementAndGet() > UNARY_CALL_COUNT
             && !channel.isShutdown()
             && CallMultiplexer.canCarry(request.get());
-    return isMultiplexed
-        ? multiplexer.startCall(request, timeoutNanos, listener)
-        : new UnaryTransmission<>(authenticatedChannel, method, timeoutNanos, listener)
-            .start(request.get());
+    if (isMultiplexed) {
+      return multiplexer.startCall(request, fences, timeoutNanos, listener);
+    }
+    return fences == null
+        ? new UnaryTransmission<>(authenticatedChannel, method, timeoutNanos, listener)
+            .start(request.get(), new Metadata())
+        : new FencedTransmission<>(
+                authenticatedChannel, method, request, fences, timeoutNanos, listener)
+            .start();
   }
 
   boolean isSuspended() {

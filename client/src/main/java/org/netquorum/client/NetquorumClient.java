@@ -21,6 +21,7 @@ import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
 import org.netquorum.api.ExportBackupRequest;
+import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetQuorumsRequest;
@@ -68,8 +69,10 @@ import org.netquorum.api.WatchReservationsRequest;
  *
  * <p>Calls go round-robin to the healthy controllers and are retried on others until the timeout.
  * They fail with {@link NetquorumException}. Futures complete on an I/O thread, so their callbacks
- * must not block. The {@code with} methods return clients that share this one's connections and
- * session tokens; closing one closes all.
+ * must not block. Cancelling or completing a returned future, as {@code orTimeout} does, abandons
+ * its call; so does an interrupt of a blocking method. An abandoned write may still take effect,
+ * but never undoes a later one. The {@code with} methods return clients that share this one's
+ * connections and session tokens; closing one closes all.
  */
 public final class NetquorumClient implements AutoCloseable {
   private final RetryingCall.Settings settings;
@@ -299,13 +302,12 @@ public final class NetquorumClient implements AutoCloseable {
    */
   public ClusterStatus probeStatus() {
     return await(
-            new RetryingCall<>(
-                    settings,
-                    ClusterServiceGrpc.getGetStatusMethod(),
-                    GetStatusRequest.getDefaultInstance(),
-                    RetryingCall.Kind.PROBE)
-                .start())
-        .value();
+        new RetryingCall<>(
+                settings,
+                ClusterServiceGrpc.getGetStatusMethod(),
+                GetStatusRequest.getDefaultInstance(),
+                RetryingCall.Kind.PROBE)
+            .start(Reply::value));
   }
 
   /**
@@ -415,8 +417,12 @@ public final class NetquorumClient implements AutoCloseable {
    * Calls any unary method with retries, and reports which controller answered. It fills in a
    * missing request_id, but no session_token.
    */
-  @SuppressWarnings("unchecked") // Each branch rebuilds a message of the type of request.
   public <Q, R> CompletableFuture<Reply<R>> call(MethodDescriptor<Q, R> method, Q request) {
+    return createCall(method, request).start(Function.identity());
+  }
+
+  @SuppressWarnings("unchecked") // Each branch rebuilds a message of the type of request.
+  private <Q, R> RetryingCall<Q, R> createCall(MethodDescriptor<Q, R> method, Q request) {
     Object identified =
         switch (request) {
           case ReserveRequest write ->
@@ -429,14 +435,13 @@ public final class NetquorumClient implements AutoCloseable {
         };
     if (identified != null) {
       return new RetryingCall<>(
-              settings, method, (Q) identified, RetryingCall.Kind.IDEMPOTENT_WRITE)
-          .start();
+          settings, method, (Q) identified, RetryingCall.Kind.IDEMPOTENT_WRITE);
     }
-    String name = Objects.requireNonNull(method.getBareMethodName());
-    boolean read = name.startsWith("Get") || name.startsWith("List");
     return new RetryingCall<>(
-            settings, method, request, read ? RetryingCall.Kind.READ : RetryingCall.Kind.WRITE)
-        .start();
+        settings,
+        method,
+        request,
+        FenceToken.isWriteMethod(method) ? RetryingCall.Kind.WRITE : RetryingCall.Kind.READ);
   }
 
   /** Waits for a future of this client, and throws its {@link NetquorumException} unwrapped. */
@@ -446,13 +451,14 @@ public final class NetquorumClient implements AutoCloseable {
     } catch (ExecutionException failure) {
       throw NetquorumException.fromThrowable(Objects.requireNonNull(failure.getCause()));
     } catch (InterruptedException failure) {
+      future.cancel(/* mayInterruptIfRunning= */ false);
       Thread.currentThread().interrupt();
       throw new NetquorumException(Reason.OUTCOME_UNKNOWN, "the calling thread was interrupted");
     }
   }
 
   private <Q, R> CompletableFuture<R> callForValue(MethodDescriptor<Q, R> method, Q request) {
-    return call(method, request).thenApply(Reply::value);
+    return createCall(method, request).start(Reply::value);
   }
 
   private static long getOrCreateRequestId(long requestId) {

@@ -10,8 +10,10 @@ import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
 
 /**
@@ -19,6 +21,9 @@ import org.netquorum.api.Reason;
  *
  * <p>Invariant: a write fails with a reason other than {@code OUTCOME_UNKNOWN} only if no attempt
  * took effect or still can.
+ *
+ * <p>Invariant: each attempt of a write carries a fence that the client received before the result
+ * was complete. So no attempt undoes a write that began after the caller gave up.
  */
 final class RetryingCall<Q, R> {
   /** A controller answers within 5 s. */
@@ -28,6 +33,7 @@ final class RetryingCall<Q, R> {
   private static final long FAILOVER_BACKOFF_MILLIS = 5;
   private static final long OVERLOAD_BACKOFF_MILLIS = 100;
   private static final long OVER_BUDGET_BACKOFF_MILLIS = 2_000;
+  private static final int MAX_IMMEDIATE_RENEWAL_COUNT = 8;
 
   enum Kind {
     READ,
@@ -53,7 +59,17 @@ final class RetryingCall<Q, R> {
   private final long startNanos = System.nanoTime();
   private final long deadlineNanos;
   private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
+
+  /** The future that the caller holds. It may complete it, to abandon the call. */
+  private CompletableFuture<?> callerResult = result;
+
+  private volatile @Nullable Transmission lastTransmission;
+
+  /** The fence of the first attempt that may have taken effect, or else of the last attempt. */
+  private long firstSequence;
+
   private int attemptCount;
+  private int renewalCount;
   private long attemptStartNanos;
   private boolean outcomeUnknown;
   private @Nullable NetquorumException lastRefusal;
@@ -66,9 +82,18 @@ final class RetryingCall<Q, R> {
     deadlineNanos = startNanos + settings.timeoutNanos();
   }
 
-  CompletableFuture<Reply<R>> start() {
+  /** Returns {@code converter}'s value for the reply. Completing that future ends the attempts. */
+  <T> CompletableFuture<T> start(Function<Reply<R>, T> converter) {
+    CompletableFuture<T> converted = result.thenApply(converter);
+    callerResult = converted;
+    converted.whenComplete((_, _) -> {
+      Transmission started = lastTransmission;
+      if (started != null && !result.isDone()) {
+        started.cancel("the caller has abandoned the call");
+      }
+    });
     startAttempt(null);
-    return result;
+    return converted;
   }
 
   /** Returns whether another controller, or a later attempt, may give a different answer. */
@@ -80,6 +105,9 @@ final class RetryingCall<Q, R> {
   }
 
   private void startAttempt(@Nullable Endpoint previous) {
+    if (callerResult.isDone()) {
+      return;
+    }
     attemptCount++;
     attemptStartNanos = System.nanoTime();
     Endpoint endpoint;
@@ -102,6 +130,11 @@ final class RetryingCall<Q, R> {
 
   private void handleFailure(@Nullable Endpoint endpoint, NetquorumException failure) {
     Reason reason = failure.getReason();
+    if (reason == Reason.STALE_FENCE && endpoint != null && canRenewFence()) {
+      // This controller has applied the newer write, and the leader holds the call's turn briefly.
+      sendAttempt(endpoint);
+      return;
+    }
     outcomeUnknown |= reason == Reason.OUTCOME_UNKNOWN && kind.isWrite();
     // Quick retries suit a failed controller, but would add to an overload.
     long baseMillis =
@@ -123,12 +156,11 @@ final class RetryingCall<Q, R> {
             ? backoffNanos + (System.nanoTime() - attemptStartNanos)
             : backoffNanos;
     boolean retry =
-        isTransient(reason)
-            && !settings.singleAttempt()
+        (reason == Reason.STALE_FENCE || (isTransient(reason) && !settings.singleAttempt()))
             && !(outcomeUnknown && kind == Kind.WRITE)
             && !isProbeAnswered(endpoint)
             && !settings.pool().isClosed()
-            && !result.isDone()
+            && !callerResult.isDone()
             && deadlineNanos - System.nanoTime() > 2 * requiredNanos
             // Only a retry can settle an unknown outcome, so the budget delays it instead.
             && (!exceedsBudget || outcomeUnknown);
@@ -138,6 +170,23 @@ final class RetryingCall<Q, R> {
     } else {
       result.completeExceptionally(getFinalFailure(failure));
     }
+  }
+
+  /** Returns whether to repeat a write with a new fence at once, instead of after a backoff. */
+  private boolean canRenewFence() {
+    long nowNanos = System.nanoTime();
+    return ++renewalCount <= MAX_IMMEDIATE_RENEWAL_COUNT
+        && deadlineNanos - nowNanos > nowNanos - attemptStartNanos;
+  }
+
+  private @Nullable String encodeFence(FenceToken received) {
+    if (callerResult.isDone()) {
+      return null;
+    }
+    if (!outcomeUnknown) {
+      firstSequence = received.sequence();
+    }
+    return received.withFirstSequence(firstSequence).formatText();
   }
 
   private boolean isProbeAnswered(@Nullable Endpoint endpoint) {
@@ -152,6 +201,7 @@ final class RetryingCall<Q, R> {
     Reason reason = failure.getReason();
     boolean undecided =
         isTransient(reason)
+            || reason == Reason.STALE_FENCE
             || reason == Reason.UNAUTHENTICATED
             || reason == Reason.PERMISSION_DENIED;
     if (outcomeUnknown && undecided && reason != Reason.OUTCOME_UNKNOWN) {
@@ -200,7 +250,14 @@ final class RetryingCall<Q, R> {
           outcomeUnknown
               ? () -> addRetryAge(request, System.nanoTime() - startNanos)
               : () -> request;
-      transmission = endpoint.startCall(method, sent, timeoutNanos, this);
+      transmission =
+          endpoint.startCall(
+              method,
+              sent,
+              kind.isWrite() ? RetryingCall.this::encodeFence : null,
+              timeoutNanos,
+              this);
+      lastTransmission = transmission;
     }
 
     @Override
@@ -243,7 +300,7 @@ final class RetryingCall<Q, R> {
           settings.pool().getGroup(endpoint.getUrl()).findHealthyEndpoint(0, endpoint);
       if (!transmitted
           && sibling != null
-          && !result.isDone()
+          && !callerResult.isDone()
           && deadlineNanos - System.nanoTime() > 0) {
         sendAttempt(sibling);
         return;

@@ -2,6 +2,8 @@ package org.netquorum.client;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.FenceToken;
 
 /** One attempt of a call on its way to a controller. Callable from any thread. */
 interface Transmission {
@@ -9,6 +11,12 @@ interface Transmission {
   boolean isTransmitted();
 
   void cancel(String description);
+
+  /** Turns a fence that the client has received into that of an attempt. */
+  interface FenceEncoder {
+    /** Returns null if the caller no longer waits, in which case the attempt must not be sent. */
+    @Nullable String encodeFence(FenceToken received);
+  }
 
   /** Gets exactly one call. */
   interface Listener<R> {

@@ -32,8 +32,8 @@ final class UnaryTransmission<Q, R> extends ClientCall.Listener<R> implements Tr
                 .withStreamTracerFactory(tracer));
   }
 
-  Transmission start(Q request) {
-    call.start(this, new Metadata());
+  Transmission start(Q request, Metadata headers) {
+    call.start(this, headers);
     call.request(2);
     call.sendMessage(request);
     call.halfClose();

@@ -1,6 +1,10 @@
 package org.netquorum.client;
 
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
@@ -12,8 +16,12 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetFenceRequest;
+import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.Reason;
 
@@ -26,6 +34,12 @@ final class FakeController implements AutoCloseable {
   final URI url;
   volatile boolean ready = true;
   volatile boolean paused;
+  volatile boolean issuesFences = true;
+
+  /** The sequence number of the next fence. */
+  volatile long sequence;
+
+  final List<FenceToken> receivedFences = new CopyOnWriteArrayList<>();
 
   FakeController() throws IOException {
     this("127.0.0.1", 0);
@@ -42,9 +56,35 @@ final class FakeController implements AutoCloseable {
             }
           }
         });
+    registry.addService(
+        new CallServiceGrpc.CallServiceImplBase() {
+          @Override
+          public void getFence(GetFenceRequest request, StreamObserver<GetFenceResponse> observer) {
+            if (issuesFences) {
+              sendResponse(
+                  observer,
+                  GetFenceResponse.newBuilder()
+                      .setFence(new FenceToken(0, 0, sequence, 0, 0, sequence).formatText())
+                      .build());
+            } else {
+              super.getFence(request, observer);
+            }
+          }
+        });
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(host), port))
             .fallbackHandlerRegistry(registry)
+            .intercept(
+                new ServerInterceptor() {
+                  @Override
+                  public <Q, R> ServerCall.Listener<Q> interceptCall(
+                      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                    if (headers.containsKey(FenceToken.HEADER)) {
+                      receivedFences.add(FenceToken.parseText(headers.get(FenceToken.HEADER)));
+                    }
+                    return next.startCall(call, headers);
+                  }
+                })
             .build()
             .start();
     url = URI.create("http://" + host + ":" + server.getPort());

@@ -22,6 +22,7 @@ import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteContext;
 import org.netquorum.reservation.request.WriteDispatcher;
 import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.request.WriteStart;
 import org.netquorum.reservation.restoration.FailureScanner;
 import org.netquorum.reservation.restoration.PathHealth;
 import org.netquorum.reservation.restoration.Restorer;
@@ -162,8 +163,11 @@ public final class ReservationManager {
 
   /** See {@link WriteDispatcher#submitWrite}. Callable from any thread. */
   public void submitWrite(
-      ClientId client, WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    writes.submitWrite(client, request, reply);
+      ClientId client,
+      WriteRequest request,
+      WriteStart start,
+      CompletableFuture<Optional<ReservationView>> reply) {
+    writes.submitWrite(client, request, start, reply);
   }
 
   /** Reads one reservation. Callable from any thread, and throws like {@link #submitWrite}. */

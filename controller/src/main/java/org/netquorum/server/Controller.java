@@ -75,7 +75,8 @@ public final class Controller {
             assembly.getTokenSource(),
             assembly.getServices(),
             assembly.createMetricsRegistry(),
-            assembly::isReady)
+            assembly::isReady,
+            assembly.getFenceSource())
         .start();
     LOG.info(
         "{} listens on {}: peers {}, API {}, OpenFlow {}",

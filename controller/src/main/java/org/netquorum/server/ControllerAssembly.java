@@ -28,6 +28,8 @@ import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkerPool;
+import org.netquorum.server.api.FenceSource;
+import org.netquorum.server.fence.FenceTracker;
 import org.netquorum.server.service.BackupExporter;
 import org.netquorum.server.service.ClusterGrpcService;
 import org.netquorum.server.service.InventoryGrpcService;
@@ -67,6 +69,7 @@ public final class ControllerAssembly {
   private static final int POLICY_TOPIC = 6;
   private static final int HEAP_TOPIC = 7;
   private static final int TOKEN_TOPIC = 8;
+  private static final int FENCE_TOPIC = 9;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -82,6 +85,7 @@ public final class ControllerAssembly {
   private final OwnershipManager ownership;
   private final Southbound southbound;
   private final PolicyRunner policy;
+  private final FenceTracker fences;
   private final TokenModule tokens;
   private final Readiness readiness;
   private final NetworkMonitor networkMonitor;
@@ -238,6 +242,14 @@ public final class ControllerAssembly {
             quorum,
             readiness,
             stateThread);
+    fences =
+        new FenceTracker(
+            config.clusterId(),
+            stateThread,
+            log,
+            reservationState::getLastSequence,
+            network.openChannel(stateThread, FENCE_TOPIC),
+            health);
     services = createServices();
 
     log.addListener(
@@ -310,6 +322,10 @@ public final class ControllerAssembly {
   /** Returns the part that accepts the connections of switches. */
   public Southbound getSouthbound() {
     return southbound;
+  }
+
+  public FenceSource getFenceSource() {
+    return fences;
   }
 
   public OwnerTable getOwners() {

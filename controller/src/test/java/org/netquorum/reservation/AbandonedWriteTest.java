@@ -37,6 +37,7 @@ class AbandonedWriteTest {
   void writeQueuedDuringAPauseDoesNotOverwriteALaterOne(
       Request.Kind abandonedKind, Request.Kind laterKind, long laterMbps) throws IOException {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.delayNextWrite(3);
     var later = cluster.submit(1, laterKind, "r", 0, laterMbps, getEndpoints(laterKind));
     cluster.pauseMillis(1000);
     // The controller catches up with the log before it reads the queued request.
@@ -44,7 +45,7 @@ class AbandonedWriteTest {
     cluster.reloadSnapshots();
     var abandoned = cluster.submit(3, abandonedKind, "r", 0, 10, null);
 
-    cluster.assertRefused(Reason.OVERLOADED, abandoned);
+    cluster.assertRefused(Reason.STALE_FENCE, abandoned);
     assertEquals(laterMbps, cluster.getState().findRecord("r").bandwidthMbps());
   }
 
@@ -63,22 +64,6 @@ class AbandonedWriteTest {
     assertEquals(laterMbps, cluster.getState().findRecord("r").bandwidthMbps());
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 900", "false, 10"})
-  void writeQueuedDuringAShortPauseTakesEffectOnlyIfItsCallerWaits(
-      boolean isCancelled, long expectedMbps) {
-    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
-    cluster.await(cluster.resize("r", 900));
-    cluster.pauseMillis(100);
-    var queued = cluster.submit(3, Request.Kind.RESIZE, "r", 0, 10, null);
-    cluster.advanceMillis(20);
-    if (isCancelled) {
-      queued.cancel(false);
-    }
-    cluster.advanceMillis(1000);
-    assertEquals(expectedMbps, cluster.getBookedMbps(0));
-  }
-
   private static WriteRequest.Endpoints getEndpoints(Request.Kind kind) {
     return kind == Request.Kind.RESERVE ? A_TO_B : null;
   }
@@ -90,7 +75,7 @@ class AbandonedWriteTest {
         .mapToObj(mbps -> cluster.submit(1 + mbps % 3, Request.Kind.RESIZE, "r", 0, mbps, null))
         .toList()
         .forEach(cluster::await);
-    assertEquals(599, cluster.sumCounter(Counter.TWO_ATTEMPTS));
+    assertEquals(599, cluster.sumCounter(Counter.SUPERSEDED));
   }
 
   @ParameterizedTest

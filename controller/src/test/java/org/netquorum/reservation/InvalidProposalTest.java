@@ -32,6 +32,7 @@ class InvalidProposalTest {
             List.of(0, 1, 0),
             List.of(2, 4))) {
       cluster.commit(createReserve().addCandidates(Route.newBuilder().addAllLinks(links)));
+      cluster.advanceMillis(100);
       cluster.commit(createReserve().setRefusal(Refusal.newBuilder().addAllFullLinks(links)));
       cluster.advanceMillis(100);
       assertNull(cluster.getState().findRecord("r"), links.toString());

@@ -40,7 +40,6 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
-import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.Scheduler;
 
@@ -59,6 +58,7 @@ final class ReservationWorkload implements Workload {
   private final TruthfulReplies replies = new TruthfulReplies();
   private final ScriptedLinks links = new ScriptedLinks();
   private final Map<SimulatedController, ReservationManager> managers = new HashMap<>();
+  private final Map<ReservationManager, FencedWriter> writers = new HashMap<>();
   private final Map<SimulatedController, PeerChannel.Receiver> proposalReceivers = new HashMap<>();
   private final Set<Write> startedWrites = new HashSet<>();
   private final List<String> unreleasedIds = new ArrayList<>();
@@ -105,6 +105,7 @@ final class ReservationWorkload implements Workload {
             pool,
             new SplittableRandom(log.getIncarnation()));
     managers.put(controller, manager);
+    writers.put(manager, new FencedWriter(manager, state, thread));
     new Admission(
             admissionThread,
             () -> Instant.EPOCH,
@@ -273,28 +274,29 @@ final class ReservationWorkload implements Workload {
     if (retriesEarly) {
       unknownRequests.add(request);
     }
-    manager.submitWrite(
-        ClientId.LOCAL,
-        request,
-        createReply(reply -> {
-          Reason reason = getReason(reply);
-          if (reason == null) {
-            acknowledgedCount++;
-            replies.recordAcknowledgement(write);
-            return;
-          }
-          errorCounts.merge(reason, 1, Integer::sum);
-          boolean isLogged =
-              !TRANSIENT_REASONS.contains(reason) && reason != Reason.INVALID_ARGUMENT;
-          if (reason == Reason.OUTCOME_UNKNOWN || (!isLogged && (isRetry || retriesEarly))) {
-            unknownRequests.add(request);
-          } else if (reply.exceptionNow().getMessage().contains("has since been released")) {
-            replies.recordAcknowledgement(write);
-            replies.recordAcknowledgement(new Write(Request.Kind.RELEASE, request.id(), 0));
-          } else {
-            replies.recordRefusal(write);
-          }
-        }));
+    writers
+        .get(manager)
+        .submitWrite(
+            request,
+            createReply(reply -> {
+              Reason reason = getReason(reply);
+              if (reason == null) {
+                acknowledgedCount++;
+                replies.recordAcknowledgement(write);
+                return;
+              }
+              errorCounts.merge(reason, 1, Integer::sum);
+              boolean isLogged =
+                  !TRANSIENT_REASONS.contains(reason) && reason != Reason.INVALID_ARGUMENT;
+              if (reason == Reason.OUTCOME_UNKNOWN || (!isLogged && (isRetry || retriesEarly))) {
+                unknownRequests.add(request);
+              } else if (reply.exceptionNow().getMessage().contains("has since been released")) {
+                replies.recordAcknowledgement(write);
+                replies.recordAcknowledgement(new Write(Request.Kind.RELEASE, request.id(), 0));
+              } else {
+                replies.recordRefusal(write);
+              }
+            }));
   }
 
   /** Returns whether the read has got an answer. */

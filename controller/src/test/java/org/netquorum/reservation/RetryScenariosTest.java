@@ -89,6 +89,7 @@ class RetryScenariosTest {
             cluster.submit(3, Request.Kind.RESIZE, "r", 11, 5100, 200, null));
     assertTrue(error.getMessage().contains("retry_age_ms 5100"), error.getMessage());
     // This retry waits in the socket of a paused controller, so it is older than it states.
+    cluster.delayNextWrite(2);
     cluster.pauseMillis(20_000);
     cluster.assertRefused(
         Reason.OUTCOME_UNKNOWN, cluster.submit(2, Request.Kind.RESIZE, "r", 11, 5200, 200, null));

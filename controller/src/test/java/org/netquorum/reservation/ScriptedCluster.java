@@ -43,7 +43,6 @@ import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinders;
 import org.netquorum.routing.PathResult;
-import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.Scheduler;
 
 /**
@@ -109,6 +108,7 @@ final class ScriptedCluster {
     final int id;
     final ReservationStateMachine state;
     final ReservationManager manager;
+    final FencedWriter writer;
     boolean ready = true;
     boolean withholdsProposals;
     int readCount;
@@ -133,6 +133,7 @@ final class ScriptedCluster {
               () -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
               scheduler,
               new Random(id));
+      writer = new FencedWriter(manager, state, stateThread);
     }
 
     @Override
@@ -414,12 +415,18 @@ final class ScriptedCluster {
     try {
       replicas
           .get(controllerId - 1)
-          .manager
-          .submitWrite(ClientId.LOCAL, createRequest.apply(reply::isCancelled), reply);
+          .writer
+          .submitWrite(createRequest.apply(reply::isCancelled), reply);
     } finally {
       inlineTaskCount = 0;
     }
     return reply;
+  }
+
+  /** Makes the next write at the controller one that is sent now, and then abandoned. */
+  void delayNextWrite(int controllerId) {
+    FencedWriter writer = replicas.get(controllerId - 1).writer;
+    writer.delayedFence = writer.takeFence();
   }
 
   /** Replaces the state of each replica with a snapshot of it. */

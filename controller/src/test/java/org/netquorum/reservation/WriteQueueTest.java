@@ -18,7 +18,6 @@ import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
-import org.netquorum.runtime.ClientId;
 
 /** Which writes occupy the window of the first controller, and what happens to those behind it. */
 class WriteQueueTest {
@@ -51,7 +50,7 @@ class WriteQueueTest {
             0,
             false,
             reply::isCancelled);
-    cluster.replicas.getFirst().manager.submitWrite(ClientId.LOCAL, request, reply);
+    cluster.replicas.getFirst().writer.submitWrite(request, reply);
     return reply;
   }
 
@@ -151,12 +150,13 @@ class WriteQueueTest {
     cluster.await(cluster.reserve(1, "r", "c", "d", 100));
     cluster.confirmsIngress = false;
     submitBurst("a", "b");
+    cluster.delayNextWrite(1);
     var queued = cluster.submit(1, Request.Kind.RESIZE, "r", 0, 10, null);
     cluster.advanceMillis(1200);
     cluster.resize("r", 900);
     cluster.advanceMillis(100);
     cluster.confirmsIngress = true;
-    cluster.assertRefused(Reason.OVERLOADED, queued);
+    cluster.assertRefused(Reason.STALE_FENCE, queued);
     assertEquals(900, cluster.getState().findRecord("r").bandwidthMbps());
   }
 

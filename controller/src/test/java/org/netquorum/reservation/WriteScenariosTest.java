@@ -129,6 +129,7 @@ class WriteScenariosTest {
 
   @Test
   void delayedAttemptDoesNotRecreateAReleasedReservation() {
+    cluster.delayNextWrite(1);
     cluster.replicas.getFirst().withholdsProposals = true;
     cluster.reserve(1, "r", "a", "b", 100);
     cluster.advanceMillis(2000);
@@ -164,10 +165,11 @@ class WriteScenariosTest {
   @Test
   void attemptQueuedDuringAPauseDoesNotRecreateAReleasedReservation() {
     cluster.await(cluster.reserve(2, "r", "a", "b", 100));
+    cluster.delayNextWrite(1);
     var release = cluster.release("r");
     cluster.pauseMillis(2000);
     cluster.await(release);
-    cluster.assertRefused(Reason.OVERLOADED, cluster.reserve(1, "r", "a", "b", 100));
+    cluster.assertRefused(Reason.STALE_FENCE, cluster.reserve(1, "r", "a", "b", 100));
     cluster.await(cluster.reserve(1, "unrelated", "a", "b", 100));
     cluster.advanceMillis(1000);
     assertNull(cluster.getState().findRecord("r"));

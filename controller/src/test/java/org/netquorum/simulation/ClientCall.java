@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.EventQueue;
+import org.netquorum.server.api.FenceSource;
 import org.netquorum.server.api.SimulatedApiConnection;
 
 /**
@@ -69,11 +70,15 @@ public final class ClientCall<Q extends Message, R extends Message> {
       return;
     }
     ServerMethodDefinition<?, ?> definition = host.findMethod(method.getFullMethodName());
+    FenceSource fenceSource = host.getAssembly().getFenceSource();
+    long arrivalNanos = fenceSource.getNanos();
     apiThread.execute(() ->
         cancellation =
             connection.startCall(
                 definition,
                 request.toByteString(),
+                fenceSource,
+                arrivalNanos,
                 apiThread,
                 bytes -> completeCall(method.parseResponse(bytes.newInput()), null, true),
                 failure -> completeCall(null, failure, true)));

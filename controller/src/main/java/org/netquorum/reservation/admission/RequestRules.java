@@ -59,13 +59,17 @@ final class RequestRules {
     long idKey = ReservationKeys.hashId(request.getId());
     Outcome outcome = findEarlierOutcome(request);
     if (outcome == null) {
-      if (supersededRetries.mustDefer(request)) {
-        supersededRetries.deferAttempt(request, () -> restartRequest(pending, request));
+      boolean isBehindOthers = supersededRetries.isBehindOthers(request);
+      if (isBehindOthers
+          && supersededRetries.tryDefer(request, () -> restartRequest(pending, request))) {
         return;
       }
       ReservationRecord record = state.findRecord(request.getId());
       long fenceSequence = state.getFenceSequence(idKey);
-      outcome = writeChange(pending, request, record, request.getCheckedSequence() < fenceSequence);
+      outcome =
+          isBehindOthers
+              ? Outcome.SUPERSEDED
+              : writeChange(pending, request, record, request.getCheckedSequence() < fenceSequence);
       if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
         return;
       }
@@ -80,7 +84,7 @@ final class RequestRules {
         return;
       }
       writeHistory(request, outcome, idKey, fenceSequence);
-      supersededRetries.recordOutcome(request, outcome);
+      supersededRetries.recordOutcome(request, outcome, log.getWriter().getSequence());
     }
     log.addKey(idKey);
     log.getWriter()
@@ -127,9 +131,11 @@ final class RequestRules {
     // A caller that still waited after this write's first attempt is concurrent with it. A fence at
     // the final attempt would let only one of many concurrent writes pass per commit.
     long firstSequence =
-        request.getFirstAttemptSequence() == 0
-            ? writer.getSequence()
-            : request.getFirstAttemptSequence();
+        Math.min(
+            supersededRetries.getRejectionSequence(request),
+            request.getFirstAttemptSequence() == 0
+                ? writer.getSequence()
+                : request.getFirstAttemptSequence());
     writer.addHistoryEntry(
         request.getRequestId(), idKey, Math.max(fenceSequence, firstSequence), outcome);
     if (request.getCancelRequestId() != 0 && outcome != Outcome.REVISION_MISMATCH) {

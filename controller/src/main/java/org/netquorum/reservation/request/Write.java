@@ -17,7 +17,6 @@ import org.netquorum.reservation.PathPlanner.Plan;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
-import org.netquorum.reservation.request.ArrivalHistory.Position;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -58,15 +57,6 @@ final class Write implements ProposalTracker.Proposer {
   /** Leaves time for a {@code COMMITTED} reply to become visible. */
   private static final long INSTALL_TIMEOUT_NANOS = TIMEOUT_NANOS - 300_000_000L;
 
-  /**
-   * For this long after its arrival, a request that is not cancelled is assumed to have a waiting
-   * caller, so that every applied write precedes it or is concurrent with it.
-   */
-  private static final long RECHECK_NANOS = 1_000_000_000L;
-
-  /** The time allowed after a pause for reading a queued request, and then its cancellation. */
-  private static final long CANCELLATION_NANOS = 50_000_000L;
-
   private static final long LEADER_POLL_NANOS = 10_000_000L;
   private static final long RETRY_DELAY_NANOS = 100_000_000L;
 
@@ -87,7 +77,7 @@ final class Write implements ProposalTracker.Proposer {
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final WriteDispatcher dispatcher;
-  private final ArrivalHistory arrivals;
+  private final WriteStart start;
   private final ClientId client;
   private final WriteRequest request;
   private final CompletableFuture<Optional<ReservationView>> reply;
@@ -102,16 +92,9 @@ final class Write implements ProposalTracker.Proposer {
 
   private long windowEntryNanos;
 
-  /** A sequence number that was applied while the caller still waited. */
-  private long checkedSequence;
-
-  /** For a retry: a sequence number that precedes all attempts, on any controller. */
-  private long sequenceBeforeRequest;
-
   /** The sequence number of the first rejected attempt, or 0. */
   private long firstAttemptSequence;
 
-  private boolean hasAwaitedCancellation;
   private int attemptCount;
   private @Nullable Demand demand;
 
@@ -132,13 +115,13 @@ final class Write implements ProposalTracker.Proposer {
   Write(
       WriteContext context,
       WriteDispatcher dispatcher,
-      ArrivalHistory arrivals,
       ClientId client,
       WriteRequest request,
+      WriteStart start,
       CompletableFuture<Optional<ReservationView>> reply) {
     this.context = context;
     this.dispatcher = dispatcher;
-    this.arrivals = arrivals;
+    this.start = start;
     this.client = client;
     this.request = request;
     this.reply = reply;
@@ -146,8 +129,7 @@ final class Write implements ProposalTracker.Proposer {
     state = context.state();
     workClass = request.kind() == Request.Kind.RELEASE ? WorkClass.RELEASE : WorkClass.REQUEST;
     historyKey = request.computeHistoryKey();
-    checkedSequence = state.getLastSequence();
-    arrivalNanos = context.stateThread().getNanos();
+    arrivalNanos = start.nanos();
   }
 
   long getHistoryKey() {
@@ -237,18 +219,6 @@ final class Write implements ProposalTracker.Proposer {
       failWrite(ReservationLog.createOverloadError());
       return;
     }
-    long earliestArrivalNanos = arrivalNanos;
-    Position beforePause = arrivals.findPositionBeforePause(arrivalNanos);
-    if (beforePause != null) {
-      checkedSequence = Math.min(checkedSequence, beforePause.sequence());
-      earliestArrivalNanos = Math.min(arrivalNanos, beforePause.nanos());
-    }
-    if (request.retryAgeMillis() > 0) {
-      sequenceBeforeRequest =
-          arrivals
-              .getPositionBeforeRequest(earliestArrivalNanos, request.retryAgeMillis())
-              .sequence();
-    }
     if (request.endpoints() != null
         && firstJob.search == null
         && !request.isCancelled().getAsBoolean()) {
@@ -293,14 +263,6 @@ final class Write implements ProposalTracker.Proposer {
   private void startAttempt(@Nullable SearchJob firstJob) {
     if (!checkMayPropose()) {
       return;
-    }
-    if (!hasAwaitedCancellation && mayHaveUnreadCancellation()) {
-      hasAwaitedCancellation = true;
-      startAttemptAfter(CANCELLATION_NANOS);
-      return;
-    }
-    if (firstAttemptSequence > 0 && !mayBeAbandoned()) {
-      checkedSequence = state.getLastSequence();
     }
     LinkBookings bookings = state.getBookings();
     Inventory inventory = bookings.getInventory();
@@ -354,22 +316,6 @@ final class Write implements ProposalTracker.Proposer {
       startAttemptAfter(LEADER_POLL_NANOS);
     }
     return false;
-  }
-
-  /**
-   * Returns whether a pause has just ended, and the id has a write that may have completed in it.
-   * The caller may then have given up first, and its cancellation follows the request in the
-   * socket.
-   */
-  private boolean mayHaveUnreadCancellation() {
-    return arrivals.getNanosSincePause() < CANCELLATION_NANOS
-        && state.getLastWriteIndex(request.id())
-            > arrivals.getPositionBeforeRequest(arrivalNanos, /* retryAgeMillis= */ 0).logIndex();
-  }
-
-  /** Returns whether the caller may have stopped waiting without a cancellation that was read. */
-  private boolean mayBeAbandoned() {
-    return arrivals.findPositionBeforePause(arrivalNanos) != null || getAgeNanos() > RECHECK_NANOS;
   }
 
   private void refuseEndpoints(ApiException error) {
@@ -462,14 +408,14 @@ final class Write implements ProposalTracker.Proposer {
             .setId(request.id())
             .setRequestId(historyKey)
             .setAttempt(dispatcher.allocateAttemptId())
-            .setCheckedSequence(checkedSequence)
+            .setCheckedSequence(start.fence().sequence())
             .setFirstAttemptSequence(firstAttemptSequence)
             .setExpectedRevision(request.expectedRevision())
             .setCancelRequestId(request.cancelRequestId())
             .setBandwidthMbps(request.bandwidthMbps())
             .setWaitsForInstall(request.waitsForInstall());
     if (request.retryAgeMillis() > 0) {
-      attempt.setSequenceBeforeRequest(sequenceBeforeRequest);
+      attempt.setSequenceBeforeRequest(start.sequenceBeforeRequest());
     }
     if (request.kind() == Request.Kind.RESERVE) {
       attempt
@@ -576,7 +522,7 @@ final class Write implements ProposalTracker.Proposer {
     if (phase != Phase.PROPOSED
         || attempt == null
         || attemptId != attempt.getAttempt()
-        || attemptCheckedSequence != checkedSequence) {
+        || attemptCheckedSequence != start.fence().sequence()) {
       return;
     }
     proposal = null;
@@ -596,8 +542,8 @@ final class Write implements ProposalTracker.Proposer {
       return;
     }
     context.counters().increment(getRetryCause(attempt, outcome));
-    if (outcome == Outcome.SUPERSEDED && mayBeAbandoned()) {
-      failWrite(createRefusal(outcome));
+    if (outcome == Outcome.SUPERSEDED) {
+      failWrite(start.fence().createRefusal("id \"" + request.id() + "\""));
       return;
     }
     if (firstAttemptSequence == 0) {

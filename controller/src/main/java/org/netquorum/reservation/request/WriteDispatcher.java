@@ -23,7 +23,7 @@ public final class WriteDispatcher implements DecisionListener {
   private static final long CHECK_PERIOD_NANOS = 50_000_000L;
 
   private final WriteContext context;
-  private final ArrivalHistory arrivals;
+
   private final Long2ObjectOpenHashMap<Write> writesByKey = new Long2ObjectOpenHashMap<>();
 
   /** Also holds the writes that are answered, but not yet installed. */
@@ -36,7 +36,7 @@ public final class WriteDispatcher implements DecisionListener {
   public WriteDispatcher(WriteContext context, IntSupplier memberCount, RandomGenerator random) {
     this.context = context;
     lastAttemptId = random.nextInt();
-    arrivals = new ArrivalHistory(context.stateThread(), context.state());
+
     // Releases relieve an overload, so other writes cannot take their window.
     context.searches().addWindow(WorkClass.RELEASE, () -> windowSize);
     context.searches().addWindow(WorkClass.REQUEST, () -> windowSize);
@@ -57,8 +57,11 @@ public final class WriteDispatcher implements DecisionListener {
    * filled its share of the queue.
    */
   public void submitWrite(
-      ClientId client, WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    new Write(context, this, arrivals, client, request, reply).enqueue();
+      ClientId client,
+      WriteRequest request,
+      WriteStart start,
+      CompletableFuture<Optional<ReservationView>> reply) {
+    new Write(context, this, client, request, start, reply).enqueue();
   }
 
   @Override

@@ -74,15 +74,10 @@ final class WriteErrors {
               ("retry_age_ms %d exceeds the request history, so this attempt had no effect; read %s"
                       + " to learn whether an earlier one had")
                   .formatted(request.retryAgeMillis(), id));
-      case SUPERSEDED ->
-          new ApiException(
-              Reason.OVERLOADED,
-              "the request may have been delayed past a later write to "
-                  + id
-                  + ", and was discarded; repeat it if it still applies");
+
       case RELEASE_UNCONFIRMED ->
           createOverloadError(id + " may fit once a source switch has confirmed a release");
-      case APPLIED, CONFLICT ->
+      case APPLIED, CONFLICT, SUPERSEDED ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };
   }

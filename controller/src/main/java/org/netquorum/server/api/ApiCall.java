@@ -32,6 +32,7 @@ public final class ApiCall {
   private long requestBytes;
   private int lastDataBytes;
   private boolean finished;
+  private long arrivalNanos;
 
   /** Runs on the event loop of the connection. */
   ApiCall(
@@ -44,6 +45,7 @@ public final class ApiCall {
     this.account = account;
     this.largeReplies = largeReplies;
     connection = account.connection;
+    arrivalNanos = connection.arrivals.getArrivalNanos();
     InetSocketAddress remote = context.remoteAddress();
     String token =
         Authorizer.parseToken(context.request().headers().get(HttpHeaderNames.AUTHORIZATION));
@@ -68,6 +70,16 @@ public final class ApiCall {
 
   public ClientId getClient() {
     return client;
+  }
+
+  /** Returns a time that precedes the arrival of the request. Runs on the event loop. */
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  /** Declares that the current message of a stream ends in the bytes last read. */
+  void updateArrival() {
+    arrivalNanos = connection.arrivals.getArrivalNanos();
   }
 
   /**

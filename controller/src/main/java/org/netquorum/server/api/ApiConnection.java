@@ -30,6 +30,7 @@ final class ApiConnection extends IdleStateHandler {
   /** The watches in progress; any thread may change it. */
   final AtomicInteger watchCount = new AtomicInteger();
 
+  final ArrivalTracker arrivals;
   private final Channel channel;
   private final ConnectionLimiter.Connection limitedConnection;
   private @Nullable HttpRequest lastUpload;
@@ -42,6 +43,7 @@ final class ApiConnection extends IdleStateHandler {
     this.channel = channel;
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
     channel.pipeline().addFirst(this);
+    arrivals = new ArrivalTracker(channel);
     limitedConnection = limiter.addConnection(ConnectionLimiter.Listener.API, channel, this::abort);
   }
 

@@ -68,6 +68,19 @@ public final class ApiServer implements AutoCloseable {
   private final int port;
   private final Server server;
 
+  /** Creates a server for services that have no log. */
+  public ApiServer(
+      String address,
+      int port,
+      @Nullable Credentials credentials,
+      @Nullable TokenSource tokens,
+      List<? extends BindableService> services,
+      PrometheusMeterRegistry registry,
+      BooleanSupplier ready)
+      throws IOException {
+    this(address, port, credentials, tokens, services, registry, ready, FenceSource.WITHOUT_LOG);
+  }
+
   /**
    * Creates a server that is not yet listening.
    *
@@ -82,7 +95,8 @@ public final class ApiServer implements AutoCloseable {
       @Nullable TokenSource tokens,
       List<? extends BindableService> services,
       PrometheusMeterRegistry registry,
-      BooleanSupplier ready)
+      BooleanSupplier ready,
+      FenceSource fenceSource)
       throws IOException {
     this.address = address;
     this.port = port;
@@ -117,6 +131,10 @@ public final class ApiServer implements AutoCloseable {
               identity.getPrivateKey(), (X509Certificate[]) identity.getCertificateChain()));
     }
     Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+    CallFences fences = new CallFences(fenceSource);
+    methods.put(
+        CallServiceGrpc.getGetFenceMethod().getFullMethodName(),
+        CallTracker.trackMethod(fences.createGetMethod(), registry));
     for (BindableService service : services) {
       service
           .bindService()
@@ -124,10 +142,12 @@ public final class ApiServer implements AutoCloseable {
           .forEach(method ->
               methods.put(
                   method.getMethodDescriptor().getFullMethodName(),
-                  CallTracker.trackMethod(WatchLimiter.limitMethod(method), registry)));
+                  CallTracker.trackMethod(
+                      fences.fenceMethod(WatchLimiter.limitMethod(method)), registry)));
     }
     methods.values().forEach(method -> addGrpcMethod(builder, method, authorizer, limits));
-    addGrpcMethod(builder, CallStream.createMethod(methods, authorizer), authorizer, limits);
+    addGrpcMethod(
+        builder, CallStream.createMethod(methods, authorizer, fences), authorizer, limits);
     builder.route().post("regex:^/netquorum\\.v1\\..*$").build(ApiServer::refuseUnknownMethod);
     HttpGateway gateway = new HttpGateway(methods, authorizer);
     builder

@@ -55,6 +55,7 @@ final class Authorizer implements ServerInterceptor {
           assignRole(ViewServiceGrpc.getWatchTopologyMethod(), Role.READER),
           assignRole(QuorumServiceGrpc.getGetQuorumsMethod(), Role.READER),
           assignRole(ClusterServiceGrpc.getGetStatusMethod(), Role.READER),
+          assignRole(CallServiceGrpc.getGetFenceMethod(), Role.READER),
           // Each call of the stream also needs the role of its own method.
           assignRole(CallServiceGrpc.getMultiplexCallsMethod(), Role.READER));
 
@@ -63,6 +64,7 @@ final class Authorizer implements ServerInterceptor {
       Stream.of(
               ClusterServiceGrpc.getGetStatusMethod(),
               ClusterServiceGrpc.getAcceptDisksMethod(),
+              CallServiceGrpc.getGetFenceMethod(),
               QuorumServiceGrpc.getGetQuorumsMethod(),
               ViewServiceGrpc.getGetTopologyMethod(),
               ViewServiceGrpc.getGetLoadMethod(),

@@ -1,5 +1,6 @@
 package org.netquorum.server.api;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
@@ -34,6 +35,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   private final ServerCall<CallBatch, ResultBatch> stream;
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
   private final Authorizer.Caller caller;
+  private final CallFences fences;
   private final Executor eventLoop;
   private final ApiCall apiCall = ApiCall.getCurrent();
   private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
@@ -43,6 +45,9 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   /** The memory that the stream has used since it was last ready. */
   private long backlogBytes;
 
+  /** The connection's read event in or after which the next batch was requested. */
+  private long requestEventCount = apiCall.connection.arrivals.getEventCount();
+
   private boolean batchRequested = true;
   private boolean halfClosed;
   private boolean closed;
@@ -51,7 +56,9 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
       ServerCall<CallBatch, ResultBatch> stream,
       Map<String, ServerMethodDefinition<?, ?>> methodsByName,
       Authorizer.Caller caller,
+      CallFences fences,
       Executor eventLoop) {
+    this.fences = fences;
     this.stream = stream;
     this.methodsByName = methodsByName;
     this.caller = caller;
@@ -60,19 +67,22 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
 
   /** {@code methodsByName} has the full name of each unary method as its key. */
   static ServerMethodDefinition<CallBatch, ResultBatch> createMethod(
-      Map<String, ServerMethodDefinition<?, ?>> methodsByName, Authorizer authorizer) {
+      Map<String, ServerMethodDefinition<?, ?>> methodsByName,
+      Authorizer authorizer,
+      CallFences fences) {
     return ServerMethodDefinition.create(
         CallServiceGrpc.getMultiplexCallsMethod(),
         (stream, headers) -> {
           stream.sendHeaders(new Metadata());
           // The library holds headers until a message follows, and they tell the client that calls
           // may have run.
-          stream.sendMessage(ResultBatch.getDefaultInstance());
+          stream.sendMessage(ResultBatch.newBuilder().setFence(fences.issueFence()).build());
           stream.request(1);
           return new CallStream(
               stream,
               methodsByName,
               authorizer.getCaller(headers),
+              fences,
               ServiceRequestContext.current().eventLoop().withoutContext());
         });
   }
@@ -85,7 +95,14 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   @Override
   public void onMessage(CallBatch batch) {
     batchRequested = false;
+    // Any other batch may have waited in the stream since the previous one arrived.
+    if (apiCall.connection.arrivals.getEventCount() > requestEventCount) {
+      apiCall.updateArrival();
+    }
     apiCall.releaseRequestData();
+    if (batch.getCallsCount() == 0 && !closed) {
+      stream.sendMessage(ResultBatch.newBuilder().setFence(fences.issueFence()).build());
+    }
     // A call whose cancellation follows in the same batch must not start.
     Long2IntOpenHashMap cancelIndexById = new Long2IntOpenHashMap(0);
     for (int index = 0; index < batch.getCallsCount(); index++) {
@@ -132,6 +149,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
         && stream.isReady()
         && callsById.size() < ApiServer.MAX_CALLS_PER_CONNECTION) {
       batchRequested = true;
+      requestEventCount = apiCall.connection.arrivals.getEventCount();
       stream.request(1);
     }
   }
@@ -150,14 +168,14 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
     try {
       switch (call.getActionCase()) {
         case RESERVE ->
-            startMethod(callId, ReservationServiceGrpc.getReserveMethod(), call.getReserve());
+            startMethod(call, ReservationServiceGrpc.getReserveMethod(), call.getReserve());
         case RESIZE ->
-            startMethod(callId, ReservationServiceGrpc.getResizeMethod(), call.getResize());
+            startMethod(call, ReservationServiceGrpc.getResizeMethod(), call.getResize());
         case RELEASE ->
-            startMethod(callId, ReservationServiceGrpc.getReleaseMethod(), call.getRelease());
+            startMethod(call, ReservationServiceGrpc.getReleaseMethod(), call.getRelease());
         case GET_RESERVATION ->
             startMethod(
-                callId, ReservationServiceGrpc.getGetReservationMethod(), call.getGetReservation());
+                call, ReservationServiceGrpc.getGetReservationMethod(), call.getGetReservation());
         case CANCEL, ACTION_NOT_SET ->
             throw new ApiException(Reason.INVALID_ARGUMENT, "action is required");
       }
@@ -168,7 +186,8 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
 
   @SuppressWarnings("unchecked") // The method of that name has the descriptor's types.
   private <Q extends Message, R> void startMethod(
-      long callId, MethodDescriptor<Q, R> descriptor, Q request) {
+      Call envelope, MethodDescriptor<Q, R> descriptor, Q request) {
+    long callId = envelope.getCallId();
     caller.authorizeMethod(descriptor);
     if (request.getSerializedSize() > ApiServer.MAX_REQUEST_BYTES) {
       throw HttpErrors.createSizeError(ApiServer.MAX_REQUEST_BYTES);
@@ -176,7 +195,8 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
     var method =
         (ServerMethodDefinition<Q, R>)
             Objects.requireNonNull(methodsByName.get(descriptor.getFullMethodName()));
-    LocalCall<Q, R> call = LocalCall.start(eventLoop, method, request);
+    LocalCall<Q, R> call =
+        LocalCall.start(eventLoop, method, request, Strings.emptyToNull(envelope.getFence()));
     callsById.put(callId, call);
     call.getResult()
         .whenComplete((response, failure) -> {
@@ -213,7 +233,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
 
   private void sendResults() {
     if (results.getResultsCount() > 0 && !closed) {
-      stream.sendMessage(results.build());
+      stream.sendMessage(results.setFence(fences.issueFence()).build());
       if (!stream.isReady()) {
         // A stream that is not read also buffers one window of requests.
         long addedBytes = resultBytes + (backlogBytes == 0 ? ApiServer.STREAM_WINDOW_BYTES : 0L);

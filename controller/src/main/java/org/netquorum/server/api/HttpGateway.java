@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
 import org.netquorum.view.read.ViewReply;
 
@@ -162,7 +163,12 @@ final class HttpGateway implements HttpService {
   /** The call is cancelled if the connection closes first. */
   private static <Q, R> CompletableFuture<R> startCall(
       ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
-    LocalCall<Q, R> call = LocalCall.start(context.eventLoop().withoutContext(), method, request);
+    LocalCall<Q, R> call =
+        LocalCall.start(
+            context.eventLoop().withoutContext(),
+            method,
+            request,
+            context.request().headers().get(FenceToken.HEADER.name()));
     // Armeria completes an HTTP/1 request only 1 s after its connection has closed.
     ChannelFuture closed = Objects.requireNonNull(context.log().partial().channel()).closeFuture();
     ChannelFutureListener canceller = _ -> call.cancel();

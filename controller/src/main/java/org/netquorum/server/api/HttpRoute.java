@@ -5,6 +5,7 @@ import io.grpc.MethodDescriptor;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
@@ -55,6 +56,7 @@ record HttpRoute(
           create(HttpMethod.PUT, "/v1/tokens/{name}", TokenServiceGrpc.getCreateTokenMethod()),
           create(HttpMethod.DELETE, "/v1/tokens/{name}", TokenServiceGrpc.getRevokeTokenMethod()),
           create(HttpMethod.GET, "/v1/tokens", TokenServiceGrpc.getListTokensMethod()),
+          create(HttpMethod.GET, "/v1/fence", CallServiceGrpc.getGetFenceMethod()),
           create(HttpMethod.GET, "/v1/status", ClusterServiceGrpc.getGetStatusMethod()));
 
   private static HttpRoute create(HttpMethod verb, String template, MethodDescriptor<?, ?> method) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.FenceToken;
 
 /** A unary gRPC call made within this process, for an HTTP request or a {@link CallStream}. */
 final class LocalCall<Q, R> extends ServerCall<Q, R> {
@@ -27,9 +28,13 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
 
   /** Calls {@code method}, on {@code eventLoop}. */
   static <Q, R> LocalCall<Q, R> start(
-      Executor eventLoop, ServerMethodDefinition<Q, R> method, Q request) {
+      Executor eventLoop, ServerMethodDefinition<Q, R> method, Q request, @Nullable String fence) {
+    Metadata headers = new Metadata();
+    if (fence != null) {
+      headers.put(FenceToken.HEADER, fence);
+    }
     LocalCall<Q, R> call = new LocalCall<>(method.getMethodDescriptor(), eventLoop);
-    call.listener = method.getServerCallHandler().startCall(call, new Metadata());
+    call.listener = method.getServerCallHandler().startCall(call, headers);
     call.listener.onMessage(request);
     call.listener.onHalfClose();
     return call;

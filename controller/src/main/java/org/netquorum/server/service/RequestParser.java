@@ -3,8 +3,6 @@ package org.netquorum.server.service;
 import io.grpc.Context;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +15,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.server.api.CallFences;
 
 /**
  * Validates API requests. Each method throws {@code INVALID_ARGUMENT} with the field and its value.
@@ -24,9 +23,6 @@ import org.netquorum.reservation.wire.Request;
 final class RequestParser {
   /** An OpenFlow meter's rate is a 32-bit number of kbit/s. */
   private static final long MAX_BANDWIDTH_MBPS = 4_000_000;
-
-  /** Ids for requests that have none; a random start keeps those of all processes apart. */
-  private static final AtomicLong REQUEST_IDS = new AtomicLong(new SecureRandom().nextLong());
 
   private static final Pattern PREFIX =
       Pattern.compile(
@@ -128,7 +124,7 @@ final class RequestParser {
     return new WriteRequest(
         kind,
         Arguments.checkName("id", id),
-        requestId != 0 ? requestId : REQUEST_IDS.incrementAndGet(),
+        requestId != 0 ? requestId : CallFences.getAttempt().callId(),
         Integer.toUnsignedLong(retryAgeMillis),
         bandwidthMbps,
         endpoints,

@@ -22,9 +22,11 @@ import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.request.WriteStart;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.server.api.ApiCall;
+import org.netquorum.server.api.CallFences;
 import org.netquorum.server.api.EncodedPage;
 import org.netquorum.server.watch.ReservationFeed;
 
@@ -135,7 +137,15 @@ public final class ReservationGrpcService
             (_, _) -> {},
             handoffsByEventLoop.computeIfAbsent(
                 call.getEventLoop(), eventLoop -> new ThreadHandoff(stateThread, eventLoop)));
-    manager.submitWrite(call.getClient(), write, reply);
+    CallFences.Attempt attempt = CallFences.getAttempt();
+    manager.submitWrite(
+        call.getClient(),
+        write,
+        new WriteStart(
+            attempt.fence(),
+            attempt.getSequenceBeforeRequest(write.retryAgeMillis()),
+            attempt.startNanos()),
+        reply);
     return handedReply;
   }
 

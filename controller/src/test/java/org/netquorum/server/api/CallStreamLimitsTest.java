@@ -46,7 +46,7 @@ class CallStreamLimitsTest {
                 "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
             .build();
     stream = CallServiceGrpc.newBlockingV2Stub(channel).multiplexCalls();
-    assertEquals(ResultBatch.getDefaultInstance(), stream.read());
+    assertEquals(0, stream.read().getResultsCount());
   }
 
   @AfterEach

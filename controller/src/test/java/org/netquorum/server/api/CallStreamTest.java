@@ -168,7 +168,7 @@ class CallStreamTest {
             .addCalls(createCall(7, "hang"))
             .addCalls(createCall(7, "r1"))
             .build());
-    assertEquals(ResultBatch.getDefaultInstance(), stream.read());
+    assertEquals(0, stream.read().getResultsCount());
     assertTrue(
         assertThrows(StatusException.class, stream::read).getMessage().contains("call_id 7"));
     awaitCancellation(services.hangingCalls.take());

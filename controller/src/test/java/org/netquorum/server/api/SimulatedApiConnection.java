@@ -49,6 +49,8 @@ public final class SimulatedApiConnection {
   public <Q, R> Runnable startCall(
       ServerMethodDefinition<Q, R> method,
       ByteString request,
+      FenceSource fenceSource,
+      long arrivalNanos,
       Executor apiThread,
       Consumer<ByteString> onResponse,
       Consumer<ApiException> onError) {
@@ -62,7 +64,21 @@ public final class SimulatedApiConnection {
     Context previous = grpcContext.attach();
     LocalCall<Q, R> call;
     try (var _ = context.push()) {
-      call = LocalCall.start(apiThread, method, descriptor.parseRequest(request.newInput()));
+      Executor requestThread =
+          task ->
+              apiThread.execute(() -> {
+                var _ = new ApiCall(context, apiThread, account, largeReplies);
+                try (var _ = context.push()) {
+                  task.run();
+                }
+              });
+      call =
+          LocalCall.start(
+              apiThread,
+              new CallFences(fenceSource)
+                  .fenceMethod(method, () -> arrivalNanos, () -> requestThread),
+              descriptor.parseRequest(request.newInput()),
+              null);
       channel.runPendingTasks();
     } finally {
       grpcContext.detach(previous);

@@ -21,6 +21,7 @@ class RequestParserTest {
                 .setDestination("b")
                 .setBandwidthMbps(1)
                 .setMaxDelayUs(1)
+                .setRequestId(1)
                 .setMatch(Match.newBuilder().setIpv4Destination(prefix))
                 .build())
         .endpoints()

@@ -1,0 +1,108 @@
+package org.netquorum.client;
+
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetFenceRequest;
+import org.netquorum.api.GetFenceResponse;
+import org.netquorum.api.Reason;
+
+/** An attempt of a write as two gRPC calls to one controller: the first gets the fence. */
+final class FencedTransmission<Q, R>
+    implements Transmission, Transmission.Listener<GetFenceResponse> {
+  private final Channel channel;
+  private final MethodDescriptor<Q, R> method;
+  private final Supplier<Q> request;
+  private final FenceEncoder fences;
+  private final long deadlineNanos;
+  private final Transmission.Listener<R> listener;
+  private volatile @Nullable Transmission fenceRead;
+  private volatile @Nullable Transmission write;
+
+  FencedTransmission(
+      Channel channel,
+      MethodDescriptor<Q, R> method,
+      Supplier<Q> request,
+      FenceEncoder fences,
+      long timeoutNanos,
+      Transmission.Listener<R> listener) {
+    this.channel = channel;
+    this.method = method;
+    this.request = request;
+    this.fences = fences;
+    this.listener = listener;
+    deadlineNanos = System.nanoTime() + timeoutNanos;
+  }
+
+  /** Such a controller would also ignore other guards that it does not know, such as dry_run. */
+  static NetquorumException createOldReleaseError() {
+    return new NetquorumException(
+        Reason.INVALID_ARGUMENT,
+        "the request was not sent, because the controller runs a release before 0.3.0; upgrade the cluster, or use the client of its release");
+  }
+
+  Transmission start() {
+    fenceRead =
+        new UnaryTransmission<>(
+                channel,
+                CallServiceGrpc.getGetFenceMethod(),
+                deadlineNanos - System.nanoTime(),
+                this)
+            .start(GetFenceRequest.newBuilder().setLocal(true).build(), new Metadata());
+    return this;
+  }
+
+  @Override
+  public boolean isTransmitted() {
+    Transmission started = write;
+    return started != null && started.isTransmitted();
+  }
+
+  @Override
+  public void cancel(String description) {
+    Transmission started = write == null ? fenceRead : write;
+    if (started != null) {
+      started.cancel(description);
+    }
+  }
+
+  @Override
+  public void onResponse(GetFenceResponse response) {
+    String fence = fences.encodeFence(FenceToken.parseText(response.getFence()));
+    if (fence == null) {
+      listener.onFailure(Status.CANCELLED, /* transmitted= */ false);
+      return;
+    }
+    Metadata headers = new Metadata();
+    headers.put(FenceToken.HEADER, fence);
+    Context.ROOT.run(() ->
+        write =
+            new UnaryTransmission<>(channel, method, deadlineNanos - System.nanoTime(), listener)
+                .start(request.get(), headers));
+  }
+
+  @Override
+  public void onRefusal(NetquorumException refusal) {
+    listener.onRefusal(refusal);
+  }
+
+  @Override
+  public void onFailure(Status status, boolean transmitted) {
+    listener.onFailure(status, /* transmitted= */ false);
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers, boolean transmitted) {
+    if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+      onRefusal(createOldReleaseError());
+    } else {
+      Transmission.Listener.super.onClose(status, trailers, transmitted);
+    }
+  }
+}

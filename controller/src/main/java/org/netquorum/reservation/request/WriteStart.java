@@ -1,0 +1,12 @@
+package org.netquorum.reservation.request;
+
+import org.netquorum.runtime.WriteFence;
+
+/**
+ * When a write began, in the log and on the local clock.
+ *
+ * @param sequenceBeforeRequest for a retry: a sequence number that precedes all attempts, on any
+ *     controller
+ * @param nanos the time from which the timeout counts
+ */
+public record WriteStart(WriteFence fence, long sequenceBeforeRequest, long nanos) {}

@@ -1,0 +1,138 @@
+package org.netquorum.server.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import org.netquorum.transport.ProcessClock;
+
+/**
+ * A lower bound on the time at which the input of one connection reached this host. The bound
+ * advances only to a time at which the socket was empty, so it holds however long the process or
+ * the event loop stalls. Confined to the connection's event loop.
+ */
+final class ArrivalTracker extends ChannelDuplexHandler {
+  /**
+   * A read event of fewer bytes has emptied the socket, and found its receive window open. A larger
+   * one may leave input in the socket or in the client's send buffer.
+   */
+  private static final int BACKLOG_BYTES = 16 << 10;
+
+  /** The longest tick of the kernel's TCP clock. */
+  private static final long KERNEL_TICK_MILLIS = 10;
+
+  private final PollClock clock;
+  private long arrivalNanos = ProcessClock.getNanos();
+
+  /** The last time at which input may have been left unread. */
+  private long backlogNanos = arrivalNanos;
+
+  /** The time and payload of the last HTTP/2 ping, or 0. */
+  private long pingNanos;
+
+  private boolean needsPing;
+  private boolean isAwaitingPing;
+  private boolean isReadContinued;
+  private long eventCount;
+  private long eventBytes;
+
+  ArrivalTracker(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      // Nothing was sent yet, so this is the age of the connection, with its time in the accept
+      // queue.
+      arrivalNanos -= (socket.tcpInfo().lastDataSent() + KERNEL_TICK_MILLIS) * 1_000_000;
+    }
+    clock = PollClock.getClock(channel.eventLoop());
+    clock.addConnections(1);
+    channel.closeFuture().addListener(_ -> clock.addConnections(-1));
+    channel.pipeline().addFirst(this);
+  }
+
+  /** Returns a {@link ProcessClock} time that precedes the arrival of the bytes last read. */
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  /** Returns the number of read events that have begun. */
+  long getEventCount() {
+    return eventCount;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (eventBytes == 0) {
+      eventCount++;
+      if (!isAwaitingPing && clock.getPolledNanos() > backlogNanos) {
+        arrivalNanos = clock.getPolledNanos();
+      }
+    }
+    eventBytes += ((ByteBuf) message).readableBytes();
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (eventBytes >= BACKLOG_BYTES) {
+      recordBacklog();
+    }
+    eventBytes = 0;
+    if (needsPing && !isAwaitingPing) {
+      sendPing(context.channel());
+    }
+    context.fireChannelReadComplete();
+    isReadContinued = context.channel().config().isAutoRead();
+  }
+
+  /** Follows each read event, and otherwise ends a time in which the socket was not polled. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!isReadContinued) {
+      recordBacklog();
+    }
+    isReadContinued = false;
+    context.read();
+  }
+
+  private void recordBacklog() {
+    backlogNanos = ProcessClock.getNanos();
+    needsPing = eventCount > 0;
+  }
+
+  /** The acknowledgement follows everything that the client had written before the ping. */
+  private void sendPing(Channel channel) {
+    ChannelHandlerContext context = channel.pipeline().context(Http2ConnectionHandler.class);
+    if (context == null) {
+      return;
+    }
+    Http2ConnectionHandler http2 = (Http2ConnectionHandler) context.handler();
+    if (pingNanos == 0) {
+      observeAcknowledgements(http2.decoder());
+    }
+    pingNanos = ProcessClock.getNanos();
+    needsPing = false;
+    isAwaitingPing = true;
+    http2.encoder().writePing(context, false, pingNanos, context.newPromise());
+    context.flush();
+  }
+
+  private void observeAcknowledgements(Http2ConnectionDecoder decoder) {
+    decoder.frameListener(
+        new Http2FrameListenerDecorator(decoder.frameListener()) {
+          @Override
+          public void onPingAckRead(ChannelHandlerContext context, long data)
+              throws Http2Exception {
+            if (data == pingNanos) {
+              isAwaitingPing = false;
+              arrivalNanos = pingNanos;
+            } else {
+              super.onPingAckRead(context, data);
+            }
+          }
+        });
+  }
+}

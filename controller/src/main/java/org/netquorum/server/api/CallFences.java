@@ -1,0 +1,169 @@
+package org.netquorum.server.api;
+
+import io.grpc.Context;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetFenceRequest;
+import org.netquorum.api.GetFenceResponse;
+import org.netquorum.api.Reason;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.runtime.WriteFence;
+
+/**
+ * Issues fences, and gives every write its {@link WriteFence}: the one that the caller sent, or
+ * else one from the arrival of the request.
+ */
+public final class CallFences {
+  /**
+   * One run of the handler of a write.
+   *
+   * @param callId positive, random, and equal in all runs for one request
+   * @param arrivalNanos a time that precedes the arrival of the request
+   * @param startNanos the time of the first run
+   */
+  public record Attempt(
+      WriteFence fence, FenceSource source, long callId, long arrivalNanos, long startNanos) {
+    /** Allows for the transmission of a retry whose caller sends no fence. */
+    private static final long TRANSMISSION_NANOS = 2_000_000_000L;
+
+    /**
+     * Returns a sequence number that precedes all attempts of a retry, or 0 if {@code
+     * retryAgeMillis} is 0.
+     */
+    public long getSequenceBeforeRequest(long retryAgeMillis) {
+      if (retryAgeMillis == 0) {
+        return 0;
+      }
+      long sentNanos = arrivalNanos - TRANSMISSION_NANOS - retryAgeMillis * 1_000_000;
+      return Math.min(fence.firstSequence(), source.getFenceAt(sentNanos).sequence());
+    }
+
+    Attempt withFence(WriteFence renewed) {
+      return new Attempt(renewed, source, callId, arrivalNanos, startNanos);
+    }
+  }
+
+  static final Context.Key<Attempt> ATTEMPT = Context.key("attempt");
+
+  private final FenceSource source;
+  private final long clusterKey;
+  private final long processKey = new SecureRandom().nextLong();
+
+  CallFences(FenceSource source) {
+    this.source = source;
+    clusterKey = ReservationKeys.hashId(source.getClusterId());
+  }
+
+  /** Returns the fence of the write whose handler is running on this thread. */
+  public static WriteFence getCurrent() {
+    return getAttempt().fence();
+  }
+
+  public static Attempt getAttempt() {
+    return Objects.requireNonNull(ATTEMPT.get(), "the current call is not a write");
+  }
+
+  /** Returns {@code method} with a fence for each call, if it is a write. */
+  <Q, R> ServerMethodDefinition<Q, R> fenceMethod(ServerMethodDefinition<Q, R> method) {
+    return fenceMethod(
+        method,
+        () -> ApiCall.getCurrent().getArrivalNanos(),
+        () -> ApiCall.getCurrent().context.eventLoop());
+  }
+
+  /** Both suppliers are called at the start of each call. */
+  <Q, R> ServerMethodDefinition<Q, R> fenceMethod(
+      ServerMethodDefinition<Q, R> method, LongSupplier arrivalTime, Supplier<Executor> eventLoop) {
+    if (!FenceToken.isWriteMethod(method.getMethodDescriptor())) {
+      return method;
+    }
+    return method.withServerCallHandler((call, headers) -> {
+      long arrivalNanos = arrivalTime.getAsLong();
+      String text = headers.get(FenceToken.HEADER);
+      WriteFence fence;
+      try {
+        fence = text == null ? source.getFenceAt(arrivalNanos) : parseFence(text);
+      } catch (ApiException refusal) {
+        CallTracker.closeCall(call, refusal);
+        return new ServerCall.Listener<>() {};
+      }
+      Attempt first =
+          new Attempt(
+              fence,
+              source,
+              ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+              arrivalNanos,
+              source.getNanos());
+      return new FencedCall<>(call, headers, method.getServerCallHandler(), eventLoop.get(), first)
+          .startCall();
+    });
+  }
+
+  ServerMethodDefinition<GetFenceRequest, GetFenceResponse> createGetMethod() {
+    return ServerMethodDefinition.create(
+        CallServiceGrpc.getGetFenceMethod(), ServerCalls.asyncUnaryCall(this::sendFence));
+  }
+
+  /** Returns the text of a fence at the applied position. */
+  String issueFence() {
+    WriteFence fence = source.getFenceAt(source.getNanos());
+    return new FenceToken(
+            clusterKey,
+            fence.logIndex(),
+            fence.sequence(),
+            processKey,
+            fence.nanos(),
+            fence.sequence())
+        .formatText();
+  }
+
+  private void sendFence(GetFenceRequest request, StreamObserver<GetFenceResponse> observer) {
+    CompletableFuture<?> read =
+        request.getLocal()
+            ? CompletableFuture.completedFuture(true)
+            : source.awaitCompletedWrites();
+    read.whenComplete((_, failure) -> {
+      if (failure == null) {
+        observer.onNext(GetFenceResponse.newBuilder().setFence(issueFence()).build());
+        observer.onCompleted();
+      } else {
+        observer.onError(ApiException.fromThrowable(failure).toStatusException());
+      }
+    });
+  }
+
+  private WriteFence parseFence(String text) {
+    FenceToken token;
+    try {
+      token = FenceToken.parseText(text);
+    } catch (IllegalArgumentException _) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT,
+          "netquorum-fence must be a value from GET /v1/fence, but is "
+              + JsonMessageReader.quoteText(text));
+    }
+    if (token.clusterKey() != clusterKey) {
+      throw new ApiException(
+          Reason.STALE_FENCE,
+          "another cluster issued the fence; repeat the request with a new fence");
+    }
+    return new WriteFence(
+        token.logIndex(),
+        token.sequence(),
+        token.processKey() == processKey ? token.nanos() : Long.MIN_VALUE,
+        /* isFromCaller= */ true,
+        token.firstSequence());
+  }
+}
