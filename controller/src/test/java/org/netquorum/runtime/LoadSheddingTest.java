@@ -2,6 +2,7 @@ package org.netquorum.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,38 @@ class LoadSheddingTest {
     shedCount = 0;
     runLoad(500, 3000);
     assertEquals(0, shedCount);
+  }
+
+  @Test
+  void twofoldOverloadIsBoundedWithin10Seconds() {
+    assertLatencyBoundAfter10Seconds(2);
+  }
+
+  @Test
+  void tenfoldOverloadIsBoundedWithin10Seconds() {
+    expectFailure("TEST-1", "maxLatencyMillis", () -> assertLatencyBoundAfter10Seconds(10));
+  }
+
+  @Test
+  void stallKeepsAtMost400CallsInFlight() {
+    runLoad(500, 2000);
+    capacityPerSecond = 0;
+    runLoad(500, 10_000);
+    expectFailure(
+        "TEST-1",
+        "in flight",
+        () -> assertTrue(serverQueue.size() <= 400, "in flight: " + serverQueue.size()));
+    expectFailure(
+        "TEST-1", "shedCount", () -> assertTrue(shedCount > 4000, "shedCount " + shedCount));
+  }
+
+  private void assertLatencyBoundAfter10Seconds(int overloadFactor) {
+    runLoad(overloadFactor * capacityPerSecond, 10_000);
+    completedCount = 0;
+    maxLatencyMillis = 0;
+    runLoad(overloadFactor * capacityPerSecond, 10_000);
+    assertEquals(10 * capacityPerSecond, completedCount);
+    assertTrue(maxLatencyMillis <= 900, "maxLatencyMillis " + maxLatencyMillis);
   }
 
   private void submitCalls(ClientId client, int count) {

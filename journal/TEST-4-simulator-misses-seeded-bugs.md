@@ -1,0 +1,11 @@
+# TEST-4: simulator misses seeded bugs
+
+**Found by** an independent model tester of the test suite.
+
+**How it shows.** CI's simulator seeds miss seeded bugs in four safety rules, and two other seeds were undecided.
+
+**Cause,** as reported; no patch has confirmed it. Seeded bugs in session tokens, the abandoned-write fence, read visibility and fencing fail 0 to 3 of 60 seeds, and CI runs 16. For seeds 20195 and 20347 of ac80d21, the linearizability search exceeded its limit.
+
+**Fix.** Not reached.
+
+**Test.** None.
