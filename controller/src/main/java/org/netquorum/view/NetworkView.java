@@ -251,6 +251,7 @@ public final class NetworkView implements WeakQuorums {
   private void runTick() {
     clock.advanceTick();
     peers.refreshMembers();
+    peers.getChannel().expireTransfers();
     refreshInventory();
     publisher.onTick();
     publisher.advanceWatermark();
@@ -292,7 +293,10 @@ public final class NetworkView implements WeakQuorums {
   }
 
   private void receiveMessage(int senderId, byte[] bytes) throws IOException {
-    ViewMessage message = ViewMessage.parseFrom(bytes);
+    ViewMessage message = peers.getChannel().receiveMessage(senderId, bytes);
+    if (message == null) {
+      return;
+    }
     long echoNanos = peers.recordReceipt(senderId, message);
     long previousReportCount = store.getReportCount();
     exchange.receiveFeeds(senderId, message, echoNanos);

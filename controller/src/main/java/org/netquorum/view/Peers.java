@@ -20,7 +20,7 @@ public final class Peers {
   private final long localStream;
   private final Supplier<List<Member>> memberSupplier;
   private final PeerHealth health;
-  private final PeerChannel channel;
+  private final FragmentChannel channel;
   private final ViewClock clock;
   private final long[] echoStreams = new long[Member.MAX_ID + 1];
   private final long[] echoNanos = new long[Member.MAX_ID + 1];
@@ -41,7 +41,7 @@ public final class Peers {
     this.localStream = (random.nextLong() << Byte.SIZE) | localMember.id();
     this.memberSupplier = memberSupplier;
     this.health = health;
-    this.channel = channel;
+    this.channel = new FragmentChannel(channel, clock, localStream);
     this.clock = clock;
     Arrays.fill(receivedTicks, ViewClock.NEVER);
   }
@@ -155,7 +155,11 @@ public final class Peers {
         .setSentNanos(clock.getNanos())
         .setEchoStream(echoStreams[controllerId])
         .setEchoNanos(echoNanos[controllerId]);
-    channel.send(controllerId, message.build().toByteArray());
+    channel.sendMessage(controllerId, message.build());
+  }
+
+  FragmentChannel getChannel() {
+    return channel;
   }
 
   /** Returns the local timestamp that {@code message} echoes, or {@link ViewClock#NEVER}. */

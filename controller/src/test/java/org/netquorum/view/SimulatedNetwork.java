@@ -104,6 +104,9 @@ public final class SimulatedNetwork {
     @Override
     public void send(int controllerId, byte[] message) {
       messageCount++;
+      if (message.length > MAX_MESSAGE_BYTES) {
+        throw new IllegalArgumentException("message length is " + message.length);
+      }
       if (controllerId == 0 || controllerId > nodes.size()) {
         // Like the transport, which has no connection to an unknown controller.
         return;
