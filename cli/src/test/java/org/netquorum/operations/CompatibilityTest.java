@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,8 +24,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
@@ -40,12 +42,15 @@ import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
-/** Opens the files that release 0.1.0 wrote, which {@code fixtures/README.md} describes. */
+/** Opens the files that each release wrote, which {@code fixtures/README.md} describes. */
 @Tag("cluster")
 @Timeout(600)
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class CompatibilityTest {
   private static final List<String> MEMBER_IDS = List.of("c1", "c2", "c4");
 
+  @Parameter String version;
   @TempDir Path fixtureDirectory;
   @TempDir Path clusterDirectory;
   private SecuredCluster cluster;
@@ -54,7 +59,7 @@ class CompatibilityTest {
   @BeforeEach
   void unpackFixture() throws IOException {
     try (ZipInputStream input =
-        new ZipInputStream(getClass().getResourceAsStream("/fixtures/0.1.0.zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream("/fixtures/" + version + ".zip"))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         Path file = fixtureDirectory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
@@ -85,6 +90,7 @@ class CompatibilityTest {
       cluster.waitUntilReady(MEMBER_IDS, token);
       for (String id : MEMBER_IDS) {
         assertContentsMatch(id);
+        assertLoadIsKept(id, "load-before-kill.json");
         assertOwnersMatch(id);
         assertConfigurationMatches(id);
         assertTokensMatch(id);
@@ -94,9 +100,17 @@ class CompatibilityTest {
     assertOperationsSucceed(MEMBER_IDS);
   }
 
-  @ParameterizedTest
-  @CsvSource({"format-1.backup, 1", "format-2.backup, 101"})
-  void backupIsRestoredWholeAndKeepsOperating(String fileName, int firstMeterId) throws Exception {
+  @Test
+  void backupsAreRestoredWholeAndKeepOperating() throws Exception {
+    assertBackupIsRestored("format-2.backup", 101);
+    if (version.equals("0.1.0")) {
+      cluster.close();
+      clusterDirectory = Files.createDirectory(clusterDirectory.resolve("format-1"));
+      assertBackupIsRestored("format-1.backup", 1);
+    }
+  }
+
+  private void assertBackupIsRestored(String fileName, int firstMeterId) throws Exception {
     cluster =
         new SecuredCluster(
             clusterDirectory,
@@ -107,6 +121,7 @@ class CompatibilityTest {
     cluster.startControllers(List.of("c1"));
     cluster.waitUntilReady(List.of("c1"), token);
     assertContentsMatch("c1");
+    assertLoadIsKept("c1", "load-before-backup.json");
     assertRetriesHaveNoEffect();
     Path newBackupFile = clusterDirectory.resolve("new.backup");
     cluster.runCommand("c1", token, "backup", newBackupFile).assertSuccess();
@@ -149,7 +164,35 @@ class CompatibilityTest {
 
   private void assertContentsMatch(String id) throws Exception {
     for (Map.Entry<String, JsonNode> reply : readFixture("contents.json").properties()) {
-      assertFieldsMatch(id + " " + reply.getKey(), reply.getValue(), getReply(id, reply.getKey()));
+      assertFieldsMatch(
+          id + " " + reply.getKey(),
+          removeLoad(reply.getValue()),
+          removeLoad(getReply(id, reply.getKey())));
+    }
+  }
+
+  /** Removes the reservations and bookings that kept changing after they were recorded. */
+  private static JsonNode removeLoad(JsonNode reply) {
+    for (JsonNode field : reply) {
+      if (field instanceof ArrayNode elements && !reply.has("nodes")) {
+        elements.removeIf(element -> element.path("source").asText().startsWith("load-"));
+      }
+    }
+    return reply;
+  }
+
+  /** Each client raised the bandwidth of its reservation by 1 Mbit/s at a time until the kill. */
+  private void assertLoadIsKept(String id, String acknowledgedFileName) throws Exception {
+    if (version.equals("0.1.0")) {
+      return;
+    }
+    JsonNode lastMbps = readFixture("load-before-kill.json");
+    for (Map.Entry<String, JsonNode> acknowledged :
+        readFixture(acknowledgedFileName).properties()) {
+      JsonNode reply = getReply(id, "reservations/" + acknowledged.getKey());
+      int actualMbps = reply.path("bandwidth_mbps").asInt();
+      assertTrue(actualMbps >= acknowledged.getValue().asInt(), reply::toString);
+      assertTrue(actualMbps <= lastMbps.get(acknowledged.getKey()).asInt() + 1, reply::toString);
     }
   }
 

@@ -170,11 +170,11 @@ class DamagedDirectoryTest {
   @Test
   void newerFormatIsRefusedWithoutChanges() throws Exception {
     Path file = directory.resolve("manifest");
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 3);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 4);
     bytes.putInt(bytes.limit() - 4, DataDirectory.computeChecksum(bytes, 0, bytes.limit() - 4));
     Files.write(file, bytes.array());
     var failure = assertThrows(IOException.class, () -> new StorageHarness(directory));
-    assertTrue(failure.getMessage().contains("format version is 3"));
+    assertTrue(failure.getMessage().contains("format version is 4"));
     assertArrayEquals(bytes.array(), Files.readAllBytes(file));
   }
 }
