@@ -101,6 +101,10 @@ public final class Main {
     return root.setExpandAtFiles(false)
         .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(result -> {
+          ArgumentCheck.checkArguments(result);
+          return new CommandLine.RunLast().execute(result);
+        })
         .setParameterExceptionHandler((failure, ignored) -> reportUsageError(failure))
         .setExecutionExceptionHandler(
             (failure, command, ignored) -> reportFailure(failure, command));
