@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
@@ -81,6 +83,41 @@ class LocalClusterTest {
           reservation.getDestination(),
           emulators.tracePackets(packets).getFirst().getHopsList().getLast().getSwitch());
     }
+  }
+
+  @Test
+  void restartKeepsLaterInventoryChanges() throws IOException {
+    Path file = directory.resolve("topology.json");
+    String content =
+        """
+        {"nodes": [{"id": "a"}, {"id": "b"}, {"id": "c"}%s],
+         "links": [{"source": "a", "target": "b", "delay_us": 10}, {"source": "b", "target": "c"}]}
+        """;
+    Files.writeString(file, content.formatted(""));
+    Topology expected;
+    try (NetquorumClient client = startSingleController(file)) {
+      var link = client.getInventory().getLinks(0).toBuilder().setCapacityMbps(100).setDelayUs(20);
+      client.loadTopology(Topology.newBuilder().addLinks(link).build());
+      client.removeSwitch(RemoveSwitchRequest.newBuilder().setId("c").build());
+      expected = client.getInventory();
+    }
+    LocalCluster.stop(directory);
+    try (NetquorumClient client = startSingleController(file)) {
+      assertEquals(expected.getLinksList(), client.getInventory().getLinksList());
+    }
+
+    LocalCluster.stop(directory);
+    Files.writeString(file, content.formatted(", {\"id\": \"d\"}"));
+    try (NetquorumClient client = startSingleController(file)) {
+      assertEquals(4, client.getInventory().getNodesCount());
+      assertEquals(100, client.getInventory().getLinks(0).getCapacityMbps());
+    }
+  }
+
+  private NetquorumClient startSingleController(Path topologyFile) throws IOException {
+    return LocalCluster.start(directory, topologyFile, 1, null, _ -> {})
+        .createClientBuilder()
+        .build();
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class LocalCluster {
   private static final int MAX_EMULATOR_COUNT = 1000;
   private static final String HOST = "127.0.0.1";
   private static final String TOPOLOGY_FILE = "emulated-topology.json";
+  private static final String LOADED_TOPOLOGY_FILE = "loaded-topology";
   private static final String WAN_FILE = "region-delays.json";
 
   /**
@@ -126,13 +127,12 @@ public final class LocalCluster {
 
   private ClusterFile startCluster(boolean detached) throws IOException {
     WanFile wan = options.wanFile == null ? null : WanFile.read(options.wanFile.toString());
-    TopologyFile topology =
-        TopologyFiles.read(
-            options.topologyFile,
-            wan == null
-                ? ImportDefaults.STANDARD
-                : ImportDefaults.STANDARD.withRegions(
-                    wan.regions().stream().limit(options.controllerCount).toList()));
+    ImportDefaults defaults =
+        wan == null
+            ? ImportDefaults.STANDARD
+            : ImportDefaults.STANDARD.withRegions(
+                wan.regions().stream().limit(options.controllerCount).toList());
+    TopologyFile topology = TopologyFiles.read(options.topologyFile, defaults);
     RegionPlan plan = RegionPlan.create(topology.topology(), wan);
     topology.summary().forEach(progress);
     plan.notes().forEach(progress);
@@ -172,7 +172,7 @@ public final class LocalCluster {
       Thread shutdownHook = new Thread(this::abortCluster);
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       try {
-        startProcesses(topology.topology(), javaOptions);
+        startProcesses(topology.topology(), defaults, javaOptions);
       } catch (IOException | RuntimeException failure) {
         abortCluster();
         throw failure;
@@ -184,7 +184,8 @@ public final class LocalCluster {
     return ClusterFile.read(directory);
   }
 
-  private void startProcesses(Topology topology, JavaOptions javaOptions) throws IOException {
+  private void startProcesses(Topology topology, ImportDefaults defaults, JavaOptions javaOptions)
+      throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     List<String> processIds =
         cluster.controllers().stream()
@@ -204,17 +205,20 @@ public final class LocalCluster {
     try (NetquorumClient client = cluster.createClientBuilder().setThreadCount(1).build()) {
       StartupMonitor monitor = new StartupMonitor(cluster, client, processes, progress);
       monitor.awaitReadiness(processIds, 0, 0);
-      progress.accept(
-          "loading %d switches and %d links"
-              .formatted(topology.getNodesCount(), topology.getLinksCount()));
-      client.withTimeout(Duration.ofMinutes(2)).loadTopology(topology);
+      Topology inventory =
+          new InitialInventory(
+                  options.topologyFile, defaults, directory.resolve(LOADED_TOPOLOGY_FILE))
+              .loadIfChanged(client.withTimeout(Duration.ofMinutes(2)), progress);
       List<EmulatorEntry> emulators = new ArrayList<>();
       for (EmulatorEntry entry : cluster.emulators()) {
         emulators.add(startEmulator(entry, javaOptions));
         processIds.add(entry.id());
       }
       writeClusterFile(ClusterFile.read(directory).controllers(), emulators);
-      monitor.awaitReadiness(processIds, topology.getNodesCount(), topology.getLinksCount());
+      monitor.awaitReadiness(
+          processIds,
+          InitialInventory.countCommonSwitches(topology, inventory),
+          InitialInventory.countCommonLinks(topology, inventory));
     }
   }
 

@@ -1,0 +1,62 @@
+package org.netquorum.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
+import org.netquorum.api.Topology;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.topologyfile.ImportDefaults;
+import org.netquorum.topologyfile.TopologyFiles;
+
+/**
+ * Loads the topology file of {@code local up}. Each content of that file is loaded once, so a
+ * restart undoes no later change of the inventory.
+ *
+ * @param loadedFile the copy of the content that was loaded last
+ */
+record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedFile) {
+  /** Returns the inventory of the cluster after the load. */
+  Topology loadIfChanged(NetquorumClient client, Consumer<String> progress) throws IOException {
+    Topology stored = client.getInventory();
+    if (stored.getNodesCount() > 0
+        && Files.exists(loadedFile)
+        && Files.mismatch(topologyFile, loadedFile) < 0) {
+      return stored;
+    }
+    Topology topology = TopologyFiles.read(topologyFile, defaults, stored).topology();
+    progress.accept(
+        "loading %d switches and %d links"
+            .formatted(topology.getNodesCount(), topology.getLinksCount()));
+    client.loadTopology(topology);
+    Files.copy(topologyFile, loadedFile, StandardCopyOption.REPLACE_EXISTING);
+    return client.getInventory();
+  }
+
+  static int countCommonSwitches(Topology first, Topology second) {
+    return countCommonKeys(first.getNodesList(), second.getNodesList(), Node::getId);
+  }
+
+  static int countCommonLinks(Topology first, Topology second) {
+    return countCommonKeys(first.getLinksList(), second.getLinksList(), InitialInventory::getEnds);
+  }
+
+  private static Set<String> getEnds(Link link) {
+    return Set.of(
+        link.getSource() + ":" + link.getSourcePort(),
+        link.getTarget() + ":" + link.getTargetPort());
+  }
+
+  private static <T> int countCommonKeys(
+      List<T> first, List<T> second, Function<T, Object> getKey) {
+    Set<Object> keys = new HashSet<>(first.stream().map(getKey).toList());
+    return (int) second.stream().map(getKey).filter(keys::contains).count();
+  }
+}
