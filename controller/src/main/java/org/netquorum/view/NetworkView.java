@@ -318,6 +318,7 @@ public final class NetworkView implements WeakQuorums {
               message.getLoadReply().getRequestId(), message.getLoadReply().getUpdate(), echoNanos);
       case LOAD_INTEREST -> loadReplica.recordInterest(message.getLoadInterest());
       case LOAD_UPDATE -> loadReplica.applyUpdate(message.getLoadUpdate(), echoNanos);
+      case FRAGMENT, FRAGMENT_ACKNOWLEDGEMENT -> throw new IOException("fragments are nested");
       case REQUEST_NOT_SET -> {}
     }
     if (store.getReportCount() != previousReportCount) {

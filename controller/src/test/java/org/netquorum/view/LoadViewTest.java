@@ -48,6 +48,48 @@ class LoadViewTest {
   }
 
   @Test
+  void counterOfASessionNeverDecreasesWhileAReplacedOwnerKeepsPolling() {
+    cluster.setQuorumEverywhere(StateClass.LOAD, 1, 1);
+    network.runMillis(1000);
+    // Controller 1 learns nothing of the next epoch, as with a switch that sends no role status.
+    network.getNode(1).side = 1;
+    SwitchObserver oldOwner = cluster.getView(1).getObserver();
+    cluster.connectOwner(1, 2);
+    network.repeatEvent(
+        30 * SimulatedNetwork.MILLISECOND,
+        () -> {
+          long bytes = network.getTrueNanos() / 1000 * SimulatedViews.MBPS_PER_INDEX / 8;
+          oldOwner.onVerified(1, network.getNode(1).getNanos());
+          oldOwner.onPortStatistics(
+              1, network.getNode(1).getNanos(), new int[] {1, 2}, new long[] {bytes, bytes});
+        });
+    network.runMillis(1000);
+
+    ViewRequest.Builder request = createRequest().setSwitch("s1");
+    long previousBytes = 0;
+    for (int index = 0; index < 12; index++) {
+      LoadView reply = cluster.readLoad(1 + index % 2, request);
+      assertTrue(reply.getLinks(0).getTransmittedBytes() >= previousBytes, "read " + index);
+      previousBytes = reply.getLinks(0).getTransmittedBytes();
+      request.setSessionToken(reply.getSessionToken());
+      network.runMillis(10);
+    }
+  }
+
+  @Test
+  void tokenOfAnEndedProcessDelaysOnlyTheFirstReadThatSendsIt() {
+    String token = cluster.readLoad(2, createRequest()).getSessionToken();
+    cluster.restartController(1);
+    network.runMillis(15_000);
+    ViewRequest.Builder request = createRequest().setSwitch("s4").setSessionToken(token);
+    cluster.readLoad(2, request);
+
+    long startNanos = network.getTrueNanos();
+    cluster.readLoad(2, request);
+    assertTrue(network.getTrueNanos() - startNanos < 100 * SimulatedNetwork.MILLISECOND);
+  }
+
+  @Test
   void lateTicksDoNotMultiplyThePollPeriod() {
     network.getNode(1).tickLagNanos = 44 * SimulatedNetwork.MILLISECOND;
     for (int index = 0; index < 100; index++) {

@@ -148,7 +148,7 @@ final class SimulatedViews {
     connectOwner(switchIndex, controllerId);
   }
 
-  private void connectOwner(int switchIndex, int controllerId) {
+  void connectOwner(int switchIndex, int controllerId) {
     unreachableNanos[switchIndex] = Math.min(unreachableNanos[switchIndex], network.getTrueNanos());
     ownerIds[switchIndex] = controllerId;
     silentSwitches.clear(switchIndex);

@@ -411,6 +411,16 @@ class TopologyViewTest {
         InventoryChanges.applyChange(
             removed, InventoryChanges.computeChange(removed, cluster.inventories[1]), 101, 101);
     assertEquals(List.of("3 UP"), next.get());
+
+    // The removal comes first, since the link that it names could have the ends of an earlier one.
+    cluster.inventories[5] =
+        InventoryChanges.applyChange(
+            cluster.inventories[5],
+            InventoryChange.newBuilder().addRemovedLinks(7).build(),
+            102,
+            102);
+    toggleLink(3, 1);
+    assertEquals(List.of("7 REMOVED", "3 DOWN"), next.get());
   }
 
   @Test

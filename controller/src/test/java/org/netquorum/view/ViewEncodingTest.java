@@ -6,7 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -217,6 +221,27 @@ class ViewEncodingTest {
             .getMessage()
             .contains("age_ms 501.0"));
     assertEquals("STALE_VIEW", readJson("/v1/topology").get("reason").asText());
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void staleReplyFailsBeforeTheTransportBuffersAnyOfIt() throws Exception {
+    ViewReply reply =
+        Reflection.newProxy(
+            ViewReply.class,
+            (_, method, _) -> {
+              if (method.getName().equals("checkAgeMillis")) {
+                throw new ApiException(Reason.STALE_VIEW, "age_ms is 501");
+              }
+              return ByteString.copyFromUtf8("links");
+            });
+    var descriptor =
+        (MethodDescriptor<?, ViewReply>)
+            ViewGrpcService.bindMethods((_, _) -> {}, (_, _) -> {}, (_, _) -> {})
+                .getMethod(ViewServiceGrpc.getGetTopologyMethod().getFullMethodName())
+                .getMethodDescriptor();
+
+    assertThrows(StatusRuntimeException.class, () -> descriptor.streamResponse(reply));
   }
 
   private void assertJsonEquals(Message expected, String path) throws Exception {

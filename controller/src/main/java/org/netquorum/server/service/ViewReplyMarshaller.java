@@ -1,11 +1,8 @@
 package org.netquorum.server.service;
 
-import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.util.List;
-import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.TopologyView;
 import org.netquorum.view.read.ViewReply;
@@ -14,11 +11,9 @@ import org.netquorum.view.read.ViewReply;
 final class ViewReplyMarshaller implements MethodDescriptor.Marshaller<ViewReply> {
   @Override
   public InputStream stream(ViewReply reply) {
-    // The stream opens each part when the transport has copied the one before it.
-    List<Supplier<InputStream>> parts =
-        List.of(() -> reply.encodeWithoutAge().newInput(), () -> encodeAges(reply));
-    return new SequenceInputStream(
-        Iterators.asEnumeration(Iterators.transform(parts.iterator(), Supplier::get)));
+    // The transport leaks what it has copied if the stream throws, so a stale view fails before.
+    ByteString body = reply.encodeWithoutAge();
+    return body.concat(encodeAges(reply)).newInput();
   }
 
   @Override
@@ -27,14 +22,13 @@ final class ViewReplyMarshaller implements MethodDescriptor.Marshaller<ViewReply
   }
 
   /** The ages have the same field numbers in a {@code LoadView}. */
-  private static InputStream encodeAges(ViewReply reply) {
+  private static ByteString encodeAges(ViewReply reply) {
     try {
       return TopologyView.newBuilder()
           .setAgeMs(reply.checkAgeMillis())
           .setInventoryAgeMs(reply.getInventoryAgeMillis())
           .build()
-          .toByteString()
-          .newInput();
+          .toByteString();
     } catch (ApiException staleView) {
       throw staleView.toStatusException();
     }

@@ -28,6 +28,7 @@ public final class FeedStore {
   private final ViewClock clock;
   private final TopologyTable table;
   private final SwitchTable switchTable;
+  private final SwitchClaims claims;
   private final Feed localFeed;
   private final Long2ObjectOpenHashMap<Feed> feedsByStream = new Long2ObjectOpenHashMap<>();
   private final List<Feed> feeds = new ArrayList<>();
@@ -38,7 +39,12 @@ public final class FeedStore {
     this.clock = clock;
     this.table = table;
     this.switchTable = switchTable;
+    claims = new SwitchClaims(clock);
     localFeed = addFeed(peers.getLocalStream());
+  }
+
+  public SwitchClaims getClaims() {
+    return claims;
   }
 
   public Feed getLocalFeed() {
@@ -179,6 +185,7 @@ public final class FeedStore {
     reportCount++;
     feed.reports.add(report);
     if (report.details == null) {
+      claims.recordReport(feed, report);
       table.applyReport(feed, report);
     } else {
       switchTable.applyDetails(report.switchIndex, report.epoch, report.details);

@@ -132,14 +132,17 @@ public final class LoadReader {
   /** Only a fresh topology report names the owner to ask, so a late one is awaited first. */
   private void scheduleAttempt(Attempt attempt) {
     ViewRead<LoadSnapshot> read = attempt.read;
+    // An owner may change during a wait.
+    Runnable start =
+        () ->
+            gate.runWhenLoadSatisfied(
+                read.token(), read.scope().switches(), () -> startAttempt(attempt));
     if (read.partial()
         || Arrays.stream(read.scope().switches())
             .allMatch(index -> table.findFreshEntry(index) != null)) {
-      startAttempt(attempt);
+      start.run();
     } else {
-      // An owner may change during the wait.
-      freshnessGate.runWhenRecent(
-          read.scope(), () -> gate.runWhenSatisfied(read.token(), () -> startAttempt(attempt)));
+      freshnessGate.runWhenRecent(read.scope(), start);
     }
   }
 

@@ -1,5 +1,11 @@
 package org.netquorum.view.read;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.netquorum.client.wire.Session;
 import org.netquorum.view.ViewClock;
 import org.netquorum.view.feed.Feed;
@@ -14,6 +20,11 @@ import org.netquorum.view.topology.TopologyTable;
  * arrives, because its owner died or is partitioned, delays one read by the age bound.
  */
 public final class SessionGate {
+  private static final int MAX_UNSATISFIED_TOKEN_COUNT = 4096;
+
+  /** By the hash of a token: when it first had to wait. A caller may give up and send it again. */
+  private final SequencedMap<HashCode, Long> firstWaitTicks = new LinkedHashMap<>();
+
   private final ViewClock clock;
   private final FeedStore store;
   private final TopologyTable table;
@@ -28,14 +39,51 @@ public final class SessionGate {
 
   /** Runs {@code action} once the feeds satisfy {@code token}; the inventory may still be older. */
   public void runWhenSatisfied(SessionToken token, Runnable action) {
+    runWhenSatisfied(token, () -> isSatisfied(token), action);
+  }
+
+  private void runWhenSatisfied(SessionToken token, BooleanSupplier isSatisfied, Runnable action) {
+    if (isSatisfied.getAsBoolean()) {
+      action.run();
+      return;
+    }
+    long firstWaitTick =
+        firstWaitTicks.computeIfAbsent(
+            Hashing.sha256().hashUnencodedChars(token.encode()), _ -> clock.getTick());
+    if (firstWaitTicks.size() > MAX_UNSATISFIED_TOKEN_COUNT) {
+      firstWaitTicks.pollFirstEntry();
+    }
     waiters.waitUntil(
-        () -> isSatisfied(token),
-        satisfied -> {
-          if (!satisfied) {
+        () -> {
+          if (clock.getTicksSince(firstWaitTick) >= ViewClock.MAX_AGE_TICKS) {
             token.getPositions().clear();
           }
-          action.run();
-        });
+          return isSatisfied.getAsBoolean();
+        },
+        _ -> action.run());
+  }
+
+  /**
+   * Like {@link #runWhenSatisfied(SessionToken, Runnable)}, for the load of {@code switches}. The
+   * samples of two owners have no order, so the token must not cover those of another owner.
+   */
+  public void runWhenLoadSatisfied(SessionToken token, int[] switches, Runnable action) {
+    runWhenSatisfied(
+        token,
+        () ->
+            isSatisfied(token)
+                && Arrays.stream(switches).noneMatch(index -> mayCoverOtherOwner(token, index)),
+        action);
+  }
+
+  private boolean mayCoverOtherOwner(SessionToken token, int switchIndex) {
+    TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
+    return entry != null
+        && store
+            .getClaims()
+            .hasClaim(
+                switchIndex,
+                feed -> feed.stream != entry.feed.stream && token.getLoadSequence(feed.stream) > 0);
   }
 
   /** Returns the text of {@code token}, without the positions that every reply implies. */

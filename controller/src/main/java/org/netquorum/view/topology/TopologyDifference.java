@@ -37,10 +37,13 @@ public final class TopologyDifference {
     TopologyView.Builder message = snapshot.buildOtherFields().toBuilder();
     IntArrayList changedIndexes = new IntArrayList();
     int resumeIndex = 0;
-    // Continues after the last message, so that a storm cannot starve the links at the end.
-    for (int step = 0; step < links.size(); step++) {
+    // A link that replaces another may have the same ends, so the first pass takes the removals.
+    // Each
+    // continues after the last message, so that a storm cannot starve the links at the end.
+    for (int step = 0; step < 2 * links.size(); step++) {
       int index = (nextIndex + step) % links.size();
-      if (computeCode(snapshot, index) == sentCodes[index]) {
+      boolean isRemoved = positions.getInt(index) < 0;
+      if (isRemoved != (step < links.size()) || computeCode(snapshot, index) == sentCodes[index]) {
         continue;
       }
       if (changedIndexes.size() == MAX_LINKS_PER_MESSAGE) {
@@ -89,7 +92,5 @@ public final class TopologyDifference {
     int knownCount = sentCodes.length;
     sentCodes = Arrays.copyOf(sentCodes, links.size());
     Arrays.fill(sentCodes, knownCount, sentCodes.length, REMOVED_CODE);
-    // A link that replaces another may have the same ends, so it must follow that one's removal.
-    nextIndex = 0;
   }
 }
