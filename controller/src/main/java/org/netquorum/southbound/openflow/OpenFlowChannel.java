@@ -14,17 +14,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Adapts a Netty channel to {@link SwitchConnection}: framing, encoding and write batching. */
-final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnection {
+final class OpenFlowChannel extends ByteToMessageDecoder
+    implements SwitchConnection, UnsentBytesLimiter.Connection {
   private static final Logger LOG = LoggerFactory.getLogger(OpenFlowChannel.class);
 
   private final Channel channel;
   private final Function<SwitchConnection, Handler> acceptor;
+  private final UnsentBytesLimiter limiter;
+  private boolean isInInventory;
   private @Nullable Handler handler;
   private @Nullable ByteBuf pendingOutput;
   private Dialect dialect = Dialect.STANDARD;
   private boolean closed;
 
-  OpenFlowChannel(Channel channel, Function<SwitchConnection, Handler> acceptor) {
+  OpenFlowChannel(
+      Channel channel, Function<SwitchConnection, Handler> acceptor, UnsentBytesLimiter limiter) {
+    this.limiter = limiter;
     this.channel = channel;
     this.acceptor = acceptor;
   }
@@ -59,6 +64,7 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     closed = true;
+    limiter.updateConnection(this);
     super.channelInactive(context);
     if (pendingOutput != null) {
       pendingOutput.release();
@@ -101,13 +107,32 @@ final class OpenFlowChannel extends ByteToMessageDecoder implements SwitchConnec
     pendingOutput = null;
     channel.writeAndFlush(output, channel.voidPromise());
     if (!closed && channel.isActive() && !channel.isWritable()) {
-      LOG.warn("Closing {}: the switch does not read its messages", this);
-      close();
+      closeUnread();
     }
+    limiter.updateConnection(this);
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return closed || !channel.isActive()
+        ? 0
+        : channel.config().getWriteBufferHighWaterMark() + 1L - channel.bytesBeforeUnwritable();
+  }
+
+  @Override
+  public boolean isInInventory() {
+    return isInInventory;
+  }
+
+  @Override
+  public void closeUnread() {
+    LOG.warn("Closing {}: the switch does not read its messages", this);
+    close();
   }
 
   @Override
   public void exemptFromEviction() {
+    isInInventory = true;
     ConnectionLimiter.PROCESS.exemptConnection(channel);
   }
 

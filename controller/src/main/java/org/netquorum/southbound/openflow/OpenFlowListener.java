@@ -29,6 +29,7 @@ public final class OpenFlowListener {
       InetSocketAddress address,
       @Nullable SslContext sslContext,
       Function<SwitchConnection, SwitchConnection.Handler> acceptor) {
+    UnsentBytesLimiter limiter = new UnsentBytesLimiter(Runtime.getRuntime().maxMemory() / 16);
     return new ServerBootstrap()
         .group(eventLoop)
         .channel(SocketTransport.getServerChannelClass())
@@ -44,7 +45,7 @@ public final class OpenFlowListener {
                 if (sslContext != null) {
                   channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                 }
-                channel.pipeline().addLast(new OpenFlowChannel(channel, acceptor));
+                channel.pipeline().addLast(new OpenFlowChannel(channel, acceptor, limiter));
                 ConnectionLimiter.PROCESS.addConnection(
                     ConnectionLimiter.Listener.OPENFLOW, channel, channel::close);
               }

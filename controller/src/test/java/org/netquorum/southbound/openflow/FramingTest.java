@@ -36,7 +36,9 @@ class FramingTest implements SwitchConnection.Handler {
 
   private EmbeddedChannel openChannel() throws Exception {
     EmbeddedChannel channel = new EmbeddedChannel(false, false);
-    channel.pipeline().addLast(new OpenFlowChannel(channel, _ -> this));
+    channel
+        .pipeline()
+        .addLast(new OpenFlowChannel(channel, _ -> this, new UnsentBytesLimiter(Long.MAX_VALUE)));
     channel.register();
     return channel;
   }
