@@ -1,5 +1,8 @@
 package org.netquorum.server.api;
 
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+
 /**
  * The memory that all API clients together may use.
  *
@@ -7,6 +10,18 @@ package org.netquorum.server.api;
  * @param callBytes the memory for all other requests and replies
  */
 record ApiLimits(int largeReplyBytes, int callBytes) {
+  /** One parsed element per KiB of heap. A valid request of 64 MiB has at most 2^22. */
+  static final int MAX_ELEMENT_COUNT =
+      (int) Math.min(1 << 22, Runtime.getRuntime().maxMemory() >> 10);
+
+  static void checkElementCount(String name, int elementCount) {
+    if (elementCount > MAX_ELEMENT_COUNT) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT,
+          name + " has more than " + MAX_ELEMENT_COUNT + " elements; load the inventory in parts");
+    }
+  }
+
   static ApiLimits createForProcess() {
     long shareBytes = Runtime.getRuntime().maxMemory() / 8;
     return new ApiLimits(

@@ -82,6 +82,7 @@ final class JsonMessageReader {
         builder.setField(field, readValue(parser, builder, field, prefix + name));
       } else if (token == JsonToken.START_ARRAY) {
         for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+          ApiLimits.checkElementCount(name, index + 1);
           builder.addRepeatedField(
               field, readValue(parser, builder, field, prefix + name + "[" + index + "]"));
         }
