@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.api.ViewServiceGrpc;
 
 /**
  * A stream of changes that resumes on another controller after a failure. The consumer runs on the
@@ -34,15 +37,53 @@ public final class Watch implements AutoCloseable {
       BiFunction<Q, R, Q> resume,
       Consumer<R> consumer) {
     Watch watch = new Watch(settings);
-    Thread.startVirtualThread(() -> {
-      try {
-        watch.receiveMessages(method, request, resume, consumer);
-        watch.termination.complete(null);
-      } catch (InterruptedException | RuntimeException | Error failure) {
-        watch.termination.completeExceptionally(failure);
+    return watch.startThread(() -> watch.receiveMessages(method, request, resume, consumer));
+  }
+
+  /** Starts a topology watch, which keeps receiving while its consumer blocks. */
+  static Watch startTopologyWatch(
+      RetryingCall.Settings settings, ViewRequest scope, Consumer<TopologyView> consumer) {
+    TopologyChangeBuffer buffer = new TopologyChangeBuffer(System::nanoTime);
+    Watch receiver =
+        start(
+            settings,
+            ViewServiceGrpc.getWatchTopologyMethod(),
+            scope,
+            (request, view) ->
+                view.getSessionToken().isEmpty()
+                    ? request
+                    : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
+            buffer::addMessage);
+    receiver.termination.whenComplete((_, _) -> buffer.close());
+    Watch watch = new Watch(settings);
+    watch.context.addListener(_ -> receiver.close(), Runnable::run);
+    watch.termination.whenComplete((_, _) -> receiver.close());
+    return watch.startThread(() -> {
+      for (TopologyView view = buffer.takeMessage();
+          view != null && !watch.context.isCancelled();
+          view = buffer.takeMessage()) {
+        consumer.accept(view);
+      }
+      if (receiver.termination.isCompletedExceptionally()) {
+        watch.termination.completeExceptionally(receiver.termination.exceptionNow());
       }
     });
-    return watch;
+  }
+
+  private interface BlockingTask {
+    void run() throws InterruptedException;
+  }
+
+  private Watch startThread(BlockingTask task) {
+    Thread.startVirtualThread(() -> {
+      try {
+        task.run();
+        termination.complete(null);
+      } catch (InterruptedException | RuntimeException | Error failure) {
+        termination.completeExceptionally(failure);
+      }
+    });
+    return this;
   }
 
   /** Completes after {@link #close}, or with a permanent error or the consumer's exception. */
