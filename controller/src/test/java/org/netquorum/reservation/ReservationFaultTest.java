@@ -3,6 +3,7 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.LinkState;
@@ -46,6 +47,13 @@ class ReservationFaultTest {
   void delayAboveTheBoundIsAFault(int delayMicros, String expected) {
     cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a x 10 " + delayMicros)));
     assertEquals(expected, formatFaults());
+  }
+
+  @Test
+  void conditionOfAStaleSwitchIsNoFault() {
+    cluster.linkStates.setCondition(0, SwitchCondition.UNANSWERED_BARRIER);
+    cluster.linkStates.staleSwitchIndex = 0;
+    assertEquals("", formatFaults());
   }
 
   private String formatFaults() {

@@ -19,6 +19,7 @@ import org.netquorum.runtime.PeerHealth;
 final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealth {
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
+  int staleSwitchIndex = -1;
   private final Map<Integer, Map<SwitchCondition, String>> conditionsBySwitch = new HashMap<>();
   final Set<Integer> flappingLinks = new HashSet<>();
   final Set<Integer> unreachableSwitches = new HashSet<>();
@@ -88,6 +89,9 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
 
   @Override
   public SwitchState getSwitchState(int switchIndex) {
+    if (switchIndex == staleSwitchIndex) {
+      return SwitchState.STALE;
+    }
     return unreachableSwitches.contains(switchIndex)
         ? SwitchState.UNREACHABLE
         : SwitchState.REACHABLE;

@@ -94,6 +94,9 @@ final class FaultFinder {
   }
 
   private void checkSwitch(int switchIndex) {
+    if (switchStates.getSwitchState(switchIndex) == SwitchState.STALE) {
+      return;
+    }
     Map<SwitchCondition, String> conditions = switchStates.getConditions(switchIndex);
     if (switchStates.getSwitchState(switchIndex) == SwitchState.UNREACHABLE
         || conditions.containsKey(SwitchCondition.UNANSWERED_BARRIER)) {
