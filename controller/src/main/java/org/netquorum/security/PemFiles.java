@@ -54,7 +54,9 @@ public final class PemFiles {
   static PrivateKey readPrivateKey(Path file, X509Certificate certificate)
       throws InvalidFileException {
     String algorithm = certificate.getPublicKey().getAlgorithm();
-    String base64 = new String(read(file), US_ASCII).replaceAll("-----[A-Z ]+-----", "");
+    String base64 =
+        new String(read(file), US_ASCII)
+            .replaceAll("(?s)^.*?-----BEGIN PRIVATE KEY-----|-----END PRIVATE KEY-----.*", "");
     try {
       return KeyFactory.getInstance(algorithm)
           .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));

@@ -24,6 +24,12 @@ public record ClusterDescription(List<Host> controllers) {
       @Nullable Integer openflowPort) {
     public Host {
       Addresses.validateHost("host", host);
+      if (host.contains("_") || host.endsWith(".") || host.startsWith("[")) {
+        throw new IllegalArgumentException(
+            "host \""
+                + host
+                + "\" must have no underscore, final dot or brackets, since URLs and certificates name it");
+      }
       requireField("region", region);
       Addresses.validatePort("peer_port", peerPort);
       Addresses.validatePort("api_port", apiPort);

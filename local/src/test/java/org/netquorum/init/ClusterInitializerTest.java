@@ -12,7 +12,6 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -84,6 +83,28 @@ class ClusterInitializerTest {
                 IllegalArgumentException.class,
                 () -> ClusterInitializer.addControllers(directory, added))
             .getMessage());
+  }
+
+  @Test
+  void hostThatAUrlOrCertificateCannotNameIsRefused() {
+    for (String host : List.of("ctl_2.test", "ctl2.test.", "[2001:db8::1]")) {
+      assertThrows(
+          IllegalArgumentException.class,
+          () -> new ClusterDescription.Host(host, "denver", null, null, null));
+    }
+  }
+
+  @Test
+  void privateKeyMayHaveTextAroundItsPemBlock() throws IOException {
+    List<Credentials> cluster = createCluster("a");
+    Path keyFile = cluster.get(0).privateKey();
+    Files.writeString(
+        keyFile, "Bag Attributes\n  localKeyID: 01\n" + Files.readString(keyFile) + "end");
+
+    assertTrue(
+        runHandshake(
+            TlsContexts.createPeerClient(cluster.get(1)),
+            TlsContexts.createPeerServer(cluster.get(0))));
   }
 
   @Test
