@@ -34,11 +34,13 @@ final class ConsensusCore {
   private final SnapshotManager snapshots;
   private final SnapshotReceiver snapshotReceiver;
   private final RoleManager roles;
+  private final MemberFilter filter;
   private final PeerRegistry peers;
   private final QuorumReader reader;
   private final Administration administration;
   private final PauseDetector pauses;
   private List<Member> members;
+  private List<Member> removedMembers = List.of();
 
   /** The index of the delivered configuration when {@link #members} was computed. */
   private long membersIndex;
@@ -55,7 +57,8 @@ final class ConsensusCore {
 
   ConsensusCore(Replica replica, LogStorage storage) {
     this.replica = replica;
-    peers = new PeerRegistry(replica);
+    filter = new MemberFilter(replica);
+    peers = new PeerRegistry(replica, filter);
     pauses = new PauseDetector(replica::getNanos, 3 * Timing.TICK_NANOS);
     members = MemberCodec.mergeMembers(List.of(replica.options().members()));
     snapshots = new SnapshotManager(replica, storage);
@@ -96,6 +99,11 @@ final class ConsensusCore {
     return administration;
   }
 
+  /** Callable from any thread. */
+  boolean isPeerAdmitted(int id) {
+    return filter.isAdmitted(id);
+  }
+
   LogView getPublishedView() {
     return publishedView;
   }
@@ -119,24 +127,14 @@ final class ConsensusCore {
   }
 
   private void receive(int senderId, byte[] encoded) throws IOException {
-    PeerMessage message = WireCodec.parseMessage(encoded);
+    PeerMessage message = WireCodec.parseMessage(senderId, encoded);
     // A process may be confirmed after its replacement was appended. It must not count itself then.
     stopIfReplacedBy(replica.incarnations().getReplacement(replica.getLocalId()));
     if (!restored || stopReason != null || !peers.admitMessage(senderId, message)) {
       return;
     }
     switch (message.getBodyCase()) {
-      case ANNOUNCEMENT -> {
-        replica.floor().raiseTo(message.getAnnouncement().getMembership());
-        enterFloorTerm();
-        LogPosition replacement = message.getAnnouncement().getReplacement();
-        if (IncarnationTable.isReplacedBy(replica.confirmation().getStatus(), replacement)) {
-          // The peer reports a duplicate only after a message from it, and this may be the first
-          // one.
-          replica.send(senderId, PeerMessage.newBuilder());
-        }
-        stopIfReplacedBy(replacement);
-      }
+      case ANNOUNCEMENT -> receiveAnnouncement(senderId, message);
       case READ_REQUEST ->
           replica.send(
               senderId,
@@ -159,6 +157,24 @@ final class ConsensusCore {
     if (publishedView.leaderId() != getLeaderId()
         || publishedView.status().term() != replica.log().getCurrentTerm()) {
       publishView();
+    }
+  }
+
+  private void receiveAnnouncement(int senderId, PeerMessage message) {
+    LogPosition previousFloor = replica.floor().getPosition();
+    replica.floor().raiseTo(message.getAnnouncement().getMembership());
+    enterFloorTerm();
+    if (!replica.floor().getPosition().equals(previousFloor)) {
+      // A removed controller gets no other notice of this commit.
+      resumeCommit(replica.floor().getPosition());
+      updateMembers();
+    }
+    LogPosition replacement = message.getAnnouncement().getReplacement();
+    if (filter.isAdmitted(senderId)
+        && IncarnationTable.isReplacedBy(replica.confirmation().getStatus(), replacement)) {
+      // The peer reports a duplicate only after a message from it, and this may be the first one.
+      replica.send(senderId, PeerMessage.newBuilder());
+      stopIfReplacedBy(replacement);
     }
   }
 
@@ -267,6 +283,7 @@ final class ConsensusCore {
             .map(stateClass -> replica.commitTracker().getVisibleIndex(stateClass.ordinal()))
             .toList(),
         members,
+        removedMembers,
         ElectionDiagnosis.getKnownConfiguration(replica).stored().getMembersList().stream()
             .map(MemberRecord::getId)
             .toList(),
@@ -321,5 +338,10 @@ final class ConsensusCore {
       current = MemberCodec.mergeMembers(List.of(replica.options().members(), current));
     }
     members = current;
+    removedMembers =
+        replica.floor().isMember(replica.getLocalId())
+            ? replica.floor().getRemovedMembers()
+            : List.of();
+    peers.updateFilter(getLeaderId());
   }
 }

@@ -115,6 +115,16 @@ public final class ConsensusModule implements ReplicatedLog {
     return applier.getView().voterIds();
   }
 
+  /** Returns the former members that this controller keeps telling of their removal. */
+  public List<Member> getRemovedMembers() {
+    return applier.getView().removedMembers();
+  }
+
+  /** Returns whether {@code id} is a member or is joining. Callable from any thread. */
+  public boolean isPeerAdmitted(int id) {
+    return core.isPeerAdmitted(id);
+  }
+
   @Override
   public int getLeaderId() {
     return applier.getView().leaderId();

@@ -100,7 +100,9 @@ final class LogApplier {
   void updateView(LogView newView) {
     LogView previous = view;
     view = newView;
-    if (previous != null && !previous.members().equals(newView.members())) {
+    if (previous != null
+        && !(previous.members().equals(newView.members())
+            && previous.removedMembers().equals(newView.removedMembers()))) {
       notifyListeners(listener -> listener.onMembersChanged(newView.members()));
     }
     for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {

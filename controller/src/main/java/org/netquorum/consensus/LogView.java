@@ -18,6 +18,7 @@ public record LogView(
     boolean ready,
     List<Long> visibleIndexes,
     List<Member> members,
+    List<Member> removedMembers,
     List<Integer> voterIds,
     List<Integer> stalledIds,
     List<QuorumSetting> quorums,

@@ -3,10 +3,13 @@ package org.netquorum.consensus;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.netquorum.consensus.configuration.MemberCodec;
 import org.netquorum.consensus.wire.Announcement;
 import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.Origin;
@@ -18,13 +21,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What this controller knows about each peer, with or without a leader. It admits a message only
- * from a process that shares its history and was not replaced, and exchanges the announcements.
- * Time is counted in ticks, so that a pause of this process makes no peer look silent.
+ * from a member's process that shares its history and was not replaced, and exchanges the
+ * announcements. Time is counted in ticks, so that a pause of this process makes no peer look
+ * silent.
  */
 public final class PeerRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerRegistry.class);
 
-  /** A replaced process exits at once, so the status reports it for another minute. */
+  /** A replaced or forked process exits at once, so the status reports it for another minute. */
   private static final long DUPLICATE_REPORT_TICKS =
       60_000 * Timing.MILLISECOND / Timing.TICK_NANOS;
 
@@ -39,6 +43,7 @@ public final class PeerRegistry {
   }
 
   private final Replica replica;
+  private final MemberFilter filter;
   private final Peer[] peers = new Peer[Member.MAX_ID + 1];
 
   /** The peers that get an announcement at the next tick. */
@@ -50,20 +55,30 @@ public final class PeerRegistry {
   private List<Member> previousMembers = List.of();
   private long tickCount;
 
-  PeerRegistry(Replica replica) {
+  PeerRegistry(Replica replica, MemberFilter filter) {
     this.replica = replica;
+    this.filter = filter;
     Arrays.setAll(peers, _ -> new Peer());
   }
 
-  /** Records the origin of {@code message}, and returns whether the message may be processed. */
+  /**
+   * Records the origin of {@code message}, and returns whether the message may be processed. Of a
+   * controller that is not a member, only an announcement may.
+   */
   boolean admitMessage(int senderId, PeerMessage message) {
     Origin origin = message.getOrigin();
     int id = origin.getControllerId();
+    if (!message.hasAnnouncement() && !(filter.isAdmitted(senderId) && filter.isAdmitted(id))) {
+      dueIds.set(senderId);
+      return false;
+    }
     Peer peer = peers[id];
     long incarnation = origin.getStatus().getIncarnation();
     boolean forked =
         (incarnation != 0 && peer.forkedIncarnation == incarnation) || provesFork(message);
-    if (!forked && replica.incarnations().isReplaced(id, origin.getStatus())) {
+    if (!forked
+        && filter.isAdmitted(id)
+        && replica.incarnations().isReplaced(id, origin.getStatus())) {
       // A relay that was paused forwards the appends of a process that may be long dead.
       if (senderId == id) {
         reportDuplicate(id);
@@ -73,6 +88,10 @@ public final class PeerRegistry {
     if (incarnation != peer.status.getIncarnation() || tickCount >= peer.reachableUntilTick) {
       peer.announcement = Announcement.getDefaultInstance();
       dueIds.set(id);
+      if (!isReachable(id) && !filter.isAdmitted(id) && replica.floor().isRemoved(id)) {
+        LOGGER.warn(
+            "{} runs although it was removed; its messages are ignored", Member.formatId(id));
+      }
     }
     peer.status = origin.getStatus();
     peer.reachableUntilTick = tickCount + Timing.DISCOVERY_TICKS;
@@ -88,11 +107,23 @@ public final class PeerRegistry {
         && replica.log().containsEntry(origin.getCommitted())) {
       forkedIds.clear(id);
     }
-    return !forked;
+    return !forked && filter.canReportMembers(id);
+  }
+
+  /** Applies changes of the log, the vote floor and the announcements to the admitted members. */
+  void updateFilter(int leaderId) {
+    Map<Integer, Announcement> announcementsById = new TreeMap<>();
+    for (int id = 1; id < peers.length; id++) {
+      if (isReachable(id) && !hasForkedProcess(id)) {
+        announcementsById.put(id, peers[id].announcement);
+      }
+    }
+    filter.updateIds(announcementsById, leaderId);
   }
 
   /**
    * Sends the announcements that are due; those to {@code members} are spread over the interval.
+   * Removed members get them too, since restored images of their hosts would form a second cluster.
    */
   void onTick(List<Member> members) {
     tickCount++;
@@ -111,9 +142,16 @@ public final class PeerRegistry {
                 .toList());
     // This controller is then about to stop, and no peer may have noticed the fork yet.
     boolean contradictsFloor = replica.contradictsFloor();
-    for (Member member : members) {
+    for (Member member :
+        MemberCodec.mergeMembers(List.of(members, replica.floor().getRemovedMembers()))) {
       if (contradictsFloor || (tickCount + member.id()) % Timing.ANNOUNCEMENT_TICKS == 0) {
         dueIds.set(member.id());
+      }
+    }
+    for (int id : listForkedIds()) {
+      if (!filter.isAdmitted(id)
+          && tickCount >= peers[id].reachableUntilTick + DUPLICATE_REPORT_TICKS) {
+        forkedIds.clear(id);
       }
     }
     dueIds.clear(replica.getLocalId());
@@ -139,7 +177,14 @@ public final class PeerRegistry {
     return peers[id].announcement;
   }
 
-  public List<Integer> listForkedIds() {
+  /** Returns the reachable peers with another history whose membership may be the newest. */
+  public List<Integer> listConflictingIds() {
+    return listForkedIds().stream()
+        .filter(id -> isReachable(id) && filter.canReportMembers(id))
+        .toList();
+  }
+
+  private List<Integer> listForkedIds() {
     return forkedIds.stream().boxed().toList();
   }
 
@@ -157,7 +202,7 @@ public final class PeerRegistry {
       List<Integer> localIds, Function<Announcement, List<Integer>> field) {
     Set<Integer> ids = new TreeSet<>(localIds);
     IntStream.rangeClosed(1, Member.MAX_ID)
-        .filter(this::isAgreeing)
+        .filter(id -> isAgreeing(id) && filter.isAdmitted(id))
         .forEach(id -> ids.addAll(field.apply(peers[id].announcement)));
     return List.copyOf(ids);
   }
@@ -210,23 +255,42 @@ public final class PeerRegistry {
 
   private void sendAnnouncement(int id) {
     CommittedMembership membership = replica.floor().getMembership();
-    replica.send(
-        id,
-        PeerMessage.newBuilder()
-            .setAnnouncement(
-                Announcement.newBuilder()
-                    .setMembership(
-                        hasSameFloor(peers[id])
-                            ? membership.toBuilder().clearMembers().build()
-                            : membership)
-                    .setLastEntry(replica.log().getLastPosition())
-                    .setCaughtUp(replica.hasCaughtUp())
-                    .setForkedIncarnation(
-                        replica.contradictsFloor()
-                            ? peers[id].status.getIncarnation()
-                            : peers[id].forkedIncarnation)
-                    .addAllForkedIds(listForkedIds())
-                    .addAllDuplicateIds(listDuplicateIds())
-                    .setReplacement(replica.incarnations().getReplacement(id))));
+    Announcement.Builder announcement =
+        Announcement.newBuilder()
+            .setMembership(
+                hasSameFloor(peers[id])
+                    ? membership.toBuilder().clearMembers().clearRemovedMembers().build()
+                    : membership)
+            .setLacksMembership(!replica.containsFloor())
+            .setForkedIncarnation(
+                replica.contradictsFloor()
+                    ? peers[id].status.getIncarnation()
+                    : peers[id].forkedIncarnation);
+    if (filter.isAdmitted(id)) {
+      announcement
+          .setLastEntry(replica.log().getLastPosition())
+          .setCaughtUp(replica.hasCaughtUp())
+          .addAllForkedIds(listForkedIds())
+          .addAllDuplicateIds(listDuplicateIds())
+          .setReplacement(replica.incarnations().getReplacement(id))
+          .addAllReplicaIds(filter.listReplicaIds());
+      replica.send(id, PeerMessage.newBuilder().setAnnouncement(announcement));
+    } else {
+      Origin.Builder origin =
+          Origin.newBuilder()
+              .setControllerId(replica.getLocalId())
+              .setStatus(
+                  ReplicaStatus.newBuilder()
+                      .setIncarnation(replica.confirmation().getIncarnation()));
+      replica
+          .channel()
+          .send(
+              id,
+              PeerMessage.newBuilder()
+                  .setOrigin(origin)
+                  .setAnnouncement(announcement)
+                  .build()
+                  .toByteArray());
+    }
   }
 }

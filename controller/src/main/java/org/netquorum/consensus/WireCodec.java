@@ -7,15 +7,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.consensus.wire.Ack;
+import org.netquorum.consensus.wire.Announcement;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.ChunkRequest;
 import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.MemberRecord;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.RelayGroup;
@@ -25,20 +27,23 @@ import org.netquorum.model.StateClass;
 
 /** Parses peer messages and entry payloads, and refuses those that could corrupt state. */
 public final class WireCodec {
+  /** No cluster reaches this term or index, and counting on from it cannot overflow. */
+  private static final long MAX_COUNTER = 1L << 62;
+
   private WireCodec() {}
 
   /** The result shares memory with {@code bytes}. */
-  static PeerMessage parseMessage(byte[] bytes) throws IOException {
+  static PeerMessage parseMessage(int senderId, byte[] bytes) throws IOException {
     PeerMessage message =
         PeerMessage.parseFrom(openAliased(UnsafeByteOperations.unsafeWrap(bytes)));
-    require(message.getTerm() >= 0, "term", message.getTerm());
-    validateId(message.getOrigin().getControllerId());
+    validateCounter("term", message.getTerm());
+    int originId = message.getOrigin().getControllerId();
+    validateId(originId);
+    // A relay forwards only appends unchanged.
+    require(originId == senderId || message.hasAppend(), "origin", originId);
+    validatePosition(message.getOrigin().getCommitted());
     switch (message.getBodyCase()) {
-      case ANNOUNCEMENT -> {
-        for (MemberRecord member : message.getAnnouncement().getMembership().getMembersList()) {
-          validateId(member.getId());
-        }
-      }
+      case ANNOUNCEMENT -> validateAnnouncement(message.getAnnouncement());
       case APPEND -> validateAppend(message.getTerm(), message.getAppend());
       case ACKS -> {
         for (Ack ack : message.getAcks().getAcksList()) {
@@ -119,9 +124,10 @@ public final class WireCodec {
       validateId(payload.getConfirmation().getControllerId());
     } else if (payload.hasConfiguration()) {
       validateClassCount(payload.getConfiguration().getQuorumsCount());
-      for (Member member : Configuration.decode(0, payload.getConfiguration()).replicas()) {
-        validateId(member.id());
-      }
+      validateMembers(payload.getConfiguration().getMembersList());
+      validateMembers(payload.getConfiguration().getJoiningMembersList());
+      validateMembers(payload.getConfiguration().getOutgoingMembersList());
+      validateMembers(payload.getConfiguration().getRemovedMembersList());
     }
     return payload;
   }
@@ -132,6 +138,36 @@ public final class WireCodec {
     return input;
   }
 
+  private static void validateAnnouncement(Announcement announcement) throws IOException {
+    CommittedMembership membership = announcement.getMembership();
+    LogPosition position = membership.getPosition();
+    validatePosition(position);
+    if (membership.getMembersCount() > 0) {
+      require(position.getTerm() > 0, "membership term", position.getTerm());
+      require(position.getIndex() > 0, "membership index", position.getIndex());
+    }
+    validateMembers(membership.getMembersList());
+    validateMembers(membership.getRemovedMembersList());
+    for (int id : announcement.getReplicaIdsList()) {
+      validateId(id);
+    }
+  }
+
+  private static void validateMembers(List<MemberRecord> members) throws IOException {
+    for (MemberRecord member : members) {
+      validateId(member.getId());
+    }
+  }
+
+  private static void validatePosition(LogPosition position) throws IOException {
+    validateCounter("term", position.getTerm());
+    validateCounter("index", position.getIndex());
+  }
+
+  private static void validateCounter(String field, long value) throws IOException {
+    require(value >= 0 && value < MAX_COUNTER, field, value);
+  }
+
   private static void validateAppend(long term, Append append) throws IOException {
     validateId(append.getLeaderId());
     if (append.hasHandover()) {
@@ -139,8 +175,8 @@ public final class WireCodec {
     }
     validateClassCount(append.getIndexes().getVisibleIndexesCount());
     validateClassCount(append.getLeasedWriteQuorumsCount());
-    require(append.getPreviousIndex() >= 0, "previous_index", append.getPreviousIndex());
-    require(append.getPreviousTerm() >= 0, "previous_term", append.getPreviousTerm());
+    validateCounter("previous_index", append.getPreviousIndex());
+    validateCounter("previous_term", append.getPreviousTerm());
     require(append.getTermsCount() == append.getPayloadsCount(), "terms", append.getTermsCount());
     long previousTerm = append.getPreviousTerm();
     for (int position = 0; position < append.getTermsCount(); position++) {

@@ -14,6 +14,9 @@ public interface PeerTransport {
   /** Sets the controllers to dial. Any other controller of this cluster may still connect. */
   void setMembers(List<Member> members);
 
+  /** Sets further controllers to dial, whose absence or refusal is no problem to report. */
+  void setRemovedMembers(List<Member> removedMembers);
+
   /** Returns why handshakes with peers were recently refused, as sentences for the status. */
   List<String> getProblems();
 

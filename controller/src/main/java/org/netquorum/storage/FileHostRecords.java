@@ -2,10 +2,14 @@ package org.netquorum.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.config.JsonFiles;
 import org.netquorum.config.OutputFiles;
 import org.netquorum.consensus.configuration.MemberCodec;
@@ -17,8 +21,15 @@ import org.netquorum.model.Member;
 
 /** The runtime record in a locked file, and the membership record in a durable JSON file. */
 public final class FileHostRecords implements HostRecords {
+  /** Release 0.2.0 wrote neither {@code removedMembers} nor {@code checksum}. */
   private record MembershipJson(
-      String clusterId, long term, long index, Long termId, List<Member> members) {
+      String clusterId,
+      long term,
+      long index,
+      Long termId,
+      List<Member> members,
+      @Nullable List<Member> removedMembers,
+      @Nullable Long checksum) {
     MembershipJson {
       JsonFiles.requireField("cluster_id", clusterId);
       JsonFiles.requireField("term_id", termId);
@@ -26,7 +37,12 @@ public final class FileHostRecords implements HostRecords {
         throw new IllegalArgumentException(
             "term " + term + " and index " + index + " must be positive");
       }
-      for (Member member : JsonFiles.requireField("members", members)) {
+      checkMembers(JsonFiles.requireField("members", members));
+      checkMembers(Objects.requireNonNullElse(removedMembers, List.of()));
+    }
+
+    private static void checkMembers(List<Member> members) {
+      for (Member member : members) {
         Member.parseId("c" + JsonFiles.requireField("each element of members", member).id());
         if (member.region() == null || member.host() == null) {
           throw new IllegalArgumentException(
@@ -100,33 +116,65 @@ public final class FileHostRecords implements HostRecords {
   @Override
   public void writeMembership(CommittedMembership newMembership, Runnable onDurable) {
     writerThread.submit(() -> {
-      LogPosition position = newMembership.getPosition();
-      JsonFiles.write(
-          new MembershipJson(
-              clusterId,
-              position.getTerm(),
-              position.getIndex(),
-              position.getTermId(),
-              MemberCodec.decodeMembers(newMembership.getMembersList())),
-          membershipFile);
+      writeMembershipFile(membershipFile, clusterId, newMembership);
       consensusThread.execute(onDurable);
     });
   }
 
   private static CommittedMembership readMembership(Path file, String clusterId)
       throws IOException {
-    MembershipJson stored = Files.exists(file) ? JsonFiles.read(file, MembershipJson.class) : null;
-    // A cluster that is restored from a backup has a new id, and may reuse the old directories.
-    if (stored == null || !stored.clusterId().equals(clusterId)) {
+    if (!Files.exists(file)) {
       return CommittedMembership.getDefaultInstance();
     }
-    return CommittedMembership.newBuilder()
-        .setPosition(
-            LogPosition.newBuilder()
-                .setTerm(stored.term())
-                .setIndex(stored.index())
-                .setTermId(stored.termId()))
-        .addAllMembers(MemberCodec.encodeMembers(stored.members()))
-        .build();
+    MembershipJson stored = JsonFiles.read(file, MembershipJson.class);
+    CommittedMembership membership =
+        CommittedMembership.newBuilder()
+            .setPosition(
+                LogPosition.newBuilder()
+                    .setTerm(stored.term())
+                    .setIndex(stored.index())
+                    .setTermId(stored.termId()))
+            .addAllMembers(MemberCodec.encodeMembers(stored.members()))
+            .addAllRemovedMembers(
+                MemberCodec.encodeMembers(
+                    Objects.requireNonNullElse(stored.removedMembers(), List.of())))
+            .build();
+    // The peers would adopt a damaged position as their vote floor, which no log reaches.
+    if (stored.checksum() != null
+        && stored.checksum() != computeChecksum(stored.clusterId(), membership)) {
+      throw new IOException(
+          "the membership record %s fails its checksum; delete it, and the controller learns the membership again"
+              .formatted(file));
+    }
+    // A cluster that is restored from a backup has a new id, and may reuse the old directories.
+    if (!stored.clusterId().equals(clusterId)) {
+      return CommittedMembership.getDefaultInstance();
+    }
+    if (stored.checksum() == null) {
+      writeMembershipFile(file, clusterId, membership);
+    }
+    return membership;
+  }
+
+  private static void writeMembershipFile(
+      Path file, String clusterId, CommittedMembership membership) throws IOException {
+    LogPosition position = membership.getPosition();
+    JsonFiles.write(
+        new MembershipJson(
+            clusterId,
+            position.getTerm(),
+            position.getIndex(),
+            position.getTermId(),
+            MemberCodec.decodeMembers(membership.getMembersList()),
+            MemberCodec.decodeMembers(membership.getRemovedMembersList()),
+            computeChecksum(clusterId, membership)),
+        file);
+  }
+
+  private static long computeChecksum(String clusterId, CommittedMembership membership) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(clusterId.getBytes(StandardCharsets.UTF_8));
+    checksum.update(membership.toByteArray());
+    return checksum.getValue();
   }
 }

@@ -122,10 +122,14 @@ final class PeerConnection extends ByteToMessageDecoder {
         cause instanceof SocketException
             || cause instanceof ClosedChannelException
             || cause instanceof io.netty.channel.unix.Errors.NativeIoException;
-    if (!disconnected) {
+    if (!disconnected && !isDialingRemovedMember()) {
       endpoint.logProtocolError(channel.remoteAddress(), cause);
     }
     close();
+  }
+
+  private boolean isDialingRemovedMember() {
+    return dialedMember != null && endpoint.isRemoved(peerId);
   }
 
   private void readInput(ByteBuf input) {
@@ -145,7 +149,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
       }
     } catch (IOException e) {
-      endpoint.logProtocolError(channel.remoteAddress(), e);
+      if (!isDialingRemovedMember()) {
+        endpoint.logProtocolError(channel.remoteAddress(), e);
+      }
       close();
     }
     if (state == State.CLOSED) {
@@ -195,7 +201,7 @@ final class PeerConnection extends ByteToMessageDecoder {
       process = admitPeer(hello);
     } catch (IOException e) {
       String refusal = sanitizeText(String.valueOf(e.getMessage()));
-      if (peerId != 0) {
+      if (peerId != 0 && !isDialingRemovedMember()) {
         settings.problems().recordProblem(peerId, refusal);
       }
       if (dialedMember == null) {

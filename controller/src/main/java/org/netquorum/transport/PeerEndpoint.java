@@ -49,6 +49,7 @@ final class PeerEndpoint {
 
   private static final class Peer {
     @Nullable Member member;
+    boolean removed;
     @Nullable PeerConnection established;
     @Nullable PeerConnection dialed;
 
@@ -66,6 +67,8 @@ final class PeerEndpoint {
   private final Bootstrap bootstrap;
   private Observer observer = new Observer() {};
   private long nextErrorLogNanos;
+  private List<Member> members = List.of();
+  private List<Member> removedMembers = List.of();
   private Hello hello = Hello.getDefaultInstance();
 
   /** False before {@link #start} and after {@link #close}. */
@@ -124,15 +127,39 @@ final class PeerEndpoint {
 
   /** Dials {@code members} from now on. Connections to other controllers stay open. */
   void setMembers(List<Member> members) {
+    this.members = members;
+    updateDialTargets();
+  }
+
+  void setRemovedMembers(List<Member> removedMembers) {
+    this.removedMembers = removedMembers;
+    updateDialTargets();
+  }
+
+  /** Returns whether the peer is a former member, whose address may have another use by now. */
+  boolean isRemoved(int peerId) {
+    return peers[peerId].removed;
+  }
+
+  private void updateDialTargets() {
     for (Peer peer : peers) {
       peer.member = null;
+      peer.removed = false;
     }
-    for (Member member : members) {
-      if (member.id() != settings.localId()) {
-        peers[member.id()].member = member;
-        dial(peers[member.id()]);
+    for (Member removed : removedMembers) {
+      if (members.stream()
+          .noneMatch(member ->
+              member.host().equals(removed.host()) && member.peerPort() == removed.peerPort())) {
+        peers[removed.id()].member = removed;
+        peers[removed.id()].removed = true;
       }
     }
+    for (Member member : members) {
+      peers[member.id()].member = member;
+      peers[member.id()].removed = false;
+    }
+    peers[settings.localId()].member = null;
+    Arrays.stream(peers).forEach(this::dial);
   }
 
   void send(int peerId, int topic, byte[] message) {

@@ -179,6 +179,14 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
     }
   }
 
+  @Override
+  public void setRemovedMembers(List<Member> removedMembers) {
+    List<Member> copy = List.copyOf(removedMembers);
+    for (PeerEndpoint endpoint : endpoints) {
+      endpoint.getScheduler().execute(() -> endpoint.setRemovedMembers(copy));
+    }
+  }
+
   /** Starts closing the listener and all connections. */
   @Override
   public void close() {

@@ -32,6 +32,7 @@ final class SimulatedPeerTransport implements PeerTransport {
       new EnumMap<>(ControllerThread.class);
   private final SimulatedFailureDetector detector;
   private List<Member> members = List.of();
+  private List<Member> removedMembers = List.of();
 
   SimulatedPeerTransport(
       SimulatedDeployment deployment,
@@ -85,6 +86,11 @@ final class SimulatedPeerTransport implements PeerTransport {
     endpoints.values().stream()
         .filter(endpoint -> endpoint.dialing)
         .forEach(endpoint -> endpoint.thread.execute(endpoint::dialMembers));
+  }
+
+  @Override
+  public void setRemovedMembers(List<Member> newMembers) {
+    removedMembers = List.copyOf(newMembers);
   }
 
   @Override
@@ -144,6 +150,7 @@ final class SimulatedPeerTransport implements PeerTransport {
 
     void dialMembers() {
       members.forEach(member -> dialPeer(member.id()));
+      removedMembers.forEach(member -> dialPeer(member.id()));
     }
 
     private void dialPeer(int peerId) {

@@ -134,6 +134,37 @@ class FileHostRecordsTest {
   }
 
   @Test
+  void flippedBitInTheMembershipRecordNeverChangesTheMembership() throws Exception {
+    openRecords("a", "membership.json").writeMembership(MEMBERSHIP, () -> {});
+    callbacks.poll(60, TimeUnit.SECONDS).run();
+    Path file = directory.resolve("membership.json");
+    byte[] intact = Files.readAllBytes(file);
+    for (int offset = 0; offset < intact.length; offset++) {
+      byte[] damaged = intact.clone();
+      damaged[offset] ^= 1;
+      Files.write(file, damaged);
+      assertThrows(
+          IOException.class, () -> openRecords("a", "membership.json"), "offset " + offset);
+    }
+  }
+
+  @Test
+  void membershipRecordWithoutAChecksumIsReadAndGetsOne() throws Exception {
+    Path file = directory.resolve("membership.json");
+    Files.writeString(
+        file,
+        """
+        {"cluster_id": "a", "term": 2, "index": 103, "term_id": 5, "members": [{"id": 7,
+         "region": "east", "host": "::1", "peer_port": 1, "api_port": 2, "openflow_port": 3}]}
+        """);
+    CommittedMembership membership = openRecords("a", "membership.json").getMembership();
+    assertEquals(MEMBERSHIP.getMembersList(), membership.getMembersList());
+    assertEquals(membership, openRecords("a", "membership.json").getMembership());
+    Files.writeString(file, Files.readString(file).replace("103,", "903,"));
+    assertThrows(IOException.class, () -> openRecords("a", "membership.json"));
+  }
+
+  @Test
   void malformedMembershipRecordIsRefused() throws Exception {
     Files.writeString(directory.resolve("membership.json"), "{\"cluster_id\": \"a\"}");
     var failure = assertThrows(IOException.class, () -> openRecords("a", "membership.json"));

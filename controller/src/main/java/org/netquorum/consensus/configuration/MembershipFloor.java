@@ -36,6 +36,18 @@ public final class MembershipFloor {
     return MemberCodec.decodeMembers(membership.getMembersList());
   }
 
+  public List<Member> getRemovedMembers() {
+    return MemberCodec.decodeMembers(membership.getRemovedMembersList());
+  }
+
+  public boolean isMember(int id) {
+    return membership.getMembersList().stream().anyMatch(member -> member.getId() == id);
+  }
+
+  public boolean isRemoved(int id) {
+    return membership.getRemovedMembersList().stream().anyMatch(member -> member.getId() == id);
+  }
+
   public boolean isReachedBy(LogPosition lastEntry) {
     return !LogPositions.isAfter(getPosition(), lastEntry);
   }
@@ -65,6 +77,7 @@ public final class MembershipFloor {
           CommittedMembership.newBuilder()
               .setPosition(log.getPosition(index))
               .addAllMembers(committed.getMembersList())
+              .addAllRemovedMembers(committed.getRemovedMembersList())
               .build());
     }
   }

@@ -1,5 +1,6 @@
 package org.netquorum.consensus.replication;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.netquorum.consensus.PeerRegistry;
@@ -12,8 +13,8 @@ import org.netquorum.quorum.QuorumRules;
 
 /**
  * Decides whether this controller may continue after a fork, which only faults beyond the
- * assumptions can cause. Both sides count among the newest membership that either knows, so at most
- * one has a majority.
+ * assumptions can cause. A history that lacks the newest membership loses, whatever its size. If
+ * both histories contain it, they count among its members, so at most one has a majority.
  */
 public final class ForkResolver {
   private static final String REMEDY =
@@ -29,30 +30,51 @@ public final class ForkResolver {
   public static Optional<String> resolveFork(Replica replica, PeerRegistry peers) {
     CommittedMembership newest = replica.floor().getMembership();
     if (replica.contradictsFloor()) {
-      return Optional.of(
-          "the log has forked: this controller's history lacks the membership committed at index %d in term %d%s"
-              .formatted(newest.getPosition().getIndex(), newest.getPosition().getTerm(), REMEDY));
+      return Optional.of(describeMissingEntry(newest));
     }
-    List<Integer> forkedIds = peers.listForkedIds().stream().filter(peers::isReachable).toList();
-    if (forkedIds.isEmpty() || replica.confirmation().isDiscovering()) {
+    if (replica.confirmation().isDiscovering()) {
       return Optional.empty();
     }
-    for (int id : forkedIds) {
+    List<Integer> forkedIds = new ArrayList<>();
+    for (int id : peers.listConflictingIds()) {
       CommittedMembership announced = peers.getAnnouncement(id).getMembership();
+      boolean hasSameMembers =
+          announced.getPosition().equals(replica.floor().getPosition())
+              || announced
+                  .getMembersList()
+                  .equals(replica.floor().getMembership().getMembersList());
       if (announced.getMembersCount() > 0
           && LogPositions.isAfter(announced.getPosition(), newest.getPosition())) {
         newest = announced;
       }
+      if (hasSameMembers && !peers.getAnnouncement(id).getLacksMembership()) {
+        forkedIds.add(id);
+      }
     }
+    if (!newest.getMembersList().equals(replica.floor().getMembership().getMembersList())) {
+      // The next tick counts among the new members, if this history contains them too.
+      replica.floor().raiseTo(newest);
+      return replica.containsFloor() ? Optional.empty() : Optional.of(describeMissingEntry(newest));
+    }
+    // Controllers that all lack the entry do not make each other's history the newest.
     long agreeingCount =
-        newest.getMembersList().stream().map(MemberRecord::getId).filter(peers::isAgreeing).count();
-    if (agreeingCount >= QuorumRules.getMajority(newest.getMembersCount())) {
+        newest.getMembersList().stream()
+            .map(MemberRecord::getId)
+            .filter(peers::isAgreeing)
+            .filter(
+                id -> replica.containsFloor() || !peers.getAnnouncement(id).getLacksMembership())
+            .count();
+    if (forkedIds.isEmpty() || agreeingCount >= QuorumRules.getMajority(newest.getMembersCount())) {
       return Optional.empty();
     }
-    replica.floor().raiseTo(newest);
     return Optional.of(
         "the log has forked: %s committed other entries, and only %d of the %d newest members agree with this controller%s"
             .formatted(
                 MemberCodec.formatIds(forkedIds), agreeingCount, newest.getMembersCount(), REMEDY));
+  }
+
+  private static String describeMissingEntry(CommittedMembership membership) {
+    return "the log has forked: this controller's history lacks the membership committed at index %d in term %d%s"
+        .formatted(membership.getPosition().getIndex(), membership.getPosition().getTerm(), REMEDY);
   }
 }

@@ -1,0 +1,101 @@
+package org.netquorum.consensus;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.netquorum.consensus.configuration.MembershipFloor;
+import org.netquorum.consensus.log.LogPositions;
+import org.netquorum.consensus.wire.Announcement;
+import org.netquorum.consensus.wire.MemberRecord;
+import org.netquorum.model.Member;
+import org.netquorum.quorum.QuorumRules;
+
+/**
+ * Decides which controllers this one exchanges messages with. A certificate does not decide that,
+ * since it outlives the removal of its controller.
+ *
+ * <p>The replicas of the local log and the members of the vote floor are admitted. So are those
+ * that a peer with a newer log names, since a controller whose addition this one has missed may be
+ * the only one that can lead.
+ */
+final class MemberFilter {
+  private final Replica replica;
+  private BitSet replicaIds = new BitSet();
+
+  /** Never modified after it is assigned. */
+  private volatile BitSet admittedIds = new BitSet();
+
+  /** Whether no majority of the known members has been heard from. */
+  private boolean isolated;
+
+  MemberFilter(Replica replica) {
+    this.replica = replica;
+    updateIds(Map.of(), 0);
+  }
+
+  /** Callable from any thread. */
+  boolean isAdmitted(int id) {
+    return admittedIds.get(id);
+  }
+
+  /**
+   * Returns whether {@code id} may report a newer membership. A removed controller may have been
+   * added again, but then any majority of the known members includes one that reports a change.
+   */
+  boolean canReportMembers(int id) {
+    return isAdmitted(id) || isolated || !replica.floor().isRemoved(id);
+  }
+
+  /** Returns the controllers that are admitted without the report of a peer. */
+  List<Integer> listReplicaIds() {
+    return replicaIds.stream().boxed().toList();
+  }
+
+  /**
+   * Recomputes the admitted controllers from the announcements of the reachable peers. The leader
+   * {@code leaderId}, or 0, stays admitted after its removal, until it has named its successor.
+   */
+  void updateIds(Map<Integer, Announcement> announcementsById, int leaderId) {
+    List<MemberRecord> members = replica.floor().getMembership().getMembersList();
+    long reachableCount =
+        members.stream()
+            .map(MemberRecord::getId)
+            .filter(id -> id == replica.getLocalId() || announcementsById.containsKey(id))
+            .count();
+    isolated =
+        reachableCount < QuorumRules.getMajority(members.size())
+            && !replica.confirmation().isDiscovering();
+    replicaIds = collectReplicaIds();
+    BitSet ids = (BitSet) replicaIds.clone();
+    ids.set(leaderId);
+    announcementsById.forEach((id, announcement) -> {
+      if ((replicaIds.get(id) || isolated || !replica.floor().isRemoved(id))
+          && hasNewerLog(announcement)) {
+        announcement.getReplicaIdsList().forEach(ids::set);
+      }
+    });
+    admittedIds = ids;
+  }
+
+  private boolean hasNewerLog(Announcement announcement) {
+    MembershipFloor floor = replica.floor();
+    return LogPositions.isAfter(announcement.getLastEntry(), replica.log().getLastPosition())
+        && floor.isReachedBy(announcement.getLastEntry())
+        && floor.isReachedBy(announcement.getMembership().getPosition());
+  }
+
+  private BitSet collectReplicaIds() {
+    MembershipFloor floor = replica.floor();
+    BitSet ids = new BitSet();
+    floor.getMembership().getMembersList().forEach(member -> ids.set(member.getId()));
+    if (replica.containsFloor()) {
+      long commitIndex =
+          Math.max(floor.getPosition().getIndex(), replica.commitTracker().getCommitIndex());
+      replica.configurations().getReplicas(commitIndex).stream().map(Member::id).forEach(ids::set);
+    }
+    if (ids.isEmpty()) {
+      replica.options().members().stream().map(Member::id).forEach(ids::set);
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,169 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.consensus.simulation.SimulatedCluster.listIds;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.log.LogPositions;
+import org.netquorum.consensus.wire.AdminRequest;
+import org.netquorum.consensus.wire.Announcement;
+import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.CommittedMembership;
+import org.netquorum.consensus.wire.MemberRecord;
+import org.netquorum.consensus.wire.Origin;
+import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.Proposals;
+import org.netquorum.consensus.wire.ReadRequest;
+import org.netquorum.consensus.wire.ReplicaStatus;
+
+/** Controllers that keep running, or return, after their removal. */
+class RemovedMemberScenarioTest {
+  private static final List<Integer> FOUNDER_IDS = listIds(1, 3);
+
+  @Test
+  void removedControllerIsObeyedInNothingAndGetsOnlyTheMembership() {
+    Scenario scenario = new Scenario(4);
+    scenario.changeMembers(1, FOUNDER_IDS);
+    var status = scenario.getStatus(1);
+    List<PeerMessage> received = new ArrayList<>();
+    scenario.network.setDropFilter(
+        (_, receiverId, message) -> receiverId == 4 && received.add(message));
+    var laterPosition = LogPositions.createPosition(status.term() + 1, 1000);
+    for (PeerMessage.Builder message :
+        List.of(
+            PeerMessage.newBuilder().setReadRequest(ReadRequest.newBuilder().addKeys(Scenario.KEY)),
+            PeerMessage.newBuilder()
+                .setTerm(status.term())
+                .setProposals(Proposals.newBuilder().addCommands(Command.getDefaultInstance())),
+            PeerMessage.newBuilder()
+                .setTerm(status.term())
+                .setAdminRequest(AdminRequest.newBuilder().setTransferTargetId(2)),
+            PeerMessage.newBuilder().setTerm(status.term() + 1),
+            PeerMessage.newBuilder()
+                .setAnnouncement(Announcement.newBuilder().setReplacement(laterPosition)),
+            createAnnouncement(status.term() + 1, 1000))) {
+      deliverMessage(scenario, 4, message);
+      scenario.runFor(200);
+    }
+    assertEquals(status, scenario.getStatus(1));
+    assertTrue(scenario.getController(1).isLeader());
+    assertFalse(received.isEmpty());
+    for (PeerMessage message : received) {
+      assertTrue(message.getAnnouncement().hasMembership());
+      assertEquals(1, message.getAnnouncement().getAllFields().size());
+      assertFalse(message.getOrigin().hasCommitted());
+    }
+  }
+
+  @Test
+  void removedControllerCannotAcceptDisksAfterAReboot() {
+    Scenario scenario = new Scenario(4);
+    scenario.changeMembers(1, FOUNDER_IDS);
+    scenario.getController(3).crash();
+    scenario.restartControllers(List.of(1, 2), SimulatedController::crash);
+    scenario.runFor(3000);
+    var _ = scenario.getAdministration(4).acceptDisks();
+    scenario.assertNoLeader(FOUNDER_IDS);
+  }
+
+  @Test
+  void invalidMembershipOfAMemberClosesItsConnection() {
+    Scenario scenario = new Scenario(3);
+    for (PeerMessage.Builder message :
+        List.of(
+            createAnnouncement(100, 0),
+            createAnnouncement(Long.MAX_VALUE, 1000),
+            PeerMessage.newBuilder().setTerm(Long.MAX_VALUE))) {
+      assertThrows(UncheckedIOException.class, () -> deliverMessage(scenario, 2, message));
+    }
+    scenario.write(1);
+  }
+
+  /** c4 knows only that c3 was removed, and c3 is the only other member that still runs. */
+  @Test
+  void laggingControllerFollowsAMemberThatWasAddedAgain() {
+    Scenario scenario = new Scenario(4);
+    scenario.changeMembers(1, List.of(1, 2, 4));
+    scenario.getController(4).killProcess();
+    scenario.changeMembers(1, List.of(1, 3, 4));
+    long version = scenario.write(1);
+    List.of(1, 2).forEach(id -> scenario.getController(id).crash());
+    scenario.getController(4).start();
+    scenario.waitUntil(scenario.getController(4).getLog()::isReady);
+    assertEquals(version, scenario.read(4));
+  }
+
+  @Test
+  void restoredHostsLearnOfTheirRemovalBeforeTheyElect() {
+    Scenario scenario = replaceFounders();
+    scenario.restartControllers(FOUNDER_IDS, host -> host.restoreHost(1));
+    scenario.assertNoLeader(FOUNDER_IDS);
+    assertTrue(scenario.getStatus(1).noLeaderReason().contains("not a member"));
+    scenario.write(4);
+  }
+
+  @Test
+  void restoredHostsThatForkedBehindAPartitionAreReportedAndStop() {
+    Scenario scenario = replaceFounders();
+    long version = scenario.write(4);
+    scenario.cluster.disableInvariants();
+    scenario.network.partition(FOUNDER_IDS);
+    scenario.runFor(100);
+    scenario.restartControllers(FOUNDER_IDS, host -> host.restoreHost(1));
+    scenario.waitUntil(scenario.getController(1).getLog()::isReady);
+    scenario.runFor(3000);
+    scenario.network.heal();
+    for (int id : FOUNDER_IDS) {
+      assertTrue(scenario.awaitExit(scenario.getController(id)).contains("the log has forked"));
+    }
+    scenario.runFor(5000);
+    assertEquals(FOUNDER_IDS, scenario.getStatus(5).forkedIds());
+    assertEquals(version, scenario.read(5));
+    scenario.runFor(60_000);
+    assertEquals(List.of(), scenario.getStatus(5).forkedIds());
+  }
+
+  /** The configuration files of the founders name only the founders. */
+  private static Scenario replaceFounders() {
+    Scenario scenario =
+        new Scenario(
+            ClusterSettings.create(3)
+                .withSpares(3)
+                .withOptions(options ->
+                    options.localId() > 3
+                        ? options
+                        : ConsensusOptions.create(
+                            options.localId(), options.members().subList(0, 3), null)));
+    scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
+    scenario.changeMembers(1, listIds(4, 6));
+    scenario.write(scenario.awaitLeader(listIds(4, 6)));
+    FOUNDER_IDS.forEach(id -> scenario.getController(id).crash());
+    scenario.runFor(3000);
+    return scenario;
+  }
+
+  private static PeerMessage.Builder createAnnouncement(long term, long index) {
+    return PeerMessage.newBuilder()
+        .setAnnouncement(
+            Announcement.newBuilder()
+                .setMembership(
+                    CommittedMembership.newBuilder()
+                        .setPosition(LogPositions.createPosition(term, index))
+                        .addMembers(MemberRecord.newBuilder().setId(4))));
+  }
+
+  private static void deliverMessage(Scenario scenario, int senderId, PeerMessage.Builder message) {
+    message.setOrigin(
+        Origin.newBuilder()
+            .setControllerId(senderId)
+            .setStatus(ReplicaStatus.newBuilder().setIncarnation(1)));
+    scenario.network.deliver(senderId, 1, message.build());
+  }
+}
