@@ -128,7 +128,7 @@ class TokenTest {
 
     cluster.initializeControllers(TestMembers.createMembers(1, "east"), "--add");
     cluster.startControllers(List.of("c4"));
-    assertNeverAccepted("c4", secrets, "UNAUTHENTICATED");
+    assertNeverAccepted("c4", secrets, "NO_QUORUM");
     runCommand("add-controller", cluster.getConfigFile("c4")).assertSuccess();
     assertNeverAccepted("c4", secrets, "UNAUTHENTICATED");
     runCommand("remove-controller", "c4").assertSuccess();

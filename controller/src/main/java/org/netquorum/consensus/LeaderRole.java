@@ -168,7 +168,7 @@ public final class LeaderRole implements Role {
   @Override
   public void onTick(boolean timeoutsEnabled) {
     stalls.onTick();
-    if ((stalls.isBehindQuorum(replica.getLocalId()) || stalls.isLocalThreadStalled())
+    if ((stalls.canCommitWithoutLocalDisk(this::isReady) || stalls.isLocalThreadStalled())
         && !transfer.isActive()) {
       transfer.replaceStalledLeader(this::canLead);
     }
@@ -384,6 +384,7 @@ public final class LeaderRole implements Role {
   }
 
   private void appendConfiguration(ConfigurationRecord.Builder configuration) {
+    replica.configurations().getNewest().recordRemovals(configuration);
     appendEntry(EntryPayload.newBuilder().setConfiguration(configuration));
     updateReplicas();
   }

@@ -180,7 +180,7 @@ public final class PeerRegistry {
   /** Returns the reachable peers with another history whose membership may be the newest. */
   public List<Integer> listConflictingIds() {
     return listForkedIds().stream()
-        .filter(id -> isReachable(id) && filter.canReportMembers(id))
+        .filter(id -> isReachable(id) && hasForkedProcess(id) && filter.canReportMembers(id))
         .toList();
   }
 
@@ -245,7 +245,8 @@ public final class PeerRegistry {
     dueIds.set(id);
   }
 
-  private boolean hasForkedProcess(int id) {
+  /** Unlike the alarm, this ends when another process of the peer starts. */
+  public boolean hasForkedProcess(int id) {
     return forkedIds.get(id) && peers[id].forkedIncarnation == peers[id].status.getIncarnation();
   }
 

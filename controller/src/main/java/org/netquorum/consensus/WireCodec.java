@@ -156,6 +156,10 @@ public final class WireCodec {
   private static void validateMembers(List<MemberRecord> members) throws IOException {
     for (MemberRecord member : members) {
       validateId(member.getId());
+      require(
+          member.getPeerPort() >= 0 && member.getPeerPort() <= 65_535,
+          "peer_port",
+          member.getPeerPort());
     }
   }
 

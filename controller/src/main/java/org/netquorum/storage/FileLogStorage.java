@@ -146,7 +146,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       StoredState state = StoredState.read(directory);
       if (!state.problems().isEmpty()) {
         LOGGER.error(
-            "corrupt data directory, to be repaired from peers; its files are copied to {}: {}",
+            "corrupt data directory, to be repaired from peers; its files are saved in {}: {}",
             directory.quarantineFiles(),
             String.join("; ", state.problems()));
       }
@@ -229,7 +229,11 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       ByteString chunk = ByteString.EMPTY;
       if (record != null && SnapshotFiles.toInfo(record).equals(snapshot) && offset >= 0) {
         Path file = directory.getSnapshotFile(record.getFileNumber());
-        chunk = ByteString.copyFrom(DataDirectory.readRange(file, offset, maxBytes));
+        try {
+          chunk = ByteString.copyFrom(DataDirectory.readRange(file, offset, maxBytes));
+        } catch (IOException e) {
+          LOGGER.warn("cannot read {}: {}", file, e.toString());
+        }
       }
       complete(callback, chunk);
     });

@@ -50,9 +50,14 @@ final class SegmentPool {
     return file;
   }
 
-  /** Recycles or deletes a file that the durable manifest does not name. */
+  /**
+   * Recycles or deletes a file that the durable manifest does not name. One that is also in a
+   * quarantine directory must not be overwritten.
+   */
   void releaseFile(Path file) throws IOException {
-    if (spareFiles.size() < MAX_SPARE_COUNT && Files.size(file) >= segmentBytes) {
+    if (spareFiles.size() < MAX_SPARE_COUNT
+        && Files.size(file) >= segmentBytes
+        && Files.getAttribute(file, "unix:nlink").equals(1)) {
       spareFiles.add(file);
     } else {
       backgroundThread.submit(() -> Files.delete(file));

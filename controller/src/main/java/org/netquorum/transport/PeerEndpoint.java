@@ -3,9 +3,10 @@ package org.netquorum.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Arrays;
@@ -65,6 +66,7 @@ final class PeerEndpoint {
   private final Peer[] peers = new Peer[Member.MAX_ID + 1];
   private final PeerChannel.@Nullable Receiver[] receivers = new PeerChannel.Receiver[256];
   private final Bootstrap bootstrap;
+  private final PeerResolver resolver = new PeerResolver(InetAddress::getByName);
   private Observer observer = new Observer() {};
   private long nextErrorLogNanos;
   private List<Member> members = List.of();
@@ -84,7 +86,6 @@ final class PeerEndpoint {
             .group(scheduler.getEventLoop())
             .channel(SocketTransport.getChannelClass())
             .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.SO_KEEPALIVE, true)
             // An ephemeral port must not prevent a restarted controller from binding it.
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
@@ -267,20 +268,38 @@ final class PeerEndpoint {
       return;
     }
     peer.dialPending = true;
-    // The name lookup blocks, so it cannot run on the state thread.
-    Thread.startVirtualThread(() -> {
-      var address = new InetSocketAddress(member.host(), member.peerPort());
-      scheduler.execute(() -> connect(peer, member, address));
-    });
+    var _ =
+        resolver
+            .resolveHost(member.host())
+            .whenComplete((address, _) -> scheduler.execute(() -> connect(peer, member, address)));
   }
 
-  private void connect(Peer peer, Member member, InetSocketAddress address) {
+  private void connect(Peer peer, Member member, @Nullable InetAddress address) {
+    if (address == null) {
+      if (!peer.removed) {
+        settings
+            .problems()
+            .recordProblem(
+                member.id(),
+                "cannot resolve %s, the host of %s"
+                    .formatted(member.host(), Member.formatId(member.id())));
+      }
+      peer.dialPending = false;
+      scheduleDial(peer);
+      return;
+    }
     ChannelFuture future =
         bootstrap
             .clone()
             .disableResolver()
-            .handler(new ChannelInboundHandlerAdapter())
-            .connect(address);
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    SocketTransport.enableKeepalive(channel);
+                  }
+                })
+            .connect(new InetSocketAddress(address, member.peerPort()));
     future.addListener(_ -> scheduler.runGuarded(() -> finishConnect(peer, member, future)));
   }
 

@@ -149,11 +149,11 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
             .channel(SocketTransport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    SocketTransport.enableKeepalive(channel);
                     channel.pipeline().addLast(new EndpointSelector(endpoints));
                     ConnectionLimiter.PROCESS.addConnection(
                         ConnectionLimiter.Listener.PEER, channel, channel::close);

@@ -1,7 +1,11 @@
 package org.netquorum.transport;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -13,6 +17,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** The Netty transport of this platform: epoll on Linux, NIO elsewhere. */
 public final class SocketTransport {
+  private static final int KEEPALIVE_SECONDS = 2;
+  private static final int USER_TIMEOUT_MILLIS = 10_000;
+
   private SocketTransport() {}
 
   public static IoHandlerFactory createHandlerFactory() {
@@ -21,6 +28,19 @@ public final class SocketTransport {
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Lets the kernel probe {@code channel} while it is idle, so that no firewall forgets it, and
+   * close it once the other host acknowledges nothing. Unlike a heartbeat, this needs neither
+   * side's thread.
+   */
+  static void enableKeepalive(Channel channel) {
+    ChannelConfig config = channel.config();
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+    config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+    config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, USER_TIMEOUT_MILLIS);
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

@@ -1,8 +1,11 @@
 package org.netquorum.transport;
 
 import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.netquorum.transport.TestNode.waitUntil;
 
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -133,18 +136,16 @@ class PeerNetworkTest {
   }
 
   @Test
-  void sendQueueDiscardsMessagesBeyondItsBound() throws Exception {
-    byte[] payload = new byte[1 << 20];
-    first.delayNanos = 200_000_000;
-    first.logScheduler.execute(() -> {
-      for (int count = 0; count < 100; count++) {
-        first.logChannel.send(2, payload);
+  void kernelProbesBothEndsOfEveryIdleConnection() {
+    assumeTrue(Epoll.isAvailable());
+    for (TestNode node : nodes) {
+      assertTrue(node.socketOptions.size() >= 2);
+      for (var options : node.socketOptions) {
+        assertEquals(true, options.get(EpollChannelOption.SO_KEEPALIVE));
+        assertEquals(2, options.get(EpollChannelOption.TCP_KEEPIDLE));
+        assertEquals(10_000, options.get(EpollChannelOption.TCP_USER_TIMEOUT));
       }
-    });
-    first.waitUntilConnected(second);
-    second.takeMessage();
-    first.waitUntilConnected(second);
-    waitUntil(() -> second.messages.size() == FrameWriter.MAX_QUEUED_BYTES / payload.length - 1);
+    }
   }
 
   @Test

@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +38,7 @@ final class TestNode implements AutoCloseable {
   final EventLoopScheduler logScheduler = new EventLoopScheduler("log", failures::add);
   final EventLoopScheduler switchScheduler = new EventLoopScheduler("switch", failures::add);
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+  final List<Map<ChannelOption<?>, Object>> socketOptions = new CopyOnWriteArrayList<>();
   final PeerNetwork network;
   final PeerChannel logChannel;
   final PeerChannel switchChannel;
@@ -117,6 +121,13 @@ final class TestNode implements AutoCloseable {
     if (blocked) {
       channel.close();
       return;
+    }
+    if (channel.isOpen()) {
+      var options = channel.config().getOptions();
+      options.put(
+          EpollChannelOption.TCP_USER_TIMEOUT,
+          channel.config().getOption(EpollChannelOption.TCP_USER_TIMEOUT));
+      socketOptions.add(options);
     }
     channel
         .pipeline()

@@ -49,6 +49,22 @@ public record Configuration(
     return members.stream().mapToInt(Member::id).toArray();
   }
 
+  /**
+   * Adds the voters that {@code next} lacks to its removed members, and drops those that it has.
+   */
+  public void recordRemovals(ConfigurationRecord.Builder next) {
+    VoterSet nextVoters = decode(0, next.build()).voters();
+    List<Member> known =
+        MemberCodec.mergeMembers(
+            List.of(
+                replicas.stream().filter(member -> voters.contains(member.id())).toList(),
+                MemberCodec.decodeMembers(stored.getRemovedMembersList())));
+    next.clearRemovedMembers()
+        .addAllRemovedMembers(
+            MemberCodec.encodeMembers(
+                known.stream().filter(member -> !nextVoters.contains(member.id())).toList()));
+  }
+
   public int getMemberCount() {
     return stored.getMembersCount();
   }

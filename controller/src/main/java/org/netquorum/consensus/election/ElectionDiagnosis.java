@@ -86,7 +86,8 @@ public final class ElectionDiagnosis {
   }
 
   private boolean isPresent(int id) {
-    return peers.isAgreeing(id) && replica.health().isAlive(id);
+    return id == replica.getLocalId()
+        || (peers.isReachable(id) && !peers.hasForkedProcess(id) && replica.health().isAlive(id));
   }
 
   private Participation getParticipation(int id) {

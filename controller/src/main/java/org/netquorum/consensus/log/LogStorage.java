@@ -102,7 +102,8 @@ public interface LogStorage {
 
   /**
    * Reads {@code min(maxBytes, sizeBytes - offset)} bytes of content for a peer. The result is
-   * empty if {@code snapshot} has been replaced.
+   * empty if {@code snapshot} has been replaced or is unreadable, and has another length if its
+   * file has.
    */
   void readSnapshotChunk(
       SnapshotInfo snapshot, long offset, int maxBytes, Consumer<ByteString> callback);

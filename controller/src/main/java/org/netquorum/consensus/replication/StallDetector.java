@@ -1,9 +1,11 @@
 package org.netquorum.consensus.replication;
 
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.Timing;
 import org.netquorum.model.Member;
+import org.netquorum.quorum.QuorumRules;
 
 /**
  * The leader's measure of which voters make no durable progress, whether or not they answer
@@ -70,9 +72,24 @@ public final class StallDetector {
         || replica.blocks().getProbeAgeNanos() >= Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 
-  /** Returns whether the voter is stalled while a quorum of the others commits without it. */
-  public boolean isBehindQuorum(int controllerId) {
-    return commitLag.lateIds.get(controllerId);
+  /**
+   * Returns whether the leader is stalled, and the others commit without it or could. A follower
+   * that has stored all that it got may wait only for entries from the leader's disk.
+   */
+  public boolean canCommitWithoutLocalDisk(IntPredicate readyReplica) {
+    int localId = replica.getLocalId();
+    IntPredicate hasWorkingDisk =
+        id ->
+            id != localId
+                && (!appendLag.lateIds.get(id)
+                    || acks.getAck(id).getMatchIndex() >= acks.getAck(id).getVerifiedIndex());
+    return commitLag.lateIds.get(localId)
+        || (appendLag.lateIds.get(localId)
+            && replica
+                .configurations()
+                .getNewest()
+                .voters()
+                .hasCount(readyReplica.and(hasWorkingDisk), QuorumRules::getMajority));
   }
 
   public BitSet getStalledIds() {

@@ -15,9 +15,12 @@ import org.netquorum.consensus.wire.ChunkRequest;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.SnapshotHeader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes, loads and serves this controller's snapshots, and compacts the log behind them. */
 public final class SnapshotManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotManager.class);
   private static final int STAGGER_STEPS = 16;
 
   private final Replica replica;
@@ -108,11 +111,13 @@ public final class SnapshotManager {
       takeSnapshot();
       return;
     }
+    int maxBytes = replica.options().limits().getChunkBytes();
     storage.readSnapshotChunk(
         snapshot,
         request.getOffset(),
-        replica.options().limits().getChunkBytes(),
-        content ->
+        maxBytes,
+        content -> {
+          if (content.size() == Math.min(maxBytes, snapshot.sizeBytes() - request.getOffset())) {
             replica.send(
                 requesterId,
                 PeerMessage.newBuilder()
@@ -120,7 +125,12 @@ public final class SnapshotManager {
                         ChunkReply.newBuilder()
                             .setSnapshot(request.getSnapshot())
                             .setOffset(request.getOffset())
-                            .setContent(content))));
+                            .setContent(content)));
+          } else if (snapshot.equals(newest) && !busy) {
+            LOGGER.warn("The snapshot of index {} is damaged; writing a new one", snapshot.index());
+            takeSnapshot();
+          }
+        });
   }
 
   /**

@@ -170,6 +170,16 @@ class DiskScenarioTest {
   }
 
   @Test
+  void leaderReplacesItsTruncatedSnapshot() {
+    Scenario scenario = new Scenario(3);
+    scenario.runTraffic(1, 2, 2000);
+    scenario.runFor(500);
+    scenario.getController(1).truncateSnapshot();
+    scenario.restartControllers(List.of(3), SimulatedController::wipeDisk);
+    scenario.waitUntil(scenario.getController(3).getLog()::isReady);
+  }
+
+  @Test
   void followerCatchesUpFromEntriesThatOnlyTheDiskHolds() {
     var limits = new ConsensusOptions.Limits(400, 0, 1 << 20, 16);
     Scenario scenario =

@@ -156,6 +156,15 @@ class MutationTest {
           elect on accepted disks without a reachable member ~ CandidateRole \
           ~ || hasAwaitedPreVotes(preVote) ~ || true \
           ~ AcceptedDisksScenarioTest.intactMemberWinsTheElection ~ CommittedLogAgreement
+          never believe a removed controller ~ MemberFilter \
+          ~ reachableCount < QuorumRules.getMajority(members.size()) ~ false \
+          ~ RemovedMemberScenarioTest.laggingControllerFollowsAMemberThatWasAddedAgain ~ timed out
+          keep leading with a hung disk ~ replication/StallDetector \
+          ~ appendLag.lateIds.get(localId) ~ false \
+          ~ StallScenarioTest.leaderWithAHungDiskIsReplacedAlthoughNothingCommits ~ timed out
+          keep a truncated snapshot ~ snapshot/SnapshotManager \
+          ~ snapshot.equals(newest) && !busy ~ false \
+          ~ DiskScenarioTest.leaderReplacesItsTruncatedSnapshot ~ timed out
           answer a replaced process ~ PeerRegistry \
           ~ replica.incarnations().isReplaced(id, origin.getStatus()) ~ false \
           ~ DuplicateProcessScenarioTest.replacedProcessThatIsNotToldCompletesNoQuorum ~ a leader was elected

@@ -269,6 +269,11 @@ public final class SimulatedController {
         () -> "the first snapshot of c" + id + " did not become durable");
   }
 
+  /** Removes the last byte of the snapshot file, while the process runs. */
+  void truncateSnapshot() {
+    disk.snapshotContent = disk.snapshotContent.substring(0, disk.snapshotContent.size() - 1);
+  }
+
   long getDurableSnapshotIndex() {
     return disk.getSnapshotIndex();
   }

@@ -156,9 +156,9 @@ public final class SimulatedStorage implements LogStorage {
         callback.accept(ByteString.EMPTY);
         return;
       }
-      int end = (int) Math.min(offset + maxBytes, snapshot.sizeBytes());
+      int end = (int) Math.min(offset + maxBytes, disk.snapshotContent.size());
       byte[] chunk = disk.snapshotContent.substring((int) offset, end).toByteArray();
-      if (host.readError().getAsBoolean()) {
+      if (host.readError().getAsBoolean() && chunk.length > 0) {
         chunk[0] ^= 1;
       }
       callback.accept(ByteString.copyFrom(chunk));

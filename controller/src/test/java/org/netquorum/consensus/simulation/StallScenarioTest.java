@@ -34,6 +34,19 @@ class StallScenarioTest {
   }
 
   @Test
+  void leaderWithAHungDiskIsReplacedAlthoughNothingCommits() {
+    Scenario scenario = new Scenario(3);
+    scenario.getController(3).killProcess();
+    scenario.runTraffic(1, 2, 2000);
+    degradeDisks(scenario, HANG_MILLIS, 1);
+    var _ = scenario.startWrite(2);
+    scenario.getController(3).start();
+    scenario.awaitLeader(List.of(2));
+    scenario.waitUntil(scenario.getController(3).getLog()::isReady);
+    assertEquals(scenario.write(2), scenario.read(3));
+  }
+
+  @Test
   void leaderWithAHungDiskIsReplacedAndStaysUnready() {
     Scenario scenario = new Scenario(5);
     degradeDisks(scenario, HANG_MILLIS, 1, 2);
