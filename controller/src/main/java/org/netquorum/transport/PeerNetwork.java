@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +31,16 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
   /** Selects the switch thread; the following values select the other threads, in order. */
   static final byte FIRST_SELECTOR = (byte) 0xe1;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
   private static final int MAX_TOPIC = 127;
 
   private record TopicChannel(PeerEndpoint endpoint, int topic) implements PeerChannel {
     @Override
     public void send(int controllerId, byte[] message) {
       if (message.length > MAX_MESSAGE_BYTES) {
-        throw new IllegalArgumentException(
-            "message length %d on topic %d exceeds %d bytes"
-                .formatted(message.length, topic, MAX_MESSAGE_BYTES));
+        // Every protocol tolerates a lost message, but an exception would halt the process.
+        LOGGER.error("Discarding a message on topic {}: its length {} exceeds {} bytes", topic, message.length, MAX_MESSAGE_BYTES);
+        return;
       }
       if (endpoint.getScheduler().getEventLoop().inEventLoop()) {
         endpoint.send(controllerId, topic, message);

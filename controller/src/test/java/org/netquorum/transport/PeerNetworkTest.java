@@ -52,15 +52,15 @@ class PeerNetworkTest {
   }
 
   @Test
-  void largestMessageArrivesIntactAndALargerOneIsRefused() throws Exception {
+  void largestMessageArrivesIntactAndALargerOneIsDiscarded() throws Exception {
     byte[] payload = new byte[PeerChannel.MAX_MESSAGE_BYTES];
     new Random(1).nextBytes(payload);
     payload[0] = 0;
     first.logChannel.send(2, payload);
     assertArrayEquals(payload, second.takeMessage().payload());
-    assertThrows(
-        IllegalArgumentException.class,
-        () -> first.logChannel.send(2, new byte[payload.length + 1]));
+    first.logChannel.send(2, new byte[payload.length + 1]);
+    first.waitUntilConnected(second);
+    assertEquals(0, second.messages.size());
   }
 
   @Test

@@ -206,7 +206,7 @@ class MutationTest {
           ~ RepeatedTermScenarioTest.leaderWhoseUncommittedLogContradictsItsFollowersStops ~ did not exit
           continue without a majority after a fork ~ replication/ForkResolver \
           ~ agreeingCount >= ~ true || 0 > \
-          ~ ForkScenarioTest.shorterHistoryStopsInsteadOfBeingReplacedByASnapshot ~ did not exit
+          ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit
           forget the membership of the other side ~ replication/ForkResolver \
           ~ replica.floor().raiseTo(newest); ~ ; \
           ~ ForkScenarioTest.stoppedSideStaysStoppedBehindAPartitionAndRejoinsWithEmptyDisks ~ a leader was elected

@@ -1,0 +1,24 @@
+# SECURITY-9: a removed controller halts members or ends all elections
+
+**Found by** an independent model tester of access control.
+
+**How it showed.** With the certificate of a removed controller, one announcement with index 0 halted the leader, and one with term 2^63 - 1 ended all elections,
+also after a restart.
+
+**Cause.** Any holder of a controller certificate was treated as a member by every protocol, and positions were not validated.
+
+**Fix.** The configuration and the membership record list the removed members. `MemberFilter` computes the admitted controllers in one place. `PeerRegistry` applies it to
+consensus, and `MemberTransport` to every other channel, in both directions. `WireCodec` bounds terms and indexes below 2^62, checks announced memberships, and requires that a
+message's origin is its sender, except for relayed appends. The transport logs and discards an oversized message instead of halting, and an unreadable snapshot file is replaced.
+
+**Tests.** `RemovedMemberScenarioTest`: the cases for ignored requests, `accept-disks` and invalid memberships failed before the fix. `MemberTransportTest` covers the other channels.
+`LossDuringChangeScenarioTest` and the random seeds check that joining members and lagging controllers still make progress.
+
+**Cost.** New fields in configuration entries, announcements and `membership.json`. A controller that is not yet added gets no tokens, and answers `NO_QUORUM`.
+
+**What remains.** A lagging controller must learn of additions from somebody, and nothing signs a membership. So a well-formed lie is believed from a member, from a certified controller that is
+not recorded as removed, and from a removed one while no majority of the known members is reachable. Removals by 0.1.0 and 0.2.0 are not recorded. Such controllers are still ignored
+unless they forge an announcement, which the assumptions exclude.
+
+**Rejected.** Never believing a removed controller stops a legal cluster: c3 is removed, c4 goes down, c3 is added again, and then only c3 and c4 run. `MutationTest` keeps that variant.
+Refusing the connection would also hide restored hosts; see [LOSS-9](LOSS-9-earlier-membership-forks.md).
