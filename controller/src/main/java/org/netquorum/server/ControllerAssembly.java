@@ -24,6 +24,7 @@ import org.netquorum.reservation.state.LocalRuleBudget;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
+import org.netquorum.runtime.MemberTransport;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
@@ -98,19 +99,21 @@ public final class ControllerAssembly {
     stateThread = environment.getScheduler(ControllerThread.STATE);
     Scheduler switchThread = environment.getScheduler(ControllerThread.SWITCH);
     backgroundPool = environment.getPool(WorkerPool.BACKGROUND);
-    network = environment.getPeerTransport();
-    PeerHealth health = network.getHealth();
+    PeerTransport transport = environment.getPeerTransport();
+    PeerHealth health = transport.getHealth();
     Scheduler consensusThread = environment.getScheduler(ControllerThread.CONSENSUS);
     log =
         new ConsensusModule(
             environment.getConsensusOptions(),
             consensusThread,
             stateThread,
-            network.openChannel(consensusThread, CONSENSUS_TOPIC),
+            transport.openChannel(consensusThread, CONSENSUS_TOPIC),
             health,
             environment.openLogStorage(consensusThread),
             environment.openHostRecords(consensusThread),
             environment.createRandom());
+    // Only consensus exchanges messages with controllers that are not members.
+    network = new MemberTransport(transport, log::isPeerAdmitted);
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);
     QuorumProblems quorum = new QuorumProblems(log, health, this::areTokensCurrent);
@@ -257,6 +260,7 @@ public final class ControllerAssembly {
           @Override
           public void onMembersChanged(List<Member> members) {
             network.setMembers(members);
+            network.setRemovedMembers(log.getRemovedMembers());
           }
         });
     log.start(migratingState, ownershipState);

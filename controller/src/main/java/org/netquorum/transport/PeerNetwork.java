@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +19,8 @@ import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.transport.wire.Hello;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The connections between controllers: one listening port, and per peer one connection for each
@@ -39,7 +39,11 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
     public void send(int controllerId, byte[] message) {
       if (message.length > MAX_MESSAGE_BYTES) {
         // Every protocol tolerates a lost message, but an exception would halt the process.
-        LOGGER.error("Discarding a message on topic {}: its length {} exceeds {} bytes", topic, message.length, MAX_MESSAGE_BYTES);
+        LOGGER.error(
+            "Discarding a message on topic {}: its length {} exceeds {} bytes",
+            topic,
+            message.length,
+            MAX_MESSAGE_BYTES);
         return;
       }
       if (endpoint.getScheduler().getEventLoop().inEventLoop()) {

@@ -19,7 +19,8 @@ class MemberTransportTest {
     try (var member = new TestNode("cluster", 1, null, null);
         var peer = new TestNode("cluster", 2, null, null)) {
       PeerChannel memberChannel =
-          new MemberTransport(member.network, _ -> admitted).openChannel(member.logScheduler, TOPIC);
+          new MemberTransport(member.network, _ -> admitted)
+              .openChannel(member.logScheduler, TOPIC);
       PeerChannel peerChannel = peer.network.openChannel(peer.logScheduler, TOPIC);
       List<Byte> received = new CopyOnWriteArrayList<>();
       memberChannel.setReceiver((_, message) -> received.add(message[0]));

@@ -54,7 +54,9 @@ public final class ForkResolver {
     if (!newest.getMembersList().equals(replica.floor().getMembership().getMembersList())) {
       // The next tick counts among the new members, if this history contains them too.
       replica.floor().raiseTo(newest);
-      return replica.log().containsEntry(newest.getPosition()) ? Optional.empty() : Optional.of(describeMissingEntry(newest));
+      return replica.log().containsEntry(newest.getPosition())
+          ? Optional.empty()
+          : Optional.of(describeMissingEntry(newest));
     }
     // Controllers that all lack the entry do not make each other's history the newest.
     long agreeingCount =

@@ -14,11 +14,27 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.StateClass;
 
 class ReplicationScenarioTest {
   /** The follower's second rejection names the index that the leader probed, with a lower term. */
+  @Test
+  void readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys() {
+    Scenario scenario = new Scenario(3);
+    scenario.network.setDropFilter(
+        (_, receiverId, message) -> receiverId == 3 && Scenario.carriesEntries(message));
+    long version =
+        scenario.await(
+            scenario.workload.write(
+                scenario.getController(1), StateClass.RESERVATION, ReplicatedLog.ALL_KEYS));
+    var read = scenario.startRead(3);
+    scenario.runFor(50);
+    scenario.network.setDropFilter(null);
+    assertEquals(version, scenario.await(read));
+  }
+
   @Test
   void followerWhoseTermsAlternateWithTheLeadersCatchesUp() {
     Scenario scenario = new Scenario(3);
