@@ -16,7 +16,7 @@ class FrameWriterTest {
   @Test
   void sendQueueDiscardsMessagesBeyondItsBound() {
     try (var scheduler = new EventLoopScheduler("writer")) {
-      CompletableFuture.runAsync(() -> fillQueue(scheduler), scheduler::execute).join();
+      CompletableFuture.runAsync(() -> fillQueue(scheduler), scheduler).join();
     }
   }
 

@@ -32,7 +32,8 @@ class LossDuringChangeScenarioTest {
     List<Integer> oldIds = listIds(1, memberCount);
     List<Integer> newIds = new ArrayList<>(listIds(1, memberCount + random.nextInt(3)));
     if (newIds.equals(oldIds)) {
-      newIds.remove(random.nextBoolean() ? 0 : random.nextInt(memberCount));
+      int removedId = random.nextBoolean() ? 1 : 1 + random.nextInt(memberCount);
+      newIds.removeIf(id -> id == removedId);
     }
     if (random.nextBoolean()) {
       // This member misses the whole change.

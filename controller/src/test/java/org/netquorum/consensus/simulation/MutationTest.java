@@ -32,7 +32,7 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           ignore a command that touches all keys ~ read/KeyIndex \
           ~ allKeysIndex[stateClass] = index; ~ ; \
-          ~ ReplicationScenarioTest.readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys ~ LinearizableRegisters
+          ~ ReplicationScenarioTest.readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys ~ but was: <0>
           vote for an older log ~ RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|RegisterMachine|Liveness|NoFalseAlarms

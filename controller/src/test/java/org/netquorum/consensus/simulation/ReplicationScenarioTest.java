@@ -19,7 +19,6 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.StateClass;
 
 class ReplicationScenarioTest {
-  /** The follower's second rejection names the index that the leader probed, with a lower term. */
   @Test
   void readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys() {
     Scenario scenario = new Scenario(3);
@@ -28,13 +27,15 @@ class ReplicationScenarioTest {
     long version =
         scenario.await(
             scenario.workload.write(
-                scenario.getController(1), StateClass.RESERVATION, ReplicatedLog.ALL_KEYS));
-    var read = scenario.startRead(3);
+                scenario.getController(1), StateClass.OWNERSHIP, ReplicatedLog.ALL_KEYS));
+    var read =
+        scenario.workload.read(scenario.getController(3), StateClass.OWNERSHIP, Scenario.KEY);
     scenario.runFor(50);
     scenario.network.setDropFilter(null);
     assertEquals(version, scenario.await(read));
   }
 
+  /** The follower's second rejection names the index that the leader probed, with a lower term. */
   @Test
   void followerWhoseTermsAlternateWithTheLeadersCatchesUp() {
     Scenario scenario = new Scenario(3);
