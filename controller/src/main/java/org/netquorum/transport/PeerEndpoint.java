@@ -3,9 +3,10 @@ package org.netquorum.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Arrays;
@@ -49,6 +50,7 @@ final class PeerEndpoint {
 
   private static final class Peer {
     @Nullable Member member;
+    boolean removed;
     @Nullable PeerConnection established;
     @Nullable PeerConnection dialed;
 
@@ -64,8 +66,11 @@ final class PeerEndpoint {
   private final Peer[] peers = new Peer[Member.MAX_ID + 1];
   private final PeerChannel.@Nullable Receiver[] receivers = new PeerChannel.Receiver[256];
   private final Bootstrap bootstrap;
+  private final PeerResolver resolver = new PeerResolver(InetAddress::getByName);
   private Observer observer = new Observer() {};
   private long nextErrorLogNanos;
+  private List<Member> members = List.of();
+  private List<Member> removedMembers = List.of();
   private Hello hello = Hello.getDefaultInstance();
 
   /** False before {@link #start} and after {@link #close}. */
@@ -81,7 +86,6 @@ final class PeerEndpoint {
             .group(scheduler.getEventLoop())
             .channel(SocketTransport.getChannelClass())
             .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.SO_KEEPALIVE, true)
             // An ephemeral port must not prevent a restarted controller from binding it.
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
@@ -124,15 +128,39 @@ final class PeerEndpoint {
 
   /** Dials {@code members} from now on. Connections to other controllers stay open. */
   void setMembers(List<Member> members) {
+    this.members = members;
+    updateDialTargets();
+  }
+
+  void setRemovedMembers(List<Member> removedMembers) {
+    this.removedMembers = removedMembers;
+    updateDialTargets();
+  }
+
+  /** Returns whether the peer is a former member, whose address may have another use by now. */
+  boolean isRemoved(int peerId) {
+    return peers[peerId].removed;
+  }
+
+  private void updateDialTargets() {
     for (Peer peer : peers) {
       peer.member = null;
+      peer.removed = false;
     }
-    for (Member member : members) {
-      if (member.id() != settings.localId()) {
-        peers[member.id()].member = member;
-        dial(peers[member.id()]);
+    for (Member removed : removedMembers) {
+      if (members.stream()
+          .noneMatch(member ->
+              member.host().equals(removed.host()) && member.peerPort() == removed.peerPort())) {
+        peers[removed.id()].member = removed;
+        peers[removed.id()].removed = true;
       }
     }
+    for (Member member : members) {
+      peers[member.id()].member = member;
+      peers[member.id()].removed = false;
+    }
+    peers[settings.localId()].member = null;
+    Arrays.stream(peers).forEach(this::dial);
   }
 
   void send(int peerId, int topic, byte[] message) {
@@ -240,20 +268,38 @@ final class PeerEndpoint {
       return;
     }
     peer.dialPending = true;
-    // The name lookup blocks, so it cannot run on the state thread.
-    Thread.startVirtualThread(() -> {
-      var address = new InetSocketAddress(member.host(), member.peerPort());
-      scheduler.execute(() -> connect(peer, member, address));
-    });
+    var _ =
+        resolver
+            .resolveHost(member.host())
+            .whenComplete((address, _) -> scheduler.execute(() -> connect(peer, member, address)));
   }
 
-  private void connect(Peer peer, Member member, InetSocketAddress address) {
+  private void connect(Peer peer, Member member, @Nullable InetAddress address) {
+    if (address == null) {
+      if (!peer.removed) {
+        settings
+            .problems()
+            .recordProblem(
+                member.id(),
+                "cannot resolve %s, the host of %s"
+                    .formatted(member.host(), Member.formatId(member.id())));
+      }
+      peer.dialPending = false;
+      scheduleDial(peer);
+      return;
+    }
     ChannelFuture future =
         bootstrap
             .clone()
             .disableResolver()
-            .handler(new ChannelInboundHandlerAdapter())
-            .connect(address);
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    SocketTransport.enableKeepalive(channel);
+                  }
+                })
+            .connect(new InetSocketAddress(address, member.peerPort()));
     future.addListener(_ -> scheduler.runGuarded(() -> finishConnect(peer, member, future)));
   }
 

@@ -19,6 +19,8 @@ import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.transport.wire.Hello;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The connections between controllers: one listening port, and per peer one connection for each
@@ -29,15 +31,20 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
   /** Selects the switch thread; the following values select the other threads, in order. */
   static final byte FIRST_SELECTOR = (byte) 0xe1;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
   private static final int MAX_TOPIC = 127;
 
   private record TopicChannel(PeerEndpoint endpoint, int topic) implements PeerChannel {
     @Override
     public void send(int controllerId, byte[] message) {
       if (message.length > MAX_MESSAGE_BYTES) {
-        throw new IllegalArgumentException(
-            "message length %d on topic %d exceeds %d bytes"
-                .formatted(message.length, topic, MAX_MESSAGE_BYTES));
+        // Every protocol tolerates a lost message, but an exception would halt the process.
+        LOGGER.error(
+            "Discarding a message on topic {}: its length {} exceeds {} bytes",
+            topic,
+            message.length,
+            MAX_MESSAGE_BYTES);
+        return;
       }
       if (endpoint.getScheduler().getEventLoop().inEventLoop()) {
         endpoint.send(controllerId, topic, message);
@@ -149,11 +156,11 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
             .channel(SocketTransport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    SocketTransport.enableKeepalive(channel);
                     channel.pipeline().addLast(new EndpointSelector(endpoints));
                     ConnectionLimiter.PROCESS.addConnection(
                         ConnectionLimiter.Listener.PEER, channel, channel::close);
@@ -176,6 +183,14 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
     List<Member> copy = List.copyOf(members);
     for (PeerEndpoint endpoint : endpoints) {
       endpoint.getScheduler().execute(() -> endpoint.setMembers(copy));
+    }
+  }
+
+  @Override
+  public void setRemovedMembers(List<Member> removedMembers) {
+    List<Member> copy = List.copyOf(removedMembers);
+    for (PeerEndpoint endpoint : endpoints) {
+      endpoint.getScheduler().execute(() -> endpoint.setRemovedMembers(copy));
     }
   }
 

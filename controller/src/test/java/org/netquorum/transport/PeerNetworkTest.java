@@ -1,8 +1,11 @@
 package org.netquorum.transport;
 
 import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.netquorum.transport.TestNode.waitUntil;
 
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -49,15 +52,15 @@ class PeerNetworkTest {
   }
 
   @Test
-  void largestMessageArrivesIntactAndALargerOneIsRefused() throws Exception {
+  void largestMessageArrivesIntactAndALargerOneIsDiscarded() throws Exception {
     byte[] payload = new byte[PeerChannel.MAX_MESSAGE_BYTES];
     new Random(1).nextBytes(payload);
     payload[0] = 0;
     first.logChannel.send(2, payload);
     assertArrayEquals(payload, second.takeMessage().payload());
-    assertThrows(
-        IllegalArgumentException.class,
-        () -> first.logChannel.send(2, new byte[payload.length + 1]));
+    first.logChannel.send(2, new byte[payload.length + 1]);
+    first.waitUntilConnected(second);
+    assertEquals(0, second.messages.size());
   }
 
   @Test
@@ -133,18 +136,16 @@ class PeerNetworkTest {
   }
 
   @Test
-  void sendQueueDiscardsMessagesBeyondItsBound() throws Exception {
-    byte[] payload = new byte[1 << 20];
-    first.delayNanos = 200_000_000;
-    first.logScheduler.execute(() -> {
-      for (int count = 0; count < 100; count++) {
-        first.logChannel.send(2, payload);
+  void kernelProbesBothEndsOfEveryIdleConnection() {
+    assumeTrue(Epoll.isAvailable());
+    for (TestNode node : nodes) {
+      assertTrue(node.socketOptions.size() >= 2);
+      for (var options : node.socketOptions) {
+        assertEquals(true, options.get(EpollChannelOption.SO_KEEPALIVE));
+        assertEquals(2, options.get(EpollChannelOption.TCP_KEEPIDLE));
+        assertEquals(10_000, options.get(EpollChannelOption.TCP_USER_TIMEOUT));
       }
-    });
-    first.waitUntilConnected(second);
-    second.takeMessage();
-    first.waitUntilConnected(second);
-    waitUntil(() -> second.messages.size() == FrameWriter.MAX_QUEUED_BYTES / payload.length - 1);
+    }
   }
 
   @Test

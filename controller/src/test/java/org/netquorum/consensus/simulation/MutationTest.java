@@ -32,7 +32,7 @@ class MutationTest {
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           ignore a command that touches all keys ~ read/KeyIndex \
           ~ allKeysIndex[stateClass] = index; ~ ; \
-          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
+          ~ ReplicationScenarioTest.readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys ~ but was: <0>
           vote for an older log ~ RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|RegisterMachine|Liveness|NoFalseAlarms
@@ -156,6 +156,15 @@ class MutationTest {
           elect on accepted disks without a reachable member ~ CandidateRole \
           ~ || hasAwaitedPreVotes(preVote) ~ || true \
           ~ AcceptedDisksScenarioTest.intactMemberWinsTheElection ~ CommittedLogAgreement
+          never believe a removed controller ~ MemberFilter \
+          ~ reachableCount < QuorumRules.getMajority(members.size()) ~ false \
+          ~ RemovedMemberScenarioTest.laggingControllerFollowsAMemberThatWasAddedAgain ~ timed out
+          keep leading with a hung disk ~ replication/StallDetector \
+          ~ appendLag.lateIds.get(localId) ~ false \
+          ~ StallScenarioTest.leaderWithAHungDiskIsReplacedAlthoughNothingCommits ~ timed out
+          keep a truncated snapshot ~ snapshot/SnapshotManager \
+          ~ snapshot.equals(newest) && !busy ~ false \
+          ~ DiskScenarioTest.leaderReplacesItsTruncatedSnapshot ~ timed out
           answer a replaced process ~ PeerRegistry \
           ~ replica.incarnations().isReplaced(id, origin.getStatus()) ~ false \
           ~ DuplicateProcessScenarioTest.replacedProcessThatIsNotToldCompletesNoQuorum ~ a leader was elected
@@ -197,7 +206,7 @@ class MutationTest {
           ~ RepeatedTermScenarioTest.leaderWhoseUncommittedLogContradictsItsFollowersStops ~ did not exit
           continue without a majority after a fork ~ replication/ForkResolver \
           ~ agreeingCount >= ~ true || 0 > \
-          ~ ForkScenarioTest.shorterHistoryStopsInsteadOfBeingReplacedByASnapshot ~ did not exit
+          ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit
           forget the membership of the other side ~ replication/ForkResolver \
           ~ replica.floor().raiseTo(newest); ~ ; \
           ~ ForkScenarioTest.stoppedSideStaysStoppedBehindAPartitionAndRejoinsWithEmptyDisks ~ a leader was elected
