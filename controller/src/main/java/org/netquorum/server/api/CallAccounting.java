@@ -22,7 +22,7 @@ import org.netquorum.transport.ConnectionLimiter;
 
 /** Gives each request an {@link ApiCall}, and charges it for the data that it buffers. */
 final class CallAccounting extends SimpleDecoratingHttpService {
-  private static final AttributeKey<CallMemoryLimiter.Account> ACCOUNT =
+  private static final AttributeKey<ProtocolAccounting> ACCOUNT =
       AttributeKey.valueOf(CallAccounting.class, "account");
 
   private final LargeReplyLimiter largeReplies;
@@ -46,7 +46,9 @@ final class CallAccounting extends SimpleDecoratingHttpService {
           Channel channel = pipeline.channel();
           CallMemoryLimiter.Account account =
               memory.openAccount(new ApiConnection(channel, ConnectionLimiter.PROCESS));
-          channel.attr(ACCOUNT).set(account);
+          ProtocolAccounting protocol = new ProtocolAccounting(account);
+          pipeline.addAfter(pipeline.context(account.connection).name(), null, protocol);
+          channel.attr(ACCOUNT).set(protocol);
           channel.closeFuture().addListener(_ -> account.close());
         })
         .decorator(service -> new CallAccounting(service, largeReplies));
@@ -62,8 +64,14 @@ final class CallAccounting extends SimpleDecoratingHttpService {
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
-    CallMemoryLimiter.Account account =
+    ProtocolAccounting protocol =
         Objects.requireNonNull(context.log().partial().channel()).attr(ACCOUNT).get();
+    CallMemoryLimiter.Account account = protocol.account;
+    protocol.addCalls(1);
+    context
+        .log()
+        .whenComplete()
+        .thenRunAsync(() -> protocol.addCalls(-1), context.eventLoop().withoutContext());
     ApiCall call =
         new ApiCall(context, context.eventLoop().withoutContext(), account, largeReplies);
     if (account.isFull()) {

@@ -34,6 +34,10 @@ final class CallMemoryLimiter {
       return getHeldBytes() >= limitBytes / 2;
     }
 
+    synchronized boolean isClosed() {
+      return closed;
+    }
+
     /** A negative {@code byteCount} returns memory. */
     void addBytes(long byteCount) {
       synchronized (this) {
