@@ -25,5 +25,8 @@ public interface StateMachine {
   /** Captured state, serialized on a background thread. */
   interface Snapshot {
     void writeTo(OutputStream output) throws IOException;
+
+    /** Releases the captured state, which must not be written afterwards. */
+    default void close() {}
   }
 }

@@ -3,6 +3,7 @@ package org.netquorum.ownership;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -16,6 +17,8 @@ public final class OwnerReader {
 
   private final Scheduler scheduler;
   private final ReplicatedLog log;
+  private final HeldReplies inventoryWaits;
+  private final HeldReplies ownershipWaits;
   private final OwnerTable owners;
   private final ReservationTable reservations;
 
@@ -23,6 +26,8 @@ public final class OwnerReader {
       Scheduler scheduler, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
     this.scheduler = scheduler;
     this.log = log;
+    inventoryWaits = new HeldReplies(log, StateClass.RESERVATION);
+    ownershipWaits = new HeldReplies(log, StateClass.OWNERSHIP);
     this.owners = owners;
     this.reservations = reservations;
   }
@@ -73,10 +78,8 @@ public final class OwnerReader {
       long ownershipIndex, CompletableFuture<Owner> reply, Runnable action) {
     // The reply also reveals whether the switch exists, which is reservation state.
     long inventoryIndex = reservations.getInventory().getLogIndex();
-    log.runWhenVisible(
-        StateClass.RESERVATION,
-        inventoryIndex,
-        () -> log.runWhenVisible(StateClass.OWNERSHIP, ownershipIndex, action));
+    inventoryWaits.runWhenVisible(
+        inventoryIndex, reply, () -> ownershipWaits.runWhenVisible(ownershipIndex, reply, action));
     if (!reply.isDone()) {
       scheduler.schedule(VISIBILITY_TIMEOUT_NANOS, () -> refuse(reply, "write"));
     }

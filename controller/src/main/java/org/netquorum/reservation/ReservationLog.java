@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
@@ -36,6 +37,7 @@ public final class ReservationLog {
   private final Scheduler scheduler;
   private final Supplier<Heap> smallestHeap;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
+  private final HeldReplies heldReplies;
   private long lastReadyNanos;
   private int heldReplyCount;
 
@@ -47,6 +49,7 @@ public final class ReservationLog {
     this.smallestHeap = smallestHeap;
     this.proposals = proposals;
     this.log = log;
+    heldReplies = new HeldReplies(log, StateClass.RESERVATION);
     this.scheduler = scheduler;
     tracker = new ProposalTracker(scheduler);
     proposals.setShedListener(tracker::onProposalShed);
@@ -94,7 +97,7 @@ public final class ReservationLog {
   }
 
   public boolean isOverloaded() {
-    return heldReplyCount >= MAX_HELD_REPLIES;
+    return heldReplyCount + heldReplies.getCount() >= MAX_HELD_REPLIES;
   }
 
   public long getAppliedIndex() {
@@ -162,6 +165,13 @@ public final class ReservationLog {
           heldReplyCount--;
           action.run();
         });
+  }
+
+  /**
+   * Discards {@code action} if {@code reply} completes before the write quorum holds {@code index}.
+   */
+  public void runWhenVisible(long index, CompletableFuture<?> reply, Runnable action) {
+    heldReplies.runWhenVisible(index, reply, action);
   }
 
   /** For removals, which decide which switch an ownership read finds for an id. */

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.request;
 
+import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.ReservationLog;
@@ -24,6 +26,12 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 public final class ReservationReader {
   /** A page of reservations; {@code nextSlot} is 0 on the last page. */
   public record Page(List<ReservationView> reservations, int nextSlot) {}
+
+  /** The approximate JSON size of a reservation without its ids and its path. */
+  private static final int RESERVATION_BYTES = 384;
+
+  /** The approximate JSON size of a hop without its switch id. */
+  private static final int HOP_BYTES = 48;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
@@ -47,6 +55,7 @@ public final class ReservationReader {
     if (record == null) {
       log.runWhenVisible(
           state.getLastWriteIndex(id),
+          reply,
           () ->
               reply.completeExceptionally(
                   new ApiException(Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
@@ -54,6 +63,7 @@ public final class ReservationReader {
       ReservationView view = new ReservationView(record, state.getInventory(), record.isSettled());
       log.runWhenVisible(
           Math.max(record.modifiedIndex(), view.inventory().getLogIndex()),
+          reply,
           () -> reply.complete(view));
     }
   }
@@ -68,16 +78,42 @@ public final class ReservationReader {
         () -> sendResult(_ -> capturePage(firstSlot, pageSize), reply));
   }
 
+  /** Returns the JSON size at which a page ends, even with fewer than {@code pageSize} elements. */
+  public static long getMaxPageBytes(int pageSize) {
+    return 1024L * pageSize;
+  }
+
   private Page capturePage(int firstSlot, int pageSize) {
     List<ReservationView> views = new ArrayList<>();
+    long freeBytes = getMaxPageBytes(pageSize);
     int slot = firstSlot;
-    for (; slot < state.getSlotLimit() && views.size() < pageSize; slot++) {
+    for (; slot < state.getSlotLimit() && views.size() < pageSize && freeBytes > 0; slot++) {
       ReservationRecord record = state.getRecord(slot);
       if (record != null && record.phase() != Phase.RELEASED) {
         views.add(new ReservationView(record, state.getInventory(), record.isSettled()));
+        freeBytes -= estimateJsonBytes(record);
       }
     }
     return new Page(views, slot < state.getSlotLimit() ? slot : 0);
+  }
+
+  private long estimateJsonBytes(ReservationRecord record) {
+    long sizeBytes =
+        RESERVATION_BYTES
+            + Utf8.encodedLength(record.id())
+            + getIdBytes(record.demand().source())
+            + 2 * getIdBytes(record.demand().destination());
+    PathVersion path = record.getCurrentPath();
+    if (path != null) {
+      for (int link : path.links()) {
+        sizeBytes += HOP_BYTES + getIdBytes(state.getInventory().getSource(link));
+      }
+    }
+    return sizeBytes;
+  }
+
+  private long getIdBytes(int switchIndex) {
+    return Utf8.encodedLength(state.getInventory().getSwitch(switchIndex).id());
   }
 
   /**
@@ -91,9 +127,9 @@ public final class ReservationReader {
   private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
     try {
       T result = query.apply(state.getBookings());
-      log.runWhenVisible(log.getAppliedIndex(), () -> reply.complete(result));
+      log.runWhenVisible(log.getAppliedIndex(), reply, () -> reply.complete(result));
     } catch (ApiException error) {
-      log.runWhenVisible(log.getAppliedIndex(), () -> reply.completeExceptionally(error));
+      log.runWhenVisible(log.getAppliedIndex(), reply, () -> reply.completeExceptionally(error));
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.state;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -63,15 +64,16 @@ final class InventoryRules {
         }
       }
     }
-    return addsLinks
-        ? state
-            .store
-            .copyRecords()
-            .filter(this::hasEgressOnAddedLink)
-            .findFirst()
-            .map(InventoryRefusal.EgressPortInUse::new)
-            .orElse(null)
-        : null;
+    if (!addsLinks) {
+      return null;
+    }
+    try (Stream<ReservationRecord> records = state.store.copyRecords()) {
+      return records
+          .filter(this::hasEgressOnAddedLink)
+          .findFirst()
+          .map(InventoryRefusal.EgressPortInUse::new)
+          .orElse(null);
+    }
   }
 
   private boolean hasEgressOnAddedLink(ReservationRecord record) {

@@ -37,7 +37,7 @@ final class RecordPages {
   /** The replaced cells that an open copy contains, each as its slot and its address. */
   private IntArrayList retainedCells = new IntArrayList();
 
-  /** Weak, since a reader may abandon its copy. */
+  /** Weak, since the log may discard a captured snapshot without writing it. */
   private final List<WeakReference<Copy>> openCopies = new ArrayList<>();
 
   private int[][] pages = {new int[0]};
@@ -83,11 +83,15 @@ final class RecordPages {
     addresses[slot] = record == null ? NO_ADDRESS : writeCell(record);
   }
 
-  /** Returns the current records below {@code slotLimit}, which any one thread may read later. */
+  /**
+   * Returns the current records below {@code slotLimit}, which any one thread may read later. The
+   * copy retains replaced cells until it is read to its end or closed; it must not be read after it
+   * is closed.
+   */
   Stream<ReservationRecord> copyRecords(int slotLimit) {
     Copy copy = new Copy(pages.clone(), Arrays.copyOf(addresses, slotLimit));
     openCopies.add(new WeakReference<>(copy));
-    return StreamSupport.stream(copy, false);
+    return StreamSupport.stream(copy, false).onClose(() -> copy.finished = true);
   }
 
   /** See {@link BlockPrefetcher}. */

@@ -9,12 +9,14 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
@@ -270,7 +272,8 @@ public final class ReplicaState {
 
   StateMachine.Snapshot captureSnapshot() {
     Inventory inventory = store.getBookings().getInventory();
-    Iterator<ReservationRecord> records = store.copyRecords().iterator();
+    Stream<ReservationRecord> copy = store.copyRecords();
+    Iterator<ReservationRecord> records = copy.iterator();
     int recordCount = store.getRecordCount();
     int[] linkCursors = store.linkLabels.copyCursors();
     int[] bindingCursors = store.bindingLabels.copyCursors();
@@ -280,22 +283,30 @@ public final class ReplicaState {
         SnapshotHeader.newBuilder()
             .addAllUploads(uploads.capture())
             .setLastSequence(getLastSequence());
-    return output -> {
-      header
-          .setInventoryRevision(inventory.getRevision())
-          .setInventoryIndexOffset(inventory.getRevision() - inventory.getLogIndex())
-          .setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
-          .addAllLinkLabelCursors(IntList.of(linkCursors))
-          .addAllBindingLabelCursors(IntList.of(bindingCursors))
-          .setHistory(capturedHistory.get())
-          .addAllCancelledReserves(LongList.of(cancelledKeys))
-          .setRecordCount(recordCount);
-      CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
-      coded.writeMessageNoTag(header.build());
-      while (records.hasNext()) {
-        coded.writeMessageNoTag(WireValues.encodeRecord(records.next()));
+    return new StateMachine.Snapshot() {
+      @Override
+      public void writeTo(OutputStream output) throws IOException {
+        header
+            .setInventoryRevision(inventory.getRevision())
+            .setInventoryIndexOffset(inventory.getRevision() - inventory.getLogIndex())
+            .setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
+            .addAllLinkLabelCursors(IntList.of(linkCursors))
+            .addAllBindingLabelCursors(IntList.of(bindingCursors))
+            .setHistory(capturedHistory.get())
+            .addAllCancelledReserves(LongList.of(cancelledKeys))
+            .setRecordCount(recordCount);
+        CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
+        coded.writeMessageNoTag(header.build());
+        while (records.hasNext()) {
+          coded.writeMessageNoTag(WireValues.encodeRecord(records.next()));
+        }
+        coded.flush();
       }
-      coded.flush();
+
+      @Override
+      public void close() {
+        copy.close();
+      }
     };
   }
 

@@ -4,9 +4,11 @@ import io.grpc.stub.ServerCallStreamObserver;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.backup.Backup;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.StateMachine;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -46,7 +48,7 @@ public final class BackupExporter {
             CAPTURE_BYTES,
             () ->
                 Replies.<Backup>submit(
-                        stateThread, reply -> reader.readBookings(_ -> captureBackup(), reply))
+                        stateThread, reply -> reader.readBookings(_ -> captureBackup(reply), reply))
                     .thenAcceptAsync(
                         backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {
@@ -58,12 +60,19 @@ public final class BackupExporter {
         });
   }
 
-  private Backup captureBackup() {
+  private Backup captureBackup(CompletableFuture<Backup> reply) {
+    StateMachine.Snapshot snapshot = reservations.captureSnapshot();
+    var _ =
+        reply.whenComplete((_, failure) -> {
+          if (failure != null) {
+            snapshot.close();
+          }
+        });
     return new Backup(
         Math.max(log.getAppliedIndex(), reservations.getLastSequence()),
         owners.getMaxEpoch(),
         owners.getFirstMeterId(),
-        reservations.captureSnapshot());
+        snapshot);
   }
 
   private static void sendBackup(Backup backup, BackupChunkStream chunks) {
@@ -71,6 +80,8 @@ public final class BackupExporter {
       backup.writeTo(new BufferedOutputStream(chunks, CHUNK_BYTES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      backup.reservations().close();
     }
   }
 }

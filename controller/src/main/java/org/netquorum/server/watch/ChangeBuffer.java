@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,21 +13,33 @@ import org.jspecify.annotations.Nullable;
  * so the garbage collector need not copy them. State thread only.
  */
 final class ChangeBuffer<T> {
-  /** The changes after some index, complete through {@code throughIndex}. */
-  record Batch<T>(List<T> changes, long throughIndex) {}
+  /**
+   * The changes after some index, complete through {@code throughIndex}. If {@code isPartial}, they
+   * continue beyond that index, and end within an entry.
+   */
+  record Batch<T>(List<T> changes, long throughIndex, boolean isPartial) {}
 
   private final long[] indexes;
   private final int[][] cells;
   private final Function<int[], T> decoder;
+  private final ToIntFunction<T> weigher;
+  private final long maxBytes;
+  private long cellBytes;
   private long firstSequence;
   private long nextSequence;
 
   /** Every change after this index is in the buffer. */
   private long completeAfterIndex;
 
-  /** {@code decoder} gets an array that begins with an encoded change. */
-  ChangeBuffer(int capacity, Function<int[], T> decoder) {
+  /**
+   * @param maxBytes bounds the encoded changes, as {@code capacity} bounds their number
+   * @param decoder gets an array that begins with an encoded change
+   * @param weigher returns the weight of a change in a batch
+   */
+  ChangeBuffer(int capacity, long maxBytes, Function<int[], T> decoder, ToIntFunction<T> weigher) {
+    this.maxBytes = maxBytes;
     this.decoder = decoder;
+    this.weigher = weigher;
     indexes = new long[capacity];
     cells = new int[capacity][];
     Arrays.fill(cells, IntArrays.EMPTY_ARRAY);
@@ -38,26 +51,40 @@ final class ChangeBuffer<T> {
   int[] allocateChange(long index, int length) {
     int position = toPosition(nextSequence);
     if (nextSequence++ - firstSequence == indexes.length) {
-      completeAfterIndex = Math.max(completeAfterIndex, indexes[position]);
+      discardThrough(indexes[position]);
       firstSequence++;
     }
     indexes[position] = index;
     if (length > cells[position].length || 4 * length < cells[position].length) {
-      cells[position] = new int[length + length / 4];
+      replaceCell(position, new int[length + length / 4]);
+    }
+    while (cellBytes > maxBytes && firstSequence < nextSequence - 1) {
+      int oldestPosition = toPosition(firstSequence++);
+      discardThrough(indexes[oldestPosition]);
+      replaceCell(oldestPosition, IntArrays.EMPTY_ARRAY);
     }
     return cells[position];
   }
 
-  /** Records that the changes through {@code index} were replaced by a snapshot. */
+  private void replaceCell(int position, int[] cell) {
+    cellBytes += (long) Integer.BYTES * (cell.length - cells[position].length);
+    cells[position] = cell;
+  }
+
+  /** Records that the changes through {@code index} are no longer available. */
   void discardThrough(long index) {
     completeAfterIndex = Math.max(completeAfterIndex, index);
   }
 
   /**
-   * Returns about {@code limit} changes after {@code afterIndex}, without splitting an entry or
-   * passing {@code visibleIndex}; null if the buffer no longer holds them.
+   * Returns the changes after {@code afterIndex} and through {@code visibleIndex}, or null if the
+   * buffer no longer holds them. The batch ends with the entry in which its weight reaches {@code
+   * targetWeight}, or within that entry at twice the weight.
+   *
+   * @param skipCount the number of changes in the partial batches after {@code afterIndex}
    */
-  @Nullable Batch<T> readChanges(long afterIndex, long visibleIndex, int limit) {
+  @Nullable Batch<T> readChanges(
+      long afterIndex, int skipCount, long visibleIndex, int targetWeight) {
     if (afterIndex < completeAfterIndex) {
       return null;
     }
@@ -65,17 +92,25 @@ final class ChangeBuffer<T> {
     while (sequence > firstSequence && indexes[toPosition(sequence - 1)] > afterIndex) {
       sequence--;
     }
+    sequence += skipCount;
     List<T> batch = new ArrayList<>();
     long lastIndex = afterIndex;
+    int weight = 0;
     for (; sequence < nextSequence && indexes[toPosition(sequence)] <= visibleIndex; sequence++) {
       long index = indexes[toPosition(sequence)];
-      if (batch.size() >= limit && index != lastIndex) {
-        return new Batch<>(batch, lastIndex);
+      if (weight >= targetWeight && index != lastIndex) {
+        return new Batch<>(batch, lastIndex, false);
+      }
+      if (weight >= 2 * targetWeight) {
+        return new Batch<>(batch, afterIndex, true);
       }
       batch.add(decoder.apply(cells[toPosition(sequence)]));
+      weight += weigher.applyAsInt(batch.getLast());
       lastIndex = index;
     }
-    return new Batch<>(batch, Math.max(afterIndex, visibleIndex));
+    return skipCount > 0 && batch.isEmpty()
+        ? null
+        : new Batch<>(batch, Math.max(afterIndex, visibleIndex), false);
   }
 
   private int toPosition(long sequence) {

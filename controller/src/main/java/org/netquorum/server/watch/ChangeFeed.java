@@ -4,7 +4,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
@@ -31,18 +31,16 @@ import org.netquorum.server.api.ApiCall;
 public abstract class ChangeFeed<T, M> {
   private static final int BUFFER_CAPACITY = 1 << 16;
 
-  /**
-   * Every watcher may hold a message as objects, of about 1 KiB per change, and the server library
-   * retains the first of each stream. This keeps them within a sixteenth of the heap.
-   */
-  private static final int MESSAGE_CHANGE_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 1, 2000);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long BUFFER_BYTES = Math.max(16 << 20, HEAP_BYTES / 64);
 
   /**
-   * Bounds a message of incremental changes, of which one log entry can have any number. It is
-   * higher, since a watcher that disconnects within an entry needs the full state.
+   * Every watcher may hold a message as objects, and the server library retains the first of each
+   * stream. This keeps them within a sixteenth of the heap. A message that completes a log entry
+   * may have twice the weight, since a watcher that disconnects within an entry needs the full
+   * state.
    */
-  private static final int MAX_INCREMENTAL_CHANGE_COUNT = 4000;
+  private static final int MESSAGE_WEIGHT = Math.clamp(HEAP_BYTES >> 21, 1, 2000);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
@@ -53,19 +51,32 @@ public abstract class ChangeFeed<T, M> {
   private final StateClass stateClass;
   private final ChangeBuffer<T> buffer;
 
+  private final HeldReplies heldUpdates;
+  private final StateTransfers transfers = new StateTransfers(HEAP_BYTES / 16);
   private boolean hasGap;
 
   /** {@code decoder} is that of the {@link ChangeBuffer}. */
   ChangeFeed(
       Scheduler stateThread, ReplicatedLog log, StateClass stateClass, Function<int[], T> decoder) {
-    buffer = new ChangeBuffer<>(BUFFER_CAPACITY, decoder);
+    buffer = new ChangeBuffer<>(BUFFER_CAPACITY, BUFFER_BYTES, decoder, this::getWeight);
+    heldUpdates = new HeldReplies(log, stateClass);
     this.stateThread = stateThread;
     this.log = log;
     this.stateClass = stateClass;
   }
 
-  /** Captures the full state on the state thread; the watcher's thread reads it. */
+  /** Captures the full state on the state thread; the watcher's thread reads and closes it. */
   abstract Stream<T> captureState();
+
+  /** Returns the memory that the result of {@link #captureState} holds per element. */
+  int getCapturedElementBytes() {
+    return Integer.BYTES;
+  }
+
+  /** Returns the approximate size of {@code change} in a message, in KiB and at least 1. */
+  int getWeight(T change) {
+    return 1;
+  }
 
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
 
@@ -76,6 +87,7 @@ public abstract class ChangeFeed<T, M> {
 
   /** See {@link ChangeBuffer#allocateChange}. */
   final int[] allocateChange(long index, int length) {
+    transfers.addChange((long) Integer.BYTES * length);
     return buffer.allocateChange(index, length);
   }
 
@@ -118,74 +130,91 @@ public abstract class ChangeFeed<T, M> {
   private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
       throws InterruptedException {
     long index = resumeIndex;
+    int partialCount = 0;
     long progressNanos = stateThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
     while (!stream.isCancelled() && stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
       long afterIndex = index;
+      int skipCount = partialCount;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
-      stateThread.execute(() -> readUpdate(afterIndex, mayWait, pending));
+      stateThread.execute(() -> readUpdate(afterIndex, skipCount, mayWait, pending));
       Update<T> update =
           pending
-              .completeOnTimeout(
-                  Update.createUnavailable(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+              .completeOnTimeout(new Unavailable<>(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
               .join();
-      int sentCount = 0;
-      if (update.throughIndex() > 0) {
-        if (update.reset()
-            || update.changes().hasNext()
-            || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
-          call.addBytes(update.copyBytes());
-          sentCount = sendUpdate(update, stream);
-          call.addBytes(-update.copyBytes());
+      boolean hasBacklog = false;
+      switch (update) {
+        case Unavailable<T> _ -> {}
+        case FullState<T> state -> {
+          sendFullState(state, stream, call);
+          index = state.throughIndex();
+          partialCount = 0;
           sendNanos = stateThread.getNanos();
+          progressNanos = sendNanos;
         }
-        index = update.throughIndex();
-        progressNanos = stateThread.getNanos();
+        case Changes<T>(ChangeBuffer.Batch<T> batch) -> {
+          if (!batch.changes().isEmpty() || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
+            StallTimeout.waitUntilReady(stream, stateThread::getNanos);
+            stream.onNext(
+                encodeMessage(
+                    batch.changes(), false, batch.isPartial() ? 0 : batch.throughIndex()));
+            sendNanos = stateThread.getNanos();
+          }
+          index = batch.throughIndex();
+          partialCount = batch.isPartial() ? partialCount + batch.changes().size() : 0;
+          hasBacklog = batch.changes().stream().mapToInt(this::getWeight).sum() >= MESSAGE_WEIGHT;
+          progressNanos = stateThread.getNanos();
+        }
       }
-      if (sentCount < MESSAGE_CHANGE_COUNT) {
+      if (!hasBacklog) {
         Thread.sleep(POLL_INTERVAL);
       }
     }
   }
 
-  /** Returns the number of changes sent. Only the last message has a resume index. */
-  private int sendUpdate(Update<T> update, ServerCallStreamObserver<M> stream) {
-    Iterator<T> remaining = update.changes();
-    int maxChangeCount = update.reset() ? MESSAGE_CHANGE_COUNT : MAX_INCREMENTAL_CHANGE_COUNT;
-    int sentCount = 0;
-    do {
-      StallTimeout.waitUntilReady(stream, stateThread::getNanos);
-      List<T> changes = new ArrayList<>();
-      while (remaining.hasNext() && changes.size() < maxChangeCount) {
-        changes.add(remaining.next());
-      }
-      stream.onNext(
-          encodeMessage(
-              changes,
-              update.reset() && sentCount == 0,
-              remaining.hasNext() ? 0 : update.throughIndex()));
-      sentCount += changes.size();
-    } while (remaining.hasNext() && !stream.isCancelled());
-    return sentCount;
+  /** Only the last message has a resume index. */
+  private void sendFullState(FullState<T> state, ServerCallStreamObserver<M> stream, ApiCall call) {
+    long copyBytes = getCapturedElementBytes() * state.elements().estimateSize();
+    try (state) {
+      call.addBytes(copyBytes);
+      Iterator<T> remaining = Spliterators.iterator(state.elements());
+      boolean isFirst = true;
+      do {
+        StallTimeout.waitUntilReady(stream, stateThread::getNanos, state.transfer()::checkOpen);
+        List<T> changes = new ArrayList<>();
+        int weight = 0;
+        while (remaining.hasNext() && weight < MESSAGE_WEIGHT) {
+          changes.add(remaining.next());
+          weight += getWeight(changes.getLast());
+        }
+        stream.onNext(
+            encodeMessage(changes, isFirst, remaining.hasNext() ? 0 : state.throughIndex()));
+        isFirst = false;
+      } while (remaining.hasNext() && !stream.isCancelled());
+    } finally {
+      call.addBytes(-copyBytes);
+    }
   }
 
   /**
    * An {@code afterIndex} ahead of the log is awaited while {@code mayWait}, since this controller
    * may lag. After that it is taken for an index of another cluster, which gets the full state.
    */
-  private void readUpdate(long afterIndex, boolean mayWait, CompletableFuture<Update<T>> result) {
+  private void readUpdate(
+      long afterIndex, int skipCount, boolean mayWait, CompletableFuture<Update<T>> result) {
     boolean isAhead = afterIndex > log.getAppliedIndex();
     if (!log.isReady() || hasGap || (isAhead && mayWait)) {
-      result.complete(Update.createUnavailable());
+      result.complete(new Unavailable<>());
       return;
     }
     ChangeBuffer.Batch<T> batch =
         afterIndex <= 0 || isAhead
             ? null
-            : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
+            : buffer.readChanges(
+                afterIndex, skipCount, log.getVisibleIndex(stateClass), MESSAGE_WEIGHT);
     if (batch != null) {
-      result.complete(new Update<>(false, batch.changes().iterator(), batch.throughIndex(), 0));
+      result.complete(new Changes<>(batch));
       return;
     }
     // The read keeps a watcher that comes from another controller from going back in time.
@@ -196,28 +225,41 @@ public abstract class ChangeFeed<T, M> {
           if (confirmed) {
             readFullState(result);
           } else {
-            result.complete(Update.createUnavailable());
+            result.complete(new Unavailable<>());
           }
         });
   }
 
   private void readFullState(CompletableFuture<Update<T>> result) {
-    Update<T> update = Update.createReset(captureState().spliterator(), log.getAppliedIndex());
-    log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
+    Stream<T> copy = captureState();
+    Spliterator<T> elements = copy.spliterator();
+    FullState<T> state =
+        new FullState<>(
+            copy, elements, transfers.openTransfer(elements.estimateSize()), log.getAppliedIndex());
+    var _ =
+        result.thenAccept(update -> {
+          if (update instanceof Unavailable<T>) {
+            state.close();
+          }
+        });
+    heldUpdates.runWhenVisible(state.throughIndex(), result, () -> result.complete(state));
   }
 
-  /**
-   * The next changes of a watcher, or the full state if {@code reset}; {@code throughIndex} is 0
-   * without a quorum. {@code copyBytes} is the memory that the copy of the full state holds.
-   */
-  private record Update<T>(boolean reset, Iterator<T> changes, long throughIndex, long copyBytes) {
-    static <T> Update<T> createReset(Spliterator<T> state, long throughIndex) {
-      return new Update<>(
-          true, Spliterators.iterator(state), throughIndex, Integer.BYTES * state.estimateSize());
-    }
+  /** What a watcher sends next. */
+  private sealed interface Update<T> {}
 
-    static <T> Update<T> createUnavailable() {
-      return new Update<>(false, Collections.emptyIterator(), 0, 0);
+  /** The controller has no quorum, or has not yet reached the watcher's index. */
+  private record Unavailable<T>() implements Update<T> {}
+
+  private record Changes<T>(ChangeBuffer.Batch<T> batch) implements Update<T> {}
+
+  private record FullState<T>(
+      Stream<T> copy, Spliterator<T> elements, StateTransfers.Transfer transfer, long throughIndex)
+      implements Update<T>, AutoCloseable {
+    @Override
+    public void close() {
+      copy.close();
+      transfer.close();
     }
   }
 }

@@ -33,6 +33,9 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
     }
   }
 
+  /** The size of a {@link Change} and of a reference to it. */
+  private static final int CHANGE_BYTES = 36;
+
   private final OwnerTable owners;
   private final ReservationTable reservations;
 
@@ -81,6 +84,11 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
             .filter(change -> change.epoch() > 0)
             .toList();
     return state.stream();
+  }
+
+  @Override
+  int getCapturedElementBytes() {
+    return CHANGE_BYTES;
   }
 
   @Override

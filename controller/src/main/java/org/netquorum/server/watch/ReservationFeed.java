@@ -30,6 +30,9 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
    */
   private static final int MAX_DELAY_CHANGES = 2000;
 
+  /** The hops that fit in 1 KiB, with the longest switch ids. */
+  private static final int HOPS_PER_WEIGHT = 8;
+
   private final ReservationTable table;
   private final Function<ReservationView, Reservation> encoder;
   private Inventory lastInventory;
@@ -104,6 +107,12 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   @Override
   Stream<ReservationRecord> captureState() {
     return table.copyRecords().filter(record -> record.phase() != Phase.RELEASED);
+  }
+
+  @Override
+  int getWeight(ReservationRecord record) {
+    return 1
+        + record.paths().stream().mapToInt(path -> path.links().length).sum() / HOPS_PER_WEIGHT;
   }
 
   @Override

@@ -16,12 +16,20 @@ public final class StallTimeout {
 
   /** Parks the thread until {@code stream} is ready or cancelled, or throws the timeout's error. */
   public static void waitUntilReady(ServerCallStreamObserver<?> stream, LongSupplier clock) {
+    waitUntilReady(stream, clock, () -> {});
+  }
+
+  /** Also runs {@code check} periodically, which ends the wait by throwing. */
+  static void waitUntilReady(
+      ServerCallStreamObserver<?> stream, LongSupplier clock, Runnable check) {
+    check.run();
     long deadlineNanos = clock.getAsLong() + NANOS;
     while (!stream.isReady() && !stream.isCancelled()) {
       if (clock.getAsLong() > deadlineNanos) {
         throw createError();
       }
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      check.run();
     }
   }
 

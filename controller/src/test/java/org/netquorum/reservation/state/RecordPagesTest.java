@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,22 @@ class RecordPagesTest {
 
     assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
     assertEquals(recordCount, unread.toList().size());
+  }
+
+  @Test
+  void closedCopiesRetainNoCellsEvenWhileTheyAreReachable() {
+    List<Stream<ReservationRecord>> copies = new ArrayList<>();
+    changeRecords(20_000);
+    int pageCount = pages.getPageCount();
+    for (int round = 0; round < 50; round++) {
+      copies.add(pages.copyRecords(SLOT_COUNT));
+      // The iterator keeps the copy reachable, as an uncollected reader does.
+      var reader = copies.getLast().iterator();
+      copies.getLast().close();
+      changeRecords(2000);
+      Reference.reachabilityFence(reader);
+    }
+    assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
   }
 
   @Test

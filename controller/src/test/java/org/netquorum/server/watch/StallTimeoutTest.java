@@ -38,6 +38,7 @@ class StallTimeoutTest {
   private static final int SOURCE_SLOT_COUNT = 113;
 
   private final AtomicLong nowNanos = new AtomicLong();
+  private final AtomicLong closedCopyCount = new AtomicLong();
   private final List<ManagedChannel> channels = new ArrayList<>();
 
   private final Scheduler scheduler =
@@ -64,13 +65,9 @@ class StallTimeoutTest {
           (_, method, arguments) ->
               switch (method.getName()) {
                 case "isReady" -> true;
-                case "getAppliedIndex" -> 1L;
+                case "getAppliedIndex", "getVisibleIndex" -> 1L;
                 case "read" -> {
                   ((ReplicatedLog.ReadCallback) arguments[2]).onComplete(true);
-                  yield null;
-                }
-                case "runWhenVisible" -> {
-                  ((Runnable) arguments[2]).run();
                   yield null;
                 }
                 default -> throw new UnsupportedOperationException(method.getName());
@@ -81,7 +78,7 @@ class StallTimeoutTest {
       new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
         Stream<Integer> captureState() {
-          return IntStream.range(0, 100_000).boxed();
+          return IntStream.range(0, 100_000).boxed().onClose(closedCopyCount::incrementAndGet);
         }
 
         @Override
@@ -125,6 +122,7 @@ class StallTimeoutTest {
         nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
         Thread.sleep(20);
       }
+      assertEquals(SOURCE_SLOT_COUNT, closedCopyCount.get());
       startWatch(server);
       assertOverloaded(
           "has not read the stream for 60 s", () -> firstWatch.forEachRemaining(_ -> {}));
