@@ -13,6 +13,7 @@ import org.netquorum.model.StateClass;
  * time. A reply that ends first, as by a timeout, releases its action and the data that it holds.
  * The log retains only one small waiter per index.
  */
+@SuppressWarnings("UndefinedEquals") // Replies are keys by their identity.
 public final class HeldReplies {
   private final ReplicatedLog log;
   private final StateClass stateClass;
