@@ -80,7 +80,7 @@ public final class ReservationReader {
 
   /** Returns the JSON size at which a page ends, even with fewer than {@code pageSize} elements. */
   public static long getMaxPageBytes(int pageSize) {
-    return 1024L * pageSize;
+    return 1024L * pageSize + (32 << 10);
   }
 
   private Page capturePage(int firstSlot, int pageSize) {

@@ -92,6 +92,10 @@ public final class ApiCall {
     return largeReplies.startReply(this, estimatedBytes, work);
   }
 
+  boolean hasSpareMemory() {
+    return account.hasSpareMemory();
+  }
+
   /** Charges the client for memory, until the call ends or a negative count returns it. */
   public void addBytes(long byteCount) {
     synchronized (this) {

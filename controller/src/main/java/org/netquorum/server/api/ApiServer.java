@@ -168,7 +168,7 @@ public final class ApiServer implements AutoCloseable {
       Authorizer authorizer,
       ApiLimits limits) {
     MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
-    boolean isCallStream = descriptor.equals(CallServiceGrpc.getMultiplexCallsMethod());
+    boolean isCallStream = CallServiceGrpc.SERVICE_NAME.equals(descriptor.getServiceName());
     int maxBytes =
         descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
             ? limits.getMaxTopologyBytes()

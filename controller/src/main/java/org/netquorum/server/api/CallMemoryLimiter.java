@@ -34,6 +34,11 @@ final class CallMemoryLimiter {
       return getHeldBytes() >= limitBytes / 2;
     }
 
+    /** Returns whether work that can wait should start. It leaves room for all other calls. */
+    boolean hasSpareMemory() {
+      return getHeldBytes() < limitBytes / 4 && totalBytes.get() < limitBytes / 2;
+    }
+
     synchronized boolean isClosed() {
       return closed;
     }

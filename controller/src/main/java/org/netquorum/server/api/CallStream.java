@@ -8,15 +8,14 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
-import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.Reason;
@@ -27,12 +26,20 @@ import org.netquorum.api.ResultBatch;
 
 /**
  * Serves one {@code MultiplexCalls} stream by calling the unary handlers in this process. Confined
- * to the stream's event loop. It stops reading while the client does not read its results.
+ * to the stream's event loop. It starts no call while the client does not read its results or
+ * memory is short, and reads the next batch only once the previous one has started. Every call
+ * therefore has the arrival time of its own batch.
  */
-final class CallStream extends ServerCall.Listener<CallBatch> {
+final class CallStream extends ServerCall.Listener<CallBatchReader> {
   static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private final ServerCall<CallBatch, ResultBatch> stream;
+  /** The approximate size of the objects of one call in progress, without its request. */
+  private static final long CALL_BYTES = 1 << 10;
+
+  /** A stream may run this many calls whatever memory the other clients hold. */
+  private static final int MIN_CONCURRENT_CALLS = 64;
+
+  private final ServerCall<CallBatchReader, ResultBatch> stream;
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
   private final Authorizer.Caller caller;
   private final CallFences fences;
@@ -41,6 +48,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
   private ResultBatch.Builder results = ResultBatch.newBuilder();
   private int resultBytes;
+  private @Nullable CallBatchReader pendingBatch;
 
   /** The memory that the stream has used since it was last ready. */
   private long backlogBytes;
@@ -53,7 +61,7 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   private boolean closed;
 
   private CallStream(
-      ServerCall<CallBatch, ResultBatch> stream,
+      ServerCall<CallBatchReader, ResultBatch> stream,
       Map<String, ServerMethodDefinition<?, ?>> methodsByName,
       Authorizer.Caller caller,
       CallFences fences,
@@ -66,12 +74,15 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   }
 
   /** {@code methodsByName} has the full name of each unary method as its key. */
-  static ServerMethodDefinition<CallBatch, ResultBatch> createMethod(
+  static ServerMethodDefinition<CallBatchReader, ResultBatch> createMethod(
       Map<String, ServerMethodDefinition<?, ?>> methodsByName,
       Authorizer authorizer,
       CallFences fences) {
     return ServerMethodDefinition.create(
-        CallServiceGrpc.getMultiplexCallsMethod(),
+        CallServiceGrpc.getMultiplexCallsMethod().toBuilder(
+                CallBatchReader.MARSHALLER,
+                CallServiceGrpc.getMultiplexCallsMethod().getResponseMarshaller())
+            .build(),
         (stream, headers) -> {
           stream.sendHeaders(new Metadata());
           // The library holds headers until a message follows, and they tell the client that calls
@@ -93,42 +104,29 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   }
 
   @Override
-  public void onMessage(CallBatch batch) {
+  public void onMessage(CallBatchReader batch) {
+    if (closed) {
+      return;
+    }
     batchRequested = false;
     // Any other batch may have waited in the stream since the previous one arrived.
     if (apiCall.connection.arrivals.getEventCount() > requestEventCount) {
       apiCall.updateArrival();
     }
     apiCall.releaseRequestData();
-    if (batch.getCallsCount() == 0 && !closed) {
+    pendingBatch = batch;
+    apiCall.addBytes(batch.getHeapBytes());
+    if (batch.isEmpty()) {
       stream.sendMessage(ResultBatch.newBuilder().setFence(fences.issueFence()).build());
     }
-    // A call whose cancellation follows in the same batch must not start.
-    Long2IntOpenHashMap cancelIndexById = new Long2IntOpenHashMap(0);
-    for (int index = 0; index < batch.getCallsCount(); index++) {
-      if (batch.getCalls(index).hasCancel()) {
-        cancelIndexById.put(batch.getCalls(index).getCallId(), index);
-      }
-    }
-    for (int index = 0; index < batch.getCallsCount(); index++) {
-      Call call = batch.getCalls(index);
-      if (call.hasCancel()) {
-        LocalCall<?, ?> running = callsById.get(call.getCallId());
-        if (running != null) {
-          running.cancel();
-        }
-      } else if (!closed && cancelIndexById.getOrDefault(call.getCallId(), -1) < index) {
-        startCall(call);
-      }
-    }
-    requestBatch();
+    startCalls();
   }
 
   @Override
   public void onReady() {
     apiCall.addBytes(-backlogBytes);
     backlogBytes = 0;
-    requestBatch();
+    startCalls();
   }
 
   @Override
@@ -141,13 +139,46 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   public void onCancel() {
     closed = true;
     List.copyOf(callsById.values()).forEach(LocalCall::cancel);
+    // The library releases the buffer of a batch only when it delivers it.
+    stream.request(Integer.MAX_VALUE);
+  }
+
+  private void startCalls() {
+    while (pendingBatch != null && canStartCall()) {
+      Call call = pendingBatch.readCall();
+      if (call == null) {
+        apiCall.addBytes(-pendingBatch.getHeapBytes());
+        pendingBatch = null;
+      } else if (call.hasCancel()) {
+        LocalCall<?, ?> running = callsById.get(call.getCallId());
+        if (running != null) {
+          running.cancel();
+        }
+      } else {
+        try (var _ = apiCall.context.push()) {
+          startCall(call);
+        }
+      }
+    }
+    if (pendingBatch != null || closed) {
+      return;
+    }
+    if (halfClosed && callsById.isEmpty() && results.getResultsCount() == 0) {
+      closed = true;
+      stream.close(Status.OK, new Metadata());
+    }
+    requestBatch();
+  }
+
+  private boolean canStartCall() {
+    return !closed
+        && stream.isReady()
+        && callsById.size() < ApiServer.MAX_CALLS_PER_CONNECTION
+        && (callsById.size() < MIN_CONCURRENT_CALLS || apiCall.hasSpareMemory());
   }
 
   private void requestBatch() {
-    if (!batchRequested
-        && !closed
-        && stream.isReady()
-        && callsById.size() < ApiServer.MAX_CALLS_PER_CONNECTION) {
+    if (!batchRequested && canStartCall()) {
       batchRequested = true;
       requestEventCount = apiCall.connection.arrivals.getEventCount();
       stream.request(1);
@@ -198,9 +229,12 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
     LocalCall<Q, R> call =
         LocalCall.start(eventLoop, method, request, Strings.emptyToNull(envelope.getFence()));
     callsById.put(callId, call);
+    long callBytes = CALL_BYTES + request.getSerializedSize();
+    apiCall.addBytes(callBytes);
     call.getResult()
         .whenComplete((response, failure) -> {
           callsById.remove(callId);
+          apiCall.addBytes(-callBytes);
           CallResult.Builder result =
               failure != null
                   ? createFailure(ApiException.fromThrowable(failure))
@@ -232,21 +266,20 @@ final class CallStream extends ServerCall.Listener<CallBatch> {
   }
 
   private void sendResults() {
-    if (results.getResultsCount() > 0 && !closed) {
-      stream.sendMessage(results.setFence(fences.issueFence()).build());
+    // Sending can call this listener, which then adds further results.
+    ResultBatch.Builder batch = results;
+    int batchBytes = resultBytes;
+    results = ResultBatch.newBuilder();
+    resultBytes = 0;
+    if (batch.getResultsCount() > 0 && !closed) {
+      stream.sendMessage(batch.setFence(fences.issueFence()).build());
       if (!stream.isReady()) {
         // A stream that is not read also buffers one window of requests.
-        long addedBytes = resultBytes + (backlogBytes == 0 ? ApiServer.STREAM_WINDOW_BYTES : 0L);
+        long addedBytes = batchBytes + (backlogBytes == 0 ? ApiServer.STREAM_WINDOW_BYTES : 0L);
         backlogBytes += addedBytes;
         apiCall.addBytes(addedBytes);
       }
     }
-    results = ResultBatch.newBuilder();
-    resultBytes = 0;
-    if (halfClosed && callsById.isEmpty() && !closed) {
-      closed = true;
-      stream.close(Status.OK, new Metadata());
-    }
-    requestBatch();
+    startCalls();
   }
 }

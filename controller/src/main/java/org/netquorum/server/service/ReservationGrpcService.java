@@ -33,9 +33,6 @@ import org.netquorum.server.watch.ReservationFeed;
 /** The API of reservations. */
 public final class ReservationGrpcService
     extends ReservationServiceGrpc.ReservationServiceImplBase {
-  /** The approximate JSON size of one reservation. */
-  private static final long RESERVATION_BYTES = 1024;
-
   /** Ends a page of long paths early, within the default receive limit of gRPC clients. */
   private static final int MAX_PAGE_BYTES = 4_000_000;
 
@@ -112,7 +109,7 @@ public final class ReservationGrpcService
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
           return ApiCall.getCurrent()
               .startLargeReply(
-                  RESERVATION_BYTES * pageSize,
+                  ReservationReader.getMaxPageBytes(pageSize),
                   () ->
                       Replies.<ReservationReader.Page>submit(
                               stateThread,

@@ -78,16 +78,18 @@ class RecordPagesTest {
 
   @Test
   void closedCopiesRetainNoCellsEvenWhileTheyAreReachable() {
-    List<Stream<ReservationRecord>> copies = new ArrayList<>();
+    List<Object> readers = new ArrayList<>();
     changeRecords(20_000);
     int pageCount = pages.getPageCount();
-    for (int round = 0; round < 50; round++) {
-      copies.add(pages.copyRecords(SLOT_COUNT));
-      // The iterator keeps the copy reachable, as an uncollected reader does.
-      var reader = copies.getLast().iterator();
-      copies.getLast().close();
-      changeRecords(2000);
-      Reference.reachabilityFence(reader);
+    try {
+      for (int round = 0; round < 50; round++) {
+        try (Stream<ReservationRecord> copy = pages.copyRecords(SLOT_COUNT)) {
+          readers.add(copy.iterator());
+        }
+        changeRecords(2000);
+      }
+    } finally {
+      Reference.reachabilityFence(readers);
     }
     assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
   }

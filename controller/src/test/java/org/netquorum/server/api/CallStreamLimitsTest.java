@@ -11,6 +11,7 @@ import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -104,6 +105,40 @@ class CallStreamLimitsTest {
             .build());
     stream.halfClose();
     assertEquals("r", stream.read().getResults(0).getReservation().getId());
+  }
+
+  @Test
+  void batchStartsNoMoreCallsThanTheLimit() throws Exception {
+    CallBatch.Builder batch = CallBatch.newBuilder();
+    for (int callId = 0; callId < 40_000; callId++) {
+      batch.addCalls(createCall(callId, "hang"));
+    }
+    stream.write(batch.build());
+    for (int count = 0; count < ApiServer.MAX_CALLS_PER_CONNECTION; count++) {
+      services.hangingCalls.take();
+    }
+    // This call runs on the stream's event loop, after the batch.
+    ReservationServiceGrpc.newBlockingV2Stub(channel)
+        .getReservation(createCall(0, "r").getGetReservation());
+    assertEquals(0, services.hangingCalls.size());
+  }
+
+  @Test
+  void eachCallOfQueuedBatchesGetsOneResult() throws Exception {
+    for (int firstId = 0; firstId < 30_000; firstId += 1000) {
+      CallBatch.Builder batch =
+          CallBatch.newBuilder().addCalls(Call.newBuilder().setCallId(firstId));
+      for (int callId = firstId + 1; callId < firstId + 1000; callId++) {
+        batch.addCalls(createCall(callId, "r"));
+      }
+      stream.write(batch.build());
+    }
+    stream.halfClose();
+    int[] resultCounts = new int[30_000];
+    for (ResultBatch batch = stream.read(); batch != null; batch = stream.read()) {
+      batch.getResultsList().forEach(result -> resultCounts[(int) result.getCallId()]++);
+    }
+    assertEquals(0, Arrays.stream(resultCounts).filter(count -> count != 1).count());
   }
 
   private static Call.Builder createCall(long callId, String id) {
