@@ -13,6 +13,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -40,7 +41,7 @@ class ProtocolAccountingTest {
   void connect() throws IOException {
     ServerBuilder builder =
         Server.builder()
-            .http(new InetSocketAddress("127.0.0.1", 0))
+            .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .idleTimeoutMillis(0)
             .requestTimeoutMillis(0)
             .http2MaxStreamsPerConnection(ApiServer.MAX_CALLS_PER_CONNECTION)
@@ -49,7 +50,8 @@ class ProtocolAccountingTest {
     server = builder.build();
     server.start().join();
     socket.setReceiveBufferSize(64 << 10);
-    socket.connect(new InetSocketAddress("127.0.0.1", server.activeLocalPort()));
+    socket.connect(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), server.activeLocalPort()));
   }
 
   @AfterEach
