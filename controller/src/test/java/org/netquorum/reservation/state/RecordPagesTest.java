@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,24 @@ class RecordPagesTest {
 
     assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
     assertEquals(recordCount, unread.toList().size());
+  }
+
+  @Test
+  void closedCopiesRetainNoCellsEvenWhileTheyAreReachable() {
+    List<Object> readers = new ArrayList<>();
+    changeRecords(20_000);
+    int pageCount = pages.getPageCount();
+    try {
+      for (int round = 0; round < 50; round++) {
+        try (Stream<ReservationRecord> copy = pages.copyRecords(SLOT_COUNT)) {
+          readers.add(copy.iterator());
+        }
+        changeRecords(2000);
+      }
+    } finally {
+      Reference.reachabilityFence(readers);
+    }
+    assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
   }
 
   @Test
