@@ -372,7 +372,11 @@ public final class NetquorumClient implements AutoCloseable {
    * {@code reset}. A later {@link #getTopology} is at least as new as every delivered message.
    */
   public Watch watchTopology(ViewRequest scope, Consumer<TopologyView> consumer) {
-    return topologySession.watchView(scope, consumer, (request, sessionConsumer) -> Watch.startTopologyWatch(settings, request, sessionConsumer)); }
+    return topologySession.watchView(
+        scope,
+        consumer,
+        (request, sessionConsumer) -> Watch.startTopologyWatch(settings, request, sessionConsumer));
+  }
 
   /**
    * Writes a backup of the cluster to {@code output}. It is not retried, and is incomplete after a
