@@ -237,7 +237,12 @@ class RemovalScenariosTest {
 
   private CompletableFuture<InventoryUpdate> removeLink(String switchId, int port) {
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
-    cluster.replicas.getFirst().manager.getInventoryLoader().removeLink(switchId, port, reply);
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getInventoryLoader()
+        .removeLink(switchId, port, cluster.takeFence(), reply);
     return reply;
   }
 
@@ -248,7 +253,7 @@ class RemovalScenariosTest {
         .getFirst()
         .manager
         .getInventoryLoader()
-        .removeSwitch(id, releasesReservations, reply);
+        .removeSwitch(id, releasesReservations, cluster.takeFence(), reply);
     return reply;
   }
 }

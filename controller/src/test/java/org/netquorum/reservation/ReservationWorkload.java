@@ -240,7 +240,7 @@ final class ReservationWorkload implements Workload {
                 .toArray(String[]::new));
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     reply.thenRun(() -> hasInventory = true);
-    manager.getInventoryLoader().loadTopology(topology, reply);
+    manager.getInventoryLoader().loadTopology(topology, writers.get(manager).takeFence(), reply);
     return reply;
   }
 

@@ -135,7 +135,7 @@ class RestorationPacingTest {
         .get(deadId % 3)
         .manager
         .getInventoryLoader()
-        .loadTopology(ScriptedCluster.createTopology("a b 100000 500"), reply);
+        .loadTopology(ScriptedCluster.createTopology("a b 100000 500"), cluster.takeFence(), reply);
     cluster.await(reply);
     cluster.advanceMillis(1000);
 

@@ -44,6 +44,7 @@ import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinders;
 import org.netquorum.routing.PathResult;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
 
 /**
  * Reservation managers in simulated time, over an ideal log. A test decides when proposals arrive,
@@ -280,14 +281,14 @@ final class ScriptedCluster {
 
   CompletableFuture<InventoryUpdate> loadTopology(Topology topology) {
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
-    replicas.getFirst().manager.getInventoryLoader().loadTopology(topology, reply);
+    replicas.getFirst().manager.getInventoryLoader().loadTopology(topology, takeFence(), reply);
     return reply;
   }
 
   /** Removes the switch and releases its reservations. */
   CompletableFuture<InventoryUpdate> removeSwitch(String id) {
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
-    replicas.getFirst().manager.getInventoryLoader().removeSwitch(id, true, reply);
+    replicas.getFirst().manager.getInventoryLoader().removeSwitch(id, true, takeFence(), reply);
     return reply;
   }
 
@@ -421,6 +422,10 @@ final class ScriptedCluster {
       inlineTaskCount = 0;
     }
     return reply;
+  }
+
+  WriteFence takeFence() {
+    return replicas.getFirst().writer.takeFence();
   }
 
   /** Makes the next write at the controller one that is sent now, and then abandoned. */

@@ -5,6 +5,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
+import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
@@ -19,6 +20,7 @@ import org.netquorum.runtime.Scheduler;
 final class ProposalDecider {
   private final DecisionLog log;
   private final ReplicaState state;
+  private final RemovalHolds removalHolds;
   private final RequestRules requestRules;
   private final RestorationRules restorationRules;
 
@@ -26,11 +28,13 @@ final class ProposalDecider {
     this.log = log;
     state = log.getState();
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
+    removalHolds = new RemovalHolds(scheduler);
     requestRules =
         new RequestRules(
             log,
             searches,
             new SupersededRetries(scheduler),
+            removalHolds,
             new RefusalDeferrals(state, scheduler),
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches);
@@ -125,9 +129,12 @@ final class ProposalDecider {
 
   private void decideChunk(int originId, InventoryChunk chunk, MemoryBudget budget) {
     // After a conflict the origin computes the change again, and reports a lack of memory itself.
-    boolean isAccepted =
-        state.findRefusal(chunk, change -> budget.canChangeInventory(state, change)) == null
-            && (chunk.getLast() || freeUploadMemory(chunk, budget));
+    InventoryRefusal refusal =
+        state.findRefusal(chunk, change -> budget.canChangeInventory(state, change));
+    if (refusal instanceof InventoryRefusal.Superseded(List<Integer> busySwitches)) {
+      busySwitches.forEach(removalHolds::holdSwitch);
+    }
+    boolean isAccepted = refusal == null && (chunk.getLast() || freeUploadMemory(chunk, budget));
     if (isAccepted && chunk.getLast()) {
       // A change of delay alters the replies for all reservations on the link.
       log.addKey(ReplicatedLog.ALL_KEYS);

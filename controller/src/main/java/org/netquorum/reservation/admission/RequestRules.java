@@ -32,6 +32,7 @@ final class RequestRules {
   private final PathRules pathRules;
   private final PathSearchQueue searches;
   private final SupersededRetries supersededRetries;
+  private final RemovalHolds removalHolds;
   private final RefusalDeferrals refusalDeferrals;
   private final SwitchStateTable switchStates;
 
@@ -39,10 +40,12 @@ final class RequestRules {
       DecisionLog log,
       PathSearchQueue searches,
       SupersededRetries supersededRetries,
+      RemovalHolds removalHolds,
       RefusalDeferrals refusalDeferrals,
       SwitchStateTable switchStates) {
     this.log = log;
     this.searches = searches;
+    this.removalHolds = removalHolds;
     this.supersededRetries = supersededRetries;
     this.refusalDeferrals = refusalDeferrals;
     this.switchStates = switchStates;
@@ -65,6 +68,13 @@ final class RequestRules {
         return;
       }
       ReservationRecord record = state.findRecord(request.getId());
+      if (!removalHolds.isEmpty()
+          && (record != null || request.hasDemand())
+          && removalHolds.tryDefer(
+              record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand(),
+              () -> restartRequest(pending, request))) {
+        return;
+      }
       long fenceSequence = state.getFenceSequence(idKey);
       outcome =
           isBehindOthers

@@ -46,7 +46,7 @@ final class InventoryErrors {
           Arguments.createError(
               "release_reservations is false, but these reservations start or end at the switch: "
                   + formatIds(records));
-      case InventoryRefusal.Conflict _ ->
+      case InventoryRefusal.Conflict _, InventoryRefusal.Superseded _ ->
           throw new IllegalArgumentException("refusal " + refusal + " is retried, not reported");
     };
   }

@@ -2,6 +2,7 @@ package org.netquorum.reservation.inventory;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
+import org.netquorum.runtime.WriteFence;
 
 /**
  * Applies one topology or removal at a time to the inventory. The change is computed off the log
@@ -41,12 +43,23 @@ public final class InventoryLoader implements DecisionListener {
   /** A chunk is large, and deciding the last one builds a whole inventory. */
   private static final long CHUNK_TIMEOUT_NANOS = 6 * ProposalTracker.TIMEOUT_NANOS;
 
+  /** Ends a load whose write quorum does not answer, within the timeout of an HTTP call. */
+  private static final long LOAD_TIMEOUT_NANOS = 55_000_000_000L;
+
   private static final class Load {
+    final WriteFence fence;
+    final Function<Inventory, BitSet> collectBuckets;
     final Function<Inventory, InventoryChange> computeChange;
     final CompletableFuture<InventoryUpdate> reply;
     ByteString data = ByteString.EMPTY;
     boolean isRemoval;
     boolean isDryRun;
+    long deadlineNanos;
+    ByteString writtenBuckets = ByteString.EMPTY;
+
+    /** The answer to the removal of an absent element, once its fence is raised. */
+    @Nullable ApiException absence;
+
     Inventory base = Inventory.EMPTY;
     @Nullable InventoryChunk awaitedChunk;
     int attemptCount;
@@ -55,8 +68,12 @@ public final class InventoryLoader implements DecisionListener {
     int unresolvedCount;
 
     Load(
+        WriteFence fence,
+        Function<Inventory, BitSet> collectBuckets,
         Function<Inventory, InventoryChange> computeChange,
         CompletableFuture<InventoryUpdate> reply) {
+      this.fence = fence;
+      this.collectBuckets = collectBuckets;
       this.computeChange = computeChange;
       this.reply = reply;
     }
@@ -94,19 +111,37 @@ public final class InventoryLoader implements DecisionListener {
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
     this.random = random;
+    scheduler.repeat(1_000_000_000L, this::expireLoad);
   }
 
-  public void loadTopology(Topology topology, CompletableFuture<InventoryUpdate> reply) {
+  private void expireLoad() {
+    if (current != null && scheduler.getNanos() > current.deadlineNanos) {
+      current.reply.completeExceptionally(
+          new ApiException(
+              Reason.OUTCOME_UNKNOWN,
+              "the inventory change timed out, and may have been applied; repeat the request"));
+    }
+  }
+
+  public void loadTopology(
+      Topology topology, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
     List<String> memberRegions = log.getMemberRegions();
     Load load =
-        new Load(base -> TopologyMerger.computeChange(base, topology, memberRegions), reply);
+        new Load(
+            fence,
+            _ -> WrittenElements.collectTopology(topology),
+            base -> TopologyMerger.computeChange(base, topology, memberRegions),
+            reply);
     load.isDryRun = topology.getDryRun();
     startLoad(load);
   }
 
-  public void removeLink(String switchId, int port, CompletableFuture<InventoryUpdate> reply) {
+  public void removeLink(
+      String switchId, int port, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
     startLoad(
         new Load(
+            fence,
+            base -> WrittenElements.collectRemoval(base, switchId, port),
             base ->
                 InventoryChange.newBuilder()
                     .setBaseRevision(base.getRevision())
@@ -117,9 +152,14 @@ public final class InventoryLoader implements DecisionListener {
 
   /** Removes the switch and its links. */
   public void removeSwitch(
-      String id, boolean releasesReservations, CompletableFuture<InventoryUpdate> reply) {
+      String id,
+      boolean releasesReservations,
+      WriteFence fence,
+      CompletableFuture<InventoryUpdate> reply) {
     startLoad(
         new Load(
+            fence,
+            base -> WrittenElements.collectRemoval(base, id, 0),
             base -> {
               int switchIndex = Arguments.resolveSwitch(base, id);
               InventoryChange.Builder change =
@@ -143,6 +183,7 @@ public final class InventoryLoader implements DecisionListener {
       return;
     }
     current = load;
+    load.deadlineNanos = scheduler.getNanos() + LOAD_TIMEOUT_NANOS;
     load.reply.whenCompleteAsync(
         (_, _) -> current = load.equals(current) ? null : current, scheduler);
     startAttempt(load);
@@ -172,11 +213,22 @@ public final class InventoryLoader implements DecisionListener {
     CompletableFuture<Inventory> base = new CompletableFuture<>();
     // The change must not be refused for a booking that an earlier reply reported as freed.
     log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
-    base.thenApplyAsync(load.computeChange, backgroundPool)
+    base.thenApplyAsync(
+            inventory -> {
+              load.writtenBuckets =
+                  ByteString.copyFrom(load.collectBuckets.apply(inventory).toByteArray());
+              return load.computeChange.apply(inventory);
+            },
+            backgroundPool)
         .whenCompleteAsync(
             (change, failure) -> {
               if (failure != null) {
                 Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                if (cause instanceof ApiException error && error.getReason() == Reason.NOT_FOUND) {
+                  load.absence = error;
+                  proposeChange(load, ByteString.EMPTY);
+                  return;
+                }
                 // A refusal reveals the inventory that it was computed on.
                 log.runWhenVisible(
                     base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
@@ -192,7 +244,11 @@ public final class InventoryLoader implements DecisionListener {
               load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
               if (!load.isRemoval
                   && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
-                complete(load, load.base);
+                if (load.isDryRun) {
+                  complete(load, load.base);
+                } else {
+                  proposeChange(load, ByteString.EMPTY);
+                }
               } else if (load.isDryRun) {
                 InventoryRefusal refusal = state.findRefusal(change);
                 if (refusal == null) {
@@ -201,11 +257,16 @@ public final class InventoryLoader implements DecisionListener {
                   handleRefusal(load, refusal, log.getAppliedIndex());
                 }
               } else {
-                load.data = change.toByteString();
-                proposeChunk(load, random.nextLong(), 0);
+                proposeChange(load, change.toByteString());
               }
             },
             scheduler);
+  }
+
+  /** Empty {@code data} only raises the fences, so that no earlier write takes effect later. */
+  private void proposeChange(Load load, ByteString data) {
+    load.data = data;
+    proposeChunk(load, random.nextLong(), 0);
   }
 
   private void proposeChunk(Load load, long uploadId, int sequence) {
@@ -215,6 +276,8 @@ public final class InventoryLoader implements DecisionListener {
             .setUploadId(uploadId)
             .setSequence(sequence)
             .setLast(end == load.data.size())
+            .setFenceSequence(load.fence.sequence())
+            .setWrittenBuckets(end == load.data.size() ? load.writtenBuckets : ByteString.EMPTY)
             .setData(load.data.substring(sequence * CHUNK_BYTES, end))
             .build();
     load.awaitedChunk = chunk;
@@ -270,6 +333,17 @@ public final class InventoryLoader implements DecisionListener {
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
     if (refusal != null) {
       handleRefusal(load, refusal, state.getLastIndex());
+    } else if (load.data.isEmpty()) {
+      ApiException absence = load.absence;
+      log.runWhenVisible(
+          state.getLastIndex(),
+          () -> {
+            if (absence == null) {
+              complete(load, load.base);
+            } else {
+              load.fail(absence);
+            }
+          });
     } else if (chunk.getLast()) {
       complete(load, state.getInventory());
     } else {
@@ -281,7 +355,10 @@ public final class InventoryLoader implements DecisionListener {
     if (refusal instanceof InventoryRefusal.Conflict) {
       scheduler.execute(() -> startAttempt(load));
     } else {
-      ApiException error = InventoryErrors.createError(refusal, state);
+      ApiException error =
+          refusal instanceof InventoryRefusal.Superseded
+              ? load.fence.createRefusal("a switch, link or reservation that the request affects")
+              : InventoryErrors.createError(refusal, state);
       log.runWhenVisible(index, () -> load.fail(error));
     }
   }

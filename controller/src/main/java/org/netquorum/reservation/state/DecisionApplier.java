@@ -187,7 +187,8 @@ final class DecisionApplier {
       throw new IllegalStateException(
           "accepted chunk " + chunk.getSequence() + " is out of sequence");
     }
-    if (chunk.getLast()) {
+    state.inventoryFences.recordWrite(chunk, sequence);
+    if (chunk.getLast() && !data.isEmpty()) {
       changeInventory(
           Objects.requireNonNull(
               InventoryChanges.parseChange(data), "the upload is not an InventoryChange"));

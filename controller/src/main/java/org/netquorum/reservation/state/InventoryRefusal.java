@@ -8,6 +8,12 @@ public sealed interface InventoryRefusal {
   /** The chunk is out of sequence or based on an older inventory; the origin computes again. */
   record Conflict() implements InventoryRefusal {}
 
+  /**
+   * An element, or a reservation that ends at one of {@code busySwitches}, has a write after the
+   * fence.
+   */
+  record Superseded(List<Integer> busySwitches) implements InventoryRefusal {}
+
   record Overbooked(int directedLink) implements InventoryRefusal {}
 
   /** An added link would use the egress port of {@code record}. */

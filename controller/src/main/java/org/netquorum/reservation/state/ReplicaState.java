@@ -38,6 +38,7 @@ public final class ReplicaState {
   final RequestHistory history;
   final CancelledReserves cancelledReserves;
   final InventoryUploads uploads;
+  final InventoryFences inventoryFences = new InventoryFences();
 
   private final DecisionApplier applier;
   private final BlockPrefetcher prefetcher;
@@ -82,6 +83,7 @@ public final class ReplicaState {
             new CancelledReserves(cancelledReserves),
             copyUploads(),
             new DecisionApplier.Observer() {});
+    copy.inventoryFences.loadSequences(inventoryFences.copySequences());
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
   }
@@ -235,7 +237,19 @@ public final class ReplicaState {
     if (!chunk.getLast()) {
       return null;
     }
+    if (inventoryFences.isSuperseded(chunk)) {
+      return new InventoryRefusal.Superseded(List.of());
+    }
+    if (data.isEmpty()) {
+      return null;
+    }
     InventoryChange change = InventoryChanges.parseChange(data);
+    // The chunks that release 0.1.0 logged have no fence.
+    if (change != null
+        && !chunk.getWrittenBuckets().isEmpty()
+        && releasesNewerRecord(change, chunk.getFenceSequence())) {
+      return new InventoryRefusal.Superseded(change.getRemovedSwitchesList());
+    }
     return change != null
             && InventoryChanges.isValid(getInventory(), change)
             && fitsMemory.test(change)
@@ -253,6 +267,20 @@ public final class ReplicaState {
     return change.getBaseRevision() == getInventory().getRevision()
         ? new InventoryRules(this, change).findRefusal()
         : new InventoryRefusal.Conflict();
+  }
+
+  private boolean releasesNewerRecord(InventoryChange change, long fenceSequence) {
+    List<Integer> removed = change.getRemovedSwitchesList();
+    for (int slot = 0; change.getReleasesReservations() && slot < store.getSlotLimit(); slot++) {
+      EncodedRecord record = viewRecord(slot);
+      if (record != null
+          && record.getPhase() != ReservationRecord.Phase.RELEASED
+          && (removed.contains(record.getSource()) || removed.contains(record.getDestination()))
+          && getFenceSequence(ReservationKeys.hashId(record.decodeId())) > fenceSequence) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private InventoryUploads copyUploads() {
@@ -279,6 +307,7 @@ public final class ReplicaState {
     SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
             .addAllUploads(uploads.capture())
+            .addAllInventoryFences(inventoryFences.copySequences())
             .setLastSequence(getLastSequence());
     return output -> {
       header
@@ -319,6 +348,7 @@ public final class ReplicaState {
     history.load(header.getHistory());
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
+    inventoryFences.loadSequences(header.getInventoryFencesList());
     // A snapshot of release 0.1.0 has no last_sequence, and gets the highest one that it contains.
     long maxSequence =
         Math.max(

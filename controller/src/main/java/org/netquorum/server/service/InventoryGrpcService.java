@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.netquorum.api.GetInventoryRequest;
@@ -25,7 +25,9 @@ import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
 import org.netquorum.server.api.ApiCall;
+import org.netquorum.server.api.CallFences;
 
 /** The API of the inventory and its bookings. Large replies are built off the state thread. */
 public final class InventoryGrpcService extends InventoryServiceGrpc.InventoryServiceImplBase {
@@ -45,7 +47,9 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void loadTopology(Topology topology, StreamObserver<LoadTopologyResponse> observer) {
-    changeInventory(observer, reply -> manager.getInventoryLoader().loadTopology(topology, reply));
+    changeInventory(
+        observer,
+        (fence, reply) -> manager.getInventoryLoader().loadTopology(topology, fence, reply));
   }
 
   @Override
@@ -54,8 +58,10 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Arguments.checkRange("port", Integer.toUnsignedLong(request.getPort()), 1, Arguments.MAX_PORT);
     changeInventory(
         observer,
-        reply ->
-            manager.getInventoryLoader().removeLink(request.getSwitch(), request.getPort(), reply));
+        (fence, reply) ->
+            manager
+                .getInventoryLoader()
+                .removeLink(request.getSwitch(), request.getPort(), fence, reply));
   }
 
   @Override
@@ -64,19 +70,20 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Arguments.checkName("id", request.getId());
     changeInventory(
         observer,
-        reply ->
+        (fence, reply) ->
             manager
                 .getInventoryLoader()
-                .removeSwitch(request.getId(), request.getReleaseReservations(), reply));
+                .removeSwitch(request.getId(), request.getReleaseReservations(), fence, reply));
   }
 
   private void changeInventory(
       StreamObserver<LoadTopologyResponse> observer,
-      Consumer<CompletableFuture<InventoryUpdate>> change) {
+      BiConsumer<WriteFence, CompletableFuture<InventoryUpdate>> change) {
+    WriteFence fence = CallFences.getCurrent();
     Replies.reply(
         observer,
         () ->
-            Replies.submit(stateThread, change)
+            Replies.<InventoryUpdate>submit(stateThread, reply -> change.accept(fence, reply))
                 .thenApplyAsync(InventoryUpdate::encodeResponse, backgroundPool));
   }
 

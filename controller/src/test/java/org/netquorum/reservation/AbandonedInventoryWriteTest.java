@@ -1,0 +1,74 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.netquorum.reservation.ScriptedCluster.createTopology;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Reason;
+import org.netquorum.reservation.inventory.InventoryLoader;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.runtime.WriteFence;
+
+/** Inventory changes that run after their caller has stopped waiting. */
+class AbandonedInventoryWriteTest {
+  private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10");
+  private final InventoryLoader loader = cluster.replicas.getLast().manager.getInventoryLoader();
+  private final WriteFence oldFence = cluster.takeFence();
+  private final CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 1000})
+  void loadDoesNotOverwriteALaterOneEvenIfThatChangedNothing(long laterMbps) throws IOException {
+    cluster.await(cluster.loadTopology(createTopology("a b " + laterMbps + " 10")));
+    cluster.reloadSnapshots();
+    loader.loadTopology(createTopology("a b 5000 10"), oldFence, reply);
+    cluster.assertRefused(Reason.STALE_FENCE, reply);
+    assertEquals(laterMbps, cluster.getState().getInventory().getCapacityMbps(0));
+  }
+
+  @Test
+  void linkRemovalDoesNotUndoALaterLoad() {
+    cluster.await(cluster.loadTopology(createTopology("a b 400 10")));
+    loader.removeLink("b", 1, oldFence, reply);
+    cluster.assertRefused(Reason.STALE_FENCE, reply);
+    assertEquals(1, cluster.getState().getInventory().getPresentLinkCount());
+  }
+
+  @Test
+  void loadDoesNotAddASwitchThatALaterRemovalDidNotFind() {
+    cluster.assertRefused(Reason.NOT_FOUND, cluster.removeSwitch("c"));
+    loader.loadTopology(createTopology("c d 1000 10"), oldFence, reply);
+    cluster.assertRefused(Reason.STALE_FENCE, reply);
+  }
+
+  @Test
+  void writesOfOtherElementsDoNotSupersedeALoad() {
+    cluster.await(cluster.loadTopology(createTopology("c d 400 10")));
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    loader.loadTopology(createTopology("a b 5000 10"), oldFence, reply);
+    assertEquals(5000, cluster.await(reply).inventory().getCapacityMbps(0));
+  }
+
+  @Test
+  void switchRemovalReleasesLaterReservationsOnlyWithANewFence() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.scheduler.repeat(7_000_000, () -> cluster.resize("r", 200));
+    loader.removeSwitch("b", true, oldFence, reply);
+    cluster.assertRefused(Reason.STALE_FENCE, reply);
+    assertNotNull(cluster.getState().findRecord("r"));
+
+    // The resizes continue while the repeated removal is on its way.
+    WriteFence renewed = cluster.takeFence();
+    cluster.advanceMillis(200);
+    CompletableFuture<InventoryUpdate> repeated = new CompletableFuture<>();
+    loader.removeSwitch("b", true, renewed, repeated);
+    cluster.await(repeated);
+    assertNull(cluster.getState().findRecord("r"));
+  }
+}
