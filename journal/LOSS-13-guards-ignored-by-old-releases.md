@@ -1,0 +1,9 @@
+# LOSS-13: older controllers ignore guards
+
+**Found by** an independent model tester of the clients. Against 0.1.0, `--dry-run` changed the inventory, because protobuf drops unknown fields.
+
+**Fix.** The client sends a write or a dry run only after that controller has issued a [fence](LOSS-4-abandoned-writes.md), which releases before 0.3.0 cannot.
+
+**Test.** None yet, and the reproduction was not rerun with this change.
+
+**Cost.** This client cannot write to 0.1.0 or 0.2.0.
