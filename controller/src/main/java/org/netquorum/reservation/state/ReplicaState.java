@@ -40,6 +40,7 @@ public final class ReplicaState {
   final RequestHistory history;
   final CancelledReserves cancelledReserves;
   final InventoryUploads uploads;
+  final InventoryFences inventoryFences = new InventoryFences();
 
   private final DecisionApplier applier;
   private final BlockPrefetcher prefetcher;
@@ -84,6 +85,7 @@ public final class ReplicaState {
             new CancelledReserves(cancelledReserves),
             copyUploads(),
             new DecisionApplier.Observer() {});
+    copy.inventoryFences.loadSequences(inventoryFences.copySequences());
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
   }
@@ -237,7 +239,19 @@ public final class ReplicaState {
     if (!chunk.getLast()) {
       return null;
     }
+    if (inventoryFences.isSuperseded(chunk)) {
+      return new InventoryRefusal.Superseded(List.of());
+    }
+    if (data.isEmpty()) {
+      return null;
+    }
     InventoryChange change = InventoryChanges.parseChange(data);
+    // The chunks that release 0.1.0 logged have no fence.
+    if (change != null
+        && !chunk.getWrittenBuckets().isEmpty()
+        && releasesNewerRecord(change, chunk.getFenceSequence())) {
+      return new InventoryRefusal.Superseded(change.getRemovedSwitchesList());
+    }
     return change != null
             && InventoryChanges.isValid(getInventory(), change)
             && fitsMemory.test(change)
@@ -255,6 +269,20 @@ public final class ReplicaState {
     return change.getBaseRevision() == getInventory().getRevision()
         ? new InventoryRules(this, change).findRefusal()
         : new InventoryRefusal.Conflict();
+  }
+
+  private boolean releasesNewerRecord(InventoryChange change, long fenceSequence) {
+    List<Integer> removed = change.getRemovedSwitchesList();
+    for (int slot = 0; change.getReleasesReservations() && slot < store.getSlotLimit(); slot++) {
+      EncodedRecord record = viewRecord(slot);
+      if (record != null
+          && record.getPhase() != ReservationRecord.Phase.RELEASED
+          && (removed.contains(record.getSource()) || removed.contains(record.getDestination()))
+          && getFenceSequence(ReservationKeys.hashId(record.decodeId())) > fenceSequence) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private InventoryUploads copyUploads() {
@@ -282,6 +310,7 @@ public final class ReplicaState {
     SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
             .addAllUploads(uploads.capture())
+            .addAllInventoryFences(inventoryFences.copySequences())
             .setLastSequence(getLastSequence());
     return new StateMachine.Snapshot() {
       @Override
@@ -330,6 +359,7 @@ public final class ReplicaState {
     history.load(header.getHistory());
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
+    inventoryFences.loadSequences(header.getInventoryFencesList());
     // A snapshot of release 0.1.0 has no last_sequence, and gets the highest one that it contains.
     long maxSequence =
         Math.max(
