@@ -39,6 +39,7 @@ class StatusTest {
       CommandResult.runCommand("status", "--url", cluster.getUrl("c1"))
           .assertFailure("reservations  unknown");
       assertTrue(sendGet(cluster, "c1", "/metrics").body().contains("netquorum_reservations NaN"));
+      assertTrue(sendGet(cluster, "c1", "/metrics").body().contains("netquorum_leader 0"));
     }
   }
 

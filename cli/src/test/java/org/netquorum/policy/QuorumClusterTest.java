@@ -83,7 +83,7 @@ class QuorumClusterTest {
     FaultInjector faults = new FaultInjector(directory);
     faults.injectFault(Fault.KILL, List.of("c2"));
     Quorum lowered = waitUntil(readAndGetQuorum, quorum -> quorum.getWriteQuorum() == 3);
-    assertTrue(lowered.getReason().contains("of 5 controllers are live"), lowered.getReason());
+    assertTrue(lowered.getReason().contains("of 5 controllers were live"), lowered.getReason());
     assertTrue(connect("c4").getQuorums().getHistoryList().contains(raised));
     faults.injectFault(Fault.RESTART, List.of("c2"));
     waitUntil(() -> connect("c2").getStatus().getReady(), ready -> ready);

@@ -148,11 +148,7 @@ final class ConsensusCore {
       case ADMIN_REQUEST ->
           administration.receiveRequest(senderId, message.getTerm(), message.getAdminRequest());
       case ADMIN_REPLY -> administration.receiveReply(message.getAdminReply());
-      case ACCEPT_DISKS -> {
-        if (getLeaderId() == 0) {
-          replica.confirmation().acceptDisks();
-        }
-      }
+      case ACCEPT_DISKS -> administration.receiveDiskAcceptance(message.getAcceptDisks());
       default -> roles.receive(senderId, message, encoded);
     }
     stopIfReplacedBy(replica.incarnations().getReplacement(replica.getLocalId()));

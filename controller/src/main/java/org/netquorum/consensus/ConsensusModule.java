@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.configuration.AdministrationFacade;
 import org.netquorum.consensus.log.HostRecords;
@@ -84,6 +85,11 @@ public final class ConsensusModule implements ReplicatedLog {
   public BlockLog openBlockLog(Scheduler admissionThread) {
     blocks.setAdmissionThread(admissionThread);
     return blocks;
+  }
+
+  /** Sets the test of an operator's token id, which runs on the leader's consensus thread. */
+  public void setTokenValidator(LongPredicate validator) {
+    core.getAdministration().setTokenValidator(validator);
   }
 
   /** Only the consensus thread may use the result. */

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.WriteFence;
 
 /**
  * The log as the policy, the status and operators use it. State thread only.
@@ -45,6 +46,13 @@ public interface LogAdministration {
       List<Integer> duplicateIds,
       long queuedBytes) {}
 
+  /**
+   * Returns this interface for one request of an operator. Its pins and membership changes have no
+   * effect if they would undo an operator's write that follows {@code fence}, and it accepts disks
+   * only in an outage that began before {@code fence}.
+   */
+  LogAdministration withFence(WriteFence fence);
+
   LogStatus getStatus();
 
   /**
@@ -83,7 +91,7 @@ public interface LogAdministration {
   /**
    * Replaces the members through joint consensus. Both strong classes return to majority quorums,
    * and all classes to the policy. A joining controller must already run, with an empty data
-   * directory.
+   * directory. A request for the present members only fences delayed requests.
    */
   CompletableFuture<Void> changeMembers(List<Member> members);
 

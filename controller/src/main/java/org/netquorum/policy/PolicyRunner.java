@@ -28,6 +28,7 @@ import org.netquorum.policy.wire.PolicyMessage;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
 import org.netquorum.view.WeakQuorums;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +65,11 @@ public final class PolicyRunner {
   private final ViewSampler viewSampler = new ViewSampler();
 
   private final Map<StateClass, QuorumSize> requestedSizes = new EnumMap<>(StateClass.class);
+
+  /** The settings in force when this controller caught up. It does not know when they were made. */
+  private final Map<StateClass, QuorumSetting> replayedSettings = new EnumMap<>(StateClass.class);
+
+  private boolean caughtUp;
   private PolicyState state;
   private CompletableFuture<Void> transfer = CompletableFuture.allOf();
 
@@ -120,6 +126,13 @@ public final class PolicyRunner {
             leaderChangedNanos = scheduler.getNanos();
             collector.clearReports();
           }
+
+          @Override
+          public void onProgress() {
+            if (!caughtUp && log.isReady()) {
+              publishSettings();
+            }
+          }
         });
     reporter.start(scheduler);
     publishSettings();
@@ -137,14 +150,17 @@ public final class PolicyRunner {
     return history.getCurrent(stateClass);
   }
 
-  public CompletableFuture<Quorum> pinQuorum(StateClass stateClass, QuorumSize size) {
+  public CompletableFuture<Quorum> pinQuorum(
+      StateClass stateClass, QuorumSize size, WriteFence fence) {
     return administration
+        .withFence(fence)
         .pinQuorum(stateClass, size, "pinned by an operator")
         .thenApply(_ -> refreshQuorum(stateClass));
   }
 
-  public CompletableFuture<Quorum> unpinQuorum(StateClass stateClass) {
+  public CompletableFuture<Quorum> unpinQuorum(StateClass stateClass, WriteFence fence) {
     return administration
+        .withFence(fence)
         .unpinQuorum(stateClass, "returned to the policy by an operator")
         .thenApply(_ -> refreshQuorum(stateClass));
   }
@@ -304,7 +320,7 @@ public final class PolicyRunner {
   private void requestSize(StateClass stateClass, QuorumSize currentSize) {
     Choice<QuorumSize> choice = state.getChoice(stateClass);
     if (!administration.getQuorum(stateClass).adaptive()) {
-      state = state.resetChoice(stateClass, currentSize, scheduler.getNanos());
+      state = state.resetChoice(stateClass, currentSize, "pinned", scheduler.getNanos());
     } else if (!choice.value().equals(currentSize)) {
       requestedSizes.put(stateClass, choice.value());
       administration
@@ -354,13 +370,29 @@ public final class PolicyRunner {
     for (StateClass stateClass : StateClass.values()) {
       QuorumSetting setting = administration.getQuorum(stateClass);
       boolean local = !stateClass.isStrong() && setting.adaptive();
+      if (!caughtUp && !setting.equals(replayedSettings.put(stateClass, setting))) {
+        history.discardLoggedSettings(stateClass);
+      } else if (caughtUp && local && !history.getCurrent(stateClass).getAdaptive()) {
+        // A membership change deletes the setting of a weak class, with its reason.
+        String cause = setting.reason().isEmpty() ? "membership change" : setting.reason();
+        state =
+            state.resetChoice(
+                stateClass, state.getChoice(stateClass).value(), cause, scheduler.getNanos());
+      }
       Choice<QuorumSize> choice = state.getChoice(stateClass);
       QuorumSize size = local ? choice.value() : setting.size();
-      String reason = local ? choice.reason() : setting.reason();
+      String reason = local ? choice.reason() : describeSetting(stateClass, setting);
       if (history.recordSetting(stateClass, size, setting.adaptive(), reason)
           && !stateClass.isStrong()) {
         view.setQuorum(stateClass, size);
       }
     }
+    caughtUp |= log.isReady();
+  }
+
+  private String describeSetting(StateClass stateClass, QuorumSetting setting) {
+    return setting.index() > 0 && setting.equals(replayedSettings.get(stateClass))
+        ? "set before this controller caught up: " + setting.reason()
+        : setting.reason();
   }
 }

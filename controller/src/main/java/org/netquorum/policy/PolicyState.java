@@ -29,10 +29,10 @@ record PolicyState(
         ViewLateness.createInitial(nowNanos));
   }
 
-  /** Forgets the hysteresis of a class whose size the policy does not control at present. */
-  PolicyState resetChoice(StateClass stateClass, QuorumSize size, long nowNanos) {
+  /** Forgets the hysteresis of a class whose size the policy did not control. */
+  PolicyState resetChoice(StateClass stateClass, QuorumSize size, String reason, long nowNanos) {
     Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
-    changed.put(stateClass, Choice.create(size, "pinned", nowNanos));
+    changed.put(stateClass, Choice.create(size, reason, nowNanos));
     return new PolicyState(
         changed, leaderRegion, leaderEvaluatedNanos, tenure, liveness, viewLateness);
   }

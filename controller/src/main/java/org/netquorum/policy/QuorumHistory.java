@@ -56,6 +56,18 @@ final class QuorumHistory {
     return true;
   }
 
+  /** Removes the entries of {@code stateClass} that came from the log, during its replay. */
+  void discardLoggedSettings(StateClass stateClass) {
+    entries.removeIf(entry ->
+        entry.getClass_().equals(stateClass.getApiName())
+            && (stateClass.isStrong() || !entry.getAdaptive()));
+    // Makes recordSetting list the next setting, even if it equals the discarded one.
+    currentByClass.computeIfPresent(
+        stateClass,
+        (_, current) ->
+            entries.contains(current) ? current : current.toBuilder().clearReason().build());
+  }
+
   /** Callable from any thread. */
   Quorum getCurrent(StateClass stateClass) {
     return Objects.requireNonNull(currentByClass.get(stateClass));

@@ -71,7 +71,8 @@ final class StrongRule {
     Choice<QuorumSize> choice = previous.observeValue(current);
     int liveCount = input.getLiveCount();
     if (state.readAgeNanos() >= IDLE_NANOS) {
-      return choice.changeNow(majority, () -> "no linearizable reads for 5 s", nowNanos);
+      return choice.changeNow(
+          majority, () -> "chosen after 5 s without linearizable reads", nowNanos);
     }
     LatencyModel model =
         new LatencyModel(
@@ -86,7 +87,7 @@ final class StrongRule {
       return choice.changeNow(
           sizes.contains(current) ? current : sizes.getFirst(),
           () ->
-              "only %d of %d controllers are live, and W was %d"
+              "chosen when only %d of %d controllers were live, and W was %d"
                   .formatted(liveCount, input.getMemberCount(), largestWrite),
           nowNanos);
     }
@@ -121,7 +122,7 @@ final class StrongRule {
         () ->
             String.format(
                 Locale.ROOT,
-                "%.0f reads/s, %.0f writes/s, %d live: expected mean latency %.1f ms instead of %.1f ms,"
+                "chosen at %.0f reads/s, %.0f writes/s, %d live: expected mean latency %.1f ms instead of %.1f ms,"
                     + " slowest write %.0f ms of a %d ms budget",
                 model.getTotalDemand().reads() * 1e9 / Measurements.WINDOW_NANOS,
                 model.getTotalDemand().writes() * 1e9 / Measurements.WINDOW_NANOS,

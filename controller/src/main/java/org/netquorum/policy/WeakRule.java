@@ -51,7 +51,7 @@ final class WeakRule {
         () ->
             String.format(
                 Locale.ROOT,
-                "%.0f topology events/s, %d of %d controllers live: %s",
+                "chosen at %.0f topology events/s, %d of %d controllers live: %s",
                 input.eventsPerSecond(),
                 connectedCount,
                 input.getMemberCount(),

@@ -16,11 +16,27 @@ import org.netquorum.api.Reason;
  * @param isFromCaller false if the fence was derived from the arrival of the request
  * @param firstSequence a sequence number that precedes every attempt with this fence or an earlier
  *     one of the same call
+ * @param tokenId identifies the caller's bearer token, which must still be valid where the write is
+ *     ordered; 0 without one
  */
 public record WriteFence(
-    long logIndex, long sequence, long nanos, boolean isFromCaller, long firstSequence) {
+    long logIndex,
+    long sequence,
+    long nanos,
+    boolean isFromCaller,
+    long firstSequence,
+    long tokenId) {
+  public WriteFence(
+      long logIndex, long sequence, long nanos, boolean isFromCaller, long firstSequence) {
+    this(logIndex, sequence, nanos, isFromCaller, firstSequence, 0);
+  }
+
   public WriteFence(long logIndex, long sequence, long nanos, boolean isFromCaller) {
     this(logIndex, sequence, nanos, isFromCaller, sequence);
+  }
+
+  public WriteFence withTokenId(long newTokenId) {
+    return new WriteFence(logIndex, sequence, nanos, isFromCaller, firstSequence, newTokenId);
   }
 
   /**

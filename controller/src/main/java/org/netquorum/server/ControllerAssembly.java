@@ -168,7 +168,8 @@ public final class ControllerAssembly {
             backgroundPool,
             environment.createRandom());
     MigratingStateMachine migratingState = new MigratingStateMachine(reservationState);
-    new Admission(
+    Admission admission =
+        new Admission(
             admissionThread,
             environment.getWallClock(),
             log.openBlockLog(admissionThread),
@@ -177,8 +178,8 @@ public final class ControllerAssembly {
             new Admission.Routing(
                 reservations.getLeaderPathSearch(),
                 environment.getPool(WorkerPool.SEARCH),
-                view.getSwitchStates()))
-        .start();
+                view.getSwitchStates()));
+    admission.start();
     ownership =
         new OwnershipManager(
             stateThread,
@@ -221,6 +222,8 @@ public final class ControllerAssembly {
             network.openChannel(stateThread, TOKEN_TOPIC),
             health,
             environment.createRandom());
+    log.setTokenValidator(tokens::isTokenValid);
+    admission.setTokenValidator(tokens::isTokenValid);
     networkMonitor =
         new NetworkMonitor(
             reservationState::getInventory,
@@ -288,7 +291,8 @@ public final class ControllerAssembly {
         new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
 
     Lifecycle lifecycle =
-        new Lifecycle(log, log.getAdministration(), network.getHealth(), ownership);
+        new Lifecycle(
+            log, log.getAdministration(), network.getHealth(), ownership, stateThread::getNanos);
     return List.of(
         new ReservationGrpcService(
             stateThread, reservations, reservationFeed, encoder, backgroundPool),

@@ -26,6 +26,14 @@ record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
     return source == null || source.isCurrent();
   }
 
+  /**
+   * Returns whether the leader may order a write that names {@code tokenId}, which is 0 for the
+   * controllers' own writes. Callable from any thread.
+   */
+  boolean isTokenValid(long tokenId) {
+    return source == null || tokenId == 0 || source.isTokenValid(tokenId);
+  }
+
   /** Runs before the log starts. {@code store} is null without credentials. */
   static TokenModule start(
       @Nullable TokenStore store,

@@ -2,6 +2,7 @@ package org.netquorum.token;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -11,6 +12,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenRecord;
 
@@ -23,12 +25,29 @@ public final class TokenManager {
 
   /** A request, and its latest command while that may still take effect. */
   private static final class Change {
+    final String name;
+    final WriteFence fence;
     final Function<TokenTable, TokenCommand> planner;
     final CompletableFuture<TokenTable> result = new CompletableFuture<>();
     @Nullable TokenCommand command;
 
-    Change(Function<TokenTable, TokenCommand> planner) {
+    Change(String name, WriteFence fence, Function<TokenTable, TokenCommand> planner) {
+      this.name = name;
+      this.fence = fence;
       this.planner = planner;
+    }
+
+    /** The command applies only to {@code table}, so these checks hold where it is ordered. */
+    TokenCommand planCommand(TokenTable table) {
+      if (fence.tokenId() != 0 && !table.containsTokenId(fence.tokenId())) {
+        throw new ApiException(Reason.UNAUTHENTICATED, "the bearer token was revoked");
+      }
+      TokenCommand planned = planner.apply(table);
+      boolean changesTokens = planned.getAddedTokensCount() + planned.getRemovedNamesCount() > 0;
+      if (changesTokens && table.getLastWriteIndex(name) > fence.logIndex()) {
+        throw fence.createRefusal("token \"" + name + "\"");
+      }
+      return planned;
     }
   }
 
@@ -59,23 +78,33 @@ public final class TokenManager {
   }
 
   /** Adds {@code token}, and returns the controllers that have not confirmed that. */
-  public CompletableFuture<List<Integer>> createToken(TokenRecord token) {
-    return changeTokens(table -> table.planCreation(token));
+  public CompletableFuture<List<Integer>> createToken(TokenRecord token, WriteFence fence) {
+    return changeTokens(new Change(token.getName(), fence, table -> table.planCreation(token)));
   }
 
   /** Removes a token, and returns the controllers that have not confirmed that. */
-  public CompletableFuture<List<Integer>> revokeToken(String name) {
-    return changeTokens(table -> table.planRevocation(name));
+  public CompletableFuture<List<Integer>> revokeToken(String name, WriteFence fence) {
+    Change change = new Change(name, fence, table -> table.planRevocation(name));
+    // NOT_FOUND also waits for the confirmations, since it may answer a repeated revocation.
+    return changeTokens(change)
+        .thenApply(unconfirmedIds -> {
+          if (Objects.requireNonNull(change.command).getRemovedNamesCount() == 0) {
+            // The message omits the name, which might be a secret entered by mistake.
+            throw new ApiException(
+                Reason.NOT_FOUND,
+                "no token has that name; \"netquorum token list\" shows the names");
+          }
+          return unconfirmedIds;
+        });
   }
 
   public CompletableFuture<TokenTable> readTokens() {
     return readLog().thenCompose(_ -> waitUntilVisible(stateMachine.getTable(), Reason.NO_QUORUM));
   }
 
-  private CompletableFuture<List<Integer>> changeTokens(
-      Function<TokenTable, TokenCommand> planner) {
+  private CompletableFuture<List<Integer>> changeTokens(Change change) {
     return readLog()
-        .thenCompose(_ -> commitChange(new Change(planner)))
+        .thenCompose(_ -> commitChange(change))
         .thenCompose(table -> waitUntilVisible(table, Reason.OUTCOME_UNKNOWN))
         .thenCompose(table -> collectConfirmations(table.getVersion()));
   }
@@ -120,7 +149,7 @@ public final class TokenManager {
       TokenTable table = stateMachine.getTable();
       try {
         TokenCommand command =
-            change.planner.apply(table).toBuilder().setCommandId(random.nextLong()).build();
+            change.planCommand(table).toBuilder().setCommandId(random.nextLong()).build();
         change.command = command;
         proposeUntilResolved(command);
       } catch (ApiException refusal) {

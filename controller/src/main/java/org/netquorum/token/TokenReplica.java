@@ -136,6 +136,12 @@ public final class TokenReplica implements TokenSource {
     return lease.isValid();
   }
 
+  /** Returns false if a revocation of the token may have returned. Callable from any thread. */
+  public boolean isTokenValid(long tokenId) {
+    TokenTable table = isCurrent() ? verifiedTable : null;
+    return table != null && table.containsTokenId(tokenId);
+  }
+
   /** Returns whether the applied log has tokens, and lacks no change that this controller knows. */
   boolean isAppliedTableNewest() {
     TokenTable appliedTable = stateMachine.getTable();

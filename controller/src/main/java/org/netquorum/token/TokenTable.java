@@ -17,6 +17,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
+import org.netquorum.token.wire.NameWrite;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenRecord;
 import org.netquorum.token.wire.TokenState;
@@ -30,7 +31,10 @@ public final class TokenTable {
   /** Leaves room for recoveries in a full table. A command with all tokens stays below 1 MiB. */
   private static final int MAX_TOKEN_COUNT_AFTER_RECOVERY = TokenFile.MAX_TOKEN_COUNT + 500;
 
+  private static final int MAX_RECENT_WRITE_COUNT = 1024;
+
   private final TokenState state;
+  private final Set<Long> tokenIds = new HashSet<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
   private final Map<String, TokenRecord> tokensByName = new HashMap<>();
 
@@ -39,6 +43,7 @@ public final class TokenTable {
     for (TokenRecord token : state.getTokensList()) {
       tokensByHash.put(token.getSha256(), token);
       tokensByName.put(token.getName(), token);
+      tokenIds.add(truncateHash(token.getSha256()));
     }
   }
 
@@ -105,6 +110,32 @@ public final class TokenTable {
     return tokensByHash.get(hash);
   }
 
+  /** Returns the value by which a request names the token with {@code secret} to the leader. */
+  public static long computeTokenId(String secret) {
+    return truncateHash(TokenFile.computeHash(secret));
+  }
+
+  private static long computeNameHash(String name) {
+    return truncateHash(TokenFile.computeHash(name));
+  }
+
+  private static long truncateHash(ByteString sha256) {
+    return sha256.asReadOnlyByteBuffer().getLong();
+  }
+
+  boolean containsTokenId(long tokenId) {
+    return tokenIds.contains(tokenId);
+  }
+
+  /** Returns an upper bound on the log index of the last creation or revocation of {@code name}. */
+  long getLastWriteIndex(String name) {
+    long nameHash = computeNameHash(name);
+    return state.getRecentWritesList().stream()
+        .filter(write -> write.getNameHash() == nameHash)
+        .mapToLong(NameWrite::getIndex)
+        .reduce(state.getUnlistedWriteIndex(), Math::max);
+  }
+
   /** Returns the command that adds {@code token}, or throws {@link ApiException}. */
   TokenCommand planCreation(TokenRecord token) {
     return planAddition(token, TokenFile.MAX_TOKEN_COUNT);
@@ -126,16 +157,17 @@ public final class TokenTable {
           "the cluster has reached its limit of %d tokens; revoke one first"
               .formatted(maxTokenCount));
     }
-    return createCommand().addAddedTokens(token).build();
+    return createCommand(token.getName()).addAddedTokens(token).build();
   }
 
-  /** Returns the command that removes a token, or throws {@link ApiException}. */
+  /**
+   * Returns the command that removes a token, or throws {@link ApiException}. If no token has
+   * {@code name}, the command only fences delayed creations.
+   */
   TokenCommand planRevocation(String name) {
     TokenRecord token = tokensByName.get(name);
     if (token == null) {
-      // The message omits the name, which might be a secret entered by mistake.
-      throw new ApiException(
-          Reason.NOT_FOUND, "no token has that name; \"netquorum token list\" shows the names");
+      return createCommand(name).build();
     }
     if (isOperator(token)
         && state.getTokensList().stream().filter(TokenTable::isOperator).count() == 1) {
@@ -143,7 +175,7 @@ public final class TokenTable {
           Reason.INVALID_ARGUMENT,
           "name \"" + name + "\" is the last operator token; create another one first");
     }
-    return createCommand().addRemovedNames(name).build();
+    return createCommand(name).addRemovedNames(name).build();
   }
 
   private static boolean isOperator(TokenRecord token) {
@@ -162,8 +194,9 @@ public final class TokenTable {
         .build();
   }
 
-  private TokenCommand.Builder createCommand() {
+  private TokenCommand.Builder createCommand(String name) {
     return TokenCommand.newBuilder()
+        .setNameHash(computeNameHash(name))
         .setBaseRevision(getRevision())
         .addAllPendingImportIds(state.getPendingImportIdsList());
   }
@@ -173,16 +206,29 @@ public final class TokenTable {
     Set<String> removedNames = Set.copyOf(command.getRemovedNamesList());
     List<TokenRecord> tokens = new ArrayList<>(state.getTokensList());
     tokens.removeIf(token -> command.getReplacesTokens() || removedNames.contains(token.getName()));
-    return new TokenTable(
-        TokenState.newBuilder()
+    TokenState.Builder next =
+        state.toBuilder()
+            .clearTokens()
+            .clearPendingImportIds()
             .setRevision(getRevision() + 1)
             .setTerm(Math.max(state.getTerm(), command.getTerm()))
             .setIndex(index)
             .setCommandId(command.getCommandId())
             .addAllTokens(tokens)
             .addAllTokens(command.getAddedTokensList())
-            .addAllPendingImportIds(command.getPendingImportIdsList())
-            .build());
+            .addAllPendingImportIds(command.getPendingImportIdsList());
+    if (command.getNameHash() != 0) {
+      next.addRecentWrites(
+          NameWrite.newBuilder().setNameHash(command.getNameHash()).setIndex(index));
+    } else if (getRevision() > 0) {
+      next.setUnlistedWriteIndex(index);
+    }
+    if (next.getRecentWritesCount() > MAX_RECENT_WRITE_COUNT) {
+      next.setUnlistedWriteIndex(
+              Math.max(next.getUnlistedWriteIndex(), next.getRecentWrites(0).getIndex()))
+          .removeRecentWrites(0);
+    }
+    return new TokenTable(next.build());
   }
 
   /** Returns whether the {@code tokens.json} of {@code controllerId} has yet to be imported. */

@@ -14,6 +14,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.quorum.QuorumRules;
+import org.netquorum.runtime.WriteFence;
 
 /** The replicated state that the policy reads and changes, with the delays of the real log. */
 final class SimulatedLog implements LogAdministration {
@@ -146,6 +147,11 @@ final class SimulatedLog implements LogAdministration {
 
   @Override
   public CompletableFuture<Void> changeMembers(List<Member> newMembers) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public LogAdministration withFence(WriteFence fence) {
     throw new UnsupportedOperationException();
   }
 

@@ -6,18 +6,26 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
+import org.netquorum.api.GetQuorumsRequest;
+import org.netquorum.api.Quorum;
+import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.runtime.ControllerThread;
 
 /** Drains and membership changes of three members, with one spare controller and one switch. */
 class LifecycleTest {
@@ -98,6 +106,102 @@ class LifecycleTest {
         status.getControllersList().stream().map(ControllerStatus::getId).toList());
     assertEquals("no answer from c" + followerId, status.getProblems(0));
     assertFalse(status.toString().contains("no quorum"), status::toString);
+  }
+
+  @Test
+  void drainOfOneOfTwoMembersIsRefused() {
+    removeController(leaderId, otherFollowerId).awaitResponse();
+    assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reservation", "load"})
+  void delayedPinDoesNotUndoALaterUnpinning(String stateClass) {
+    delayCall(() -> setQuorum(followerId, stateClass, 3));
+    setQuorum(leaderId, stateClass, 0).awaitResponse();
+    resumeFollower();
+    assertTrue(listSettings(leaderId, stateClass).getLast().getAdaptive());
+    for (int id = 1; id <= 3; id++) {
+      setQuorum(id, stateClass, id == 2 ? 0 : 3).awaitResponse();
+    }
+  }
+
+  @Test
+  void delayedAdditionDoesNotFollowARemovalThatFoundNoMember() {
+    delayCall(() -> addSpareController(followerId));
+    assertEquals(Reason.NOT_FOUND, removeController(leaderId, 4).awaitCompletion().getReason());
+    resumeFollower();
+    assertEquals(3, deployment.readStatus(leaderId).getControllersCount());
+  }
+
+  @Test
+  void delayedRemovalDoesNotUndoALaterAddition() {
+    delayCall(() -> removeController(followerId, 4));
+    addSpareController(leaderId).awaitResponse();
+    resumeFollower();
+    assertEquals(4, deployment.readStatus(leaderId).getControllersCount());
+  }
+
+  @Test
+  void repeatedAdditionKeepsThePins() {
+    addSpareController(leaderId).awaitResponse();
+    setQuorum(leaderId, "reservation", 4).awaitResponse();
+    addSpareController(leaderId).awaitResponse();
+    assertFalse(listSettings(leaderId, "reservation").getLast().getAdaptive());
+  }
+
+  @Test
+  void historyTellsAReplayedPinFromANewOneAndNamesTheCauseOfAnUnpinning() {
+    setQuorum(leaderId, "load", 3).awaitResponse();
+    advanceMillis(1_000);
+    deployment.getHost(followerId).killProcess();
+    deployment.getHost(followerId).startProcess();
+    advanceMillis(5_000);
+    setQuorum(followerId, "load", 0).awaitResponse();
+    assertEquals(
+        List.of(
+            "initial quorums",
+            "set before this controller caught up: pinned by an operator",
+            "returned to the policy by an operator"),
+        listSettings(followerId, "load").stream().map(Quorum::getReason).toList());
+  }
+
+  /** Holds a call in the queue of the follower's state thread, and abandons it. */
+  private void delayCall(Supplier<ClientCall<?, ?>> startCall) {
+    advanceMillis(1_000);
+    deployment.getHost(followerId).getThread(ControllerThread.STATE).pause();
+    ClientCall<?, ?> call = startCall.get();
+    advanceMillis(100);
+    call.abandon();
+  }
+
+  private void resumeFollower() {
+    deployment.getHost(followerId).getThread(ControllerThread.STATE).resume();
+    advanceMillis(3_000);
+  }
+
+  /** A {@code writeQuorum} of 0 returns the class to the policy. */
+  private ClientCall<?, ?> setQuorum(int originId, String stateClass, int writeQuorum) {
+    return deployment.startCall(
+        originId,
+        QuorumServiceGrpc.getSetQuorumMethod(),
+        SetQuorumRequest.newBuilder()
+            .setClass_(stateClass)
+            .setAdaptive(writeQuorum == 0)
+            .setWriteQuorum(writeQuorum)
+            .setReadQuorum(Math.min(1, writeQuorum))
+            .build());
+  }
+
+  private List<Quorum> listSettings(int id, String stateClass) {
+    return deployment
+        .startCall(
+            id, QuorumServiceGrpc.getGetQuorumsMethod(), GetQuorumsRequest.getDefaultInstance())
+        .awaitResponse()
+        .getHistoryList()
+        .stream()
+        .filter(quorum -> quorum.getClass_().equals(stateClass))
+        .toList();
   }
 
   private void connectSwitch(Integer... controllerIds) {

@@ -109,6 +109,10 @@ public final class SimulatedDeployment {
     return trafficHash;
   }
 
+  public void setBearerToken(String secret) {
+    clientConnections.forEach(connection -> connection.setBearerToken(secret));
+  }
+
   public void addObserver(DeploymentObserver observer) {
     observers.add(observer);
   }

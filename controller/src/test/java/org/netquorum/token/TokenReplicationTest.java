@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,9 +28,14 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
+import org.netquorum.api.QuorumServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.RevokeTokenRequest;
 import org.netquorum.api.RevokeTokenResponse;
+import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
@@ -281,6 +288,68 @@ class TokenReplicationTest {
     assertTrue(
         table.planImport(createFullTable.apply(Role.APPLICATION), List.of()).getSerializedSize()
             < ReplicatedLog.MAX_COMMAND_BYTES * 0.9);
+  }
+
+  @Test
+  void abandonedRevocationDoesNotRevokeALaterTokenOfThatName() {
+    startCluster();
+    delayChange(() -> revokeToken(3, "b"));
+    revokeToken(1, "b").awaitResponse();
+    createToken(1, "b").awaitResponse();
+    deployment.setDropFilter(null);
+    advanceMillis(2_000);
+    assertResults("b", "operator");
+  }
+
+  @Test
+  void abandonedCreationDoesNotFollowARevocationThatFoundNoToken() {
+    startCluster();
+    delayChange(() -> createToken(3, "new"));
+    assertEquals(Reason.NOT_FOUND, revokeToken(1, "new").awaitCompletion().getReason());
+    deployment.setDropFilter(null);
+    advanceMillis(2_000);
+    assertEquals("[]", awaitOutcome(createToken(2, "new")));
+  }
+
+  @Test
+  void writesThatWereAdmittedBeforeARevocationHaveNoEffectAfterIt() {
+    startCluster();
+    revokeToken(1, "b").awaitResponse();
+    // Simulated calls bypass the API's check, as if they had passed it earlier.
+    deployment.setBearerToken("b");
+    assertEquals(
+        List.of(Reason.OVERLOADED, Reason.OVERLOADED, Reason.UNAUTHENTICATED), sendWrites());
+    deployment.setBearerToken("a");
+    assertEquals(
+        List.of(Reason.NOT_FOUND, Reason.REASON_UNSPECIFIED, Reason.REASON_UNSPECIFIED),
+        sendWrites());
+  }
+
+  private List<Reason> sendWrites() {
+    List<ClientCall<?, ?>> calls =
+        List.of(
+            deployment.startCall(
+                3,
+                ReservationServiceGrpc.getReleaseMethod(),
+                ReleaseRequest.newBuilder().setId("r").build()),
+            deployment.startCall(
+                3,
+                QuorumServiceGrpc.getSetQuorumMethod(),
+                SetQuorumRequest.newBuilder().setClass_("load").setAdaptive(true).build()),
+            createToken(3, "new"));
+    advanceMillis(5_000);
+    return calls.stream().map(ClientCall::getReason).toList();
+  }
+
+  /** Queues a change at controller 3, behind one whose proposals are lost. */
+  private void delayChange(Supplier<ClientCall<?, ?>> startChange) {
+    deployment.setDropFilter((senderId, _, _, message) ->
+        senderId == 3 && new String(message, StandardCharsets.ISO_8859_1).contains("blocking"));
+    createToken(3, "blocking");
+    advanceMillis(200);
+    ClientCall<?, ?> change = startChange.get();
+    advanceMillis(200);
+    change.abandon();
   }
 
   @Test

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.AdministrationException;
 import org.netquorum.consensus.LeaderRole;
@@ -22,16 +24,17 @@ import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.snapshot.SnapshotManager;
 import org.netquorum.consensus.wire.AdminReply;
 import org.netquorum.consensus.wire.AdminRequest;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.MembershipRecord;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.QuorumRecord;
 import org.netquorum.consensus.wire.ResizeRequest;
-import org.netquorum.consensus.wire.Signal;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.quorum.QuorumRules;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
 
 /** Forwards administration requests to the leader and tracks their outcome. */
 public final class Administration {
@@ -41,13 +44,15 @@ public final class Administration {
   private static final class PendingCall {
     final CompletableFuture<Void> future = new CompletableFuture<>();
     final AdminRequest request;
+    final @Nullable WriteFence fence;
     final long term;
     final long deadlineNanos;
 
     /** The entry whose application completes the call, once the leader has named it. */
     long index = -1;
 
-    PendingCall(AdminRequest request, long term, long deadlineNanos) {
+    PendingCall(AdminRequest request, @Nullable WriteFence fence, long term, long deadlineNanos) {
+      this.fence = fence;
       this.request = request;
       this.term = term;
       this.deadlineNanos = deadlineNanos;
@@ -60,6 +65,10 @@ public final class Administration {
   private final PeerRegistry peers;
   private final Supplier<List<Member>> members;
   private final Map<Long, PendingCall> callsByNonce = new LinkedHashMap<>();
+  private volatile LongPredicate tokenValidator = _ -> true;
+
+  /** When this process last knew a leader, or else when it started. */
+  private long lastLeaderNanos;
 
   public Administration(
       Replica replica,
@@ -72,6 +81,12 @@ public final class Administration {
     this.snapshots = snapshots;
     this.peers = peers;
     this.members = members;
+    lastLeaderNanos = replica.getNanos();
+  }
+
+  /** Sets the leader's test of {@link WriteFence#tokenId}. Callable from any thread. */
+  public void setTokenValidator(LongPredicate validator) {
+    tokenValidator = validator;
   }
 
   public LogStatus getStatus() {
@@ -118,40 +133,42 @@ public final class Administration {
   }
 
   CompletableFuture<Void> adaptQuorum(StateClass stateClass, QuorumSize size, String reason) {
-    return submitResize(stateClass, createResize(size), reason);
+    return submitResize(stateClass, createResize(size), reason, null);
   }
 
-  CompletableFuture<Void> pinQuorum(StateClass stateClass, QuorumSize size, String reason) {
-    return submitResize(stateClass, createResize(size).setPin(true), reason);
+  CompletableFuture<Void> pinQuorum(
+      StateClass stateClass, QuorumSize size, String reason, @Nullable WriteFence fence) {
+    return submitResize(stateClass, createResize(size).setPin(true), reason, fence);
   }
 
-  CompletableFuture<Void> unpinQuorum(StateClass stateClass, String reason) {
-    return submitResize(stateClass, ResizeRequest.newBuilder().setUnpin(true), reason);
+  CompletableFuture<Void> unpinQuorum(
+      StateClass stateClass, String reason, @Nullable WriteFence fence) {
+    return submitResize(stateClass, ResizeRequest.newBuilder().setUnpin(true), reason, fence);
   }
 
   CompletableFuture<Void> transferLeadership(int controllerId) {
-    return submit(AdminRequest.newBuilder().setTransferTargetId(controllerId), TIMEOUT_NANOS);
+    return submit(AdminRequest.newBuilder().setTransferTargetId(controllerId), null, TIMEOUT_NANOS);
   }
 
   void setCandidateOrder(List<Integer> controllerIds) {
     replica.candidates().setRankedIds(controllerIds);
   }
 
-  CompletableFuture<Void> changeMembers(List<Member> newMembers, List<Integer> previousIds) {
+  CompletableFuture<Void> changeMembers(MembershipRecord request, @Nullable WriteFence fence) {
     return submit(
-        AdminRequest.newBuilder()
-            .setChangeMembers(
-                MembershipRecord.newBuilder()
-                    .addAllMembers(MemberCodec.encodeMembers(newMembers))
-                    .addAllPreviousIds(previousIds)),
+        AdminRequest.newBuilder().setChangeMembers(request),
+        fence,
         MembershipChanger.CATCH_UP_TIMEOUT_NANOS + TIMEOUT_NANOS);
   }
 
-  CompletableFuture<Void> acceptDisks() {
+  CompletableFuture<Void> acceptDisks(@Nullable WriteFence fence) {
     if (roles.getRole().getLeaderId() != 0) {
       return CompletableFuture.failedFuture(
           new AdministrationException(
               Reason.INVALID_ARGUMENT, "the cluster has a leader, so no disk needs accepting"));
+    }
+    if (fence != null && fence.nanos() < lastLeaderNanos) {
+      return CompletableFuture.failedFuture(fence.createRefusal("the log"));
     }
     var diagnosis = new ElectionDiagnosis(replica, peers);
     if (diagnosis.areAllLogsBelowFloor()) {
@@ -159,10 +176,22 @@ public final class Administration {
           new AdministrationException(Reason.INVALID_ARGUMENT, diagnosis.describeCause()));
     }
     replica.confirmation().acceptDisks();
-    replica.sendToAll(
-        getMemberIds(), replica.createMessage().setAcceptDisks(Signal.getDefaultInstance()));
+    for (int id : getMemberIds()) {
+      if (id != replica.getLocalId() && peers.getAnnouncement(id).hasLastEntry()) {
+        replica.send(
+            id, replica.createMessage().setAcceptDisks(peers.getAnnouncement(id).getLastEntry()));
+      }
+    }
     // A request without a kind is sent to nobody and completes with the next leader.
-    return track(AdminRequest.newBuilder(), 2 * TIMEOUT_NANOS).future;
+    return track(AdminRequest.newBuilder(), null, 2 * TIMEOUT_NANOS).future;
+  }
+
+  /** Ignores a message from an earlier outage, which a leader of a new term has ended. */
+  public void receiveDiskAcceptance(LogPosition lastEntry) {
+    if (roles.getRole().getLeaderId() == 0
+        && lastEntry.getTerm() == replica.log().getLastPosition().getTerm()) {
+      replica.confirmation().acceptDisks();
+    }
   }
 
   /** Handles a request of a peer; it is refused unless this controller leads {@code term}. */
@@ -182,6 +211,9 @@ public final class Administration {
     if (reply.getReason() == 0) {
       call.index = reply.getIndex();
       completeCalls();
+    } else if (reply.getReason() == Reason.STALE_FENCE_VALUE && call.fence != null) {
+      callsByNonce.remove(reply.getNonce());
+      call.future.completeExceptionally(call.fence.createRefusal("a quorum or the membership"));
     } else {
       Reason reason = Reason.forNumber(reply.getReason());
       fail(call, Objects.requireNonNullElse(reason, Reason.OUTCOME_UNKNOWN), reply.getMessage());
@@ -190,6 +222,9 @@ public final class Administration {
 
   /** Completes the calls that have taken effect, timed out, or lost their leader. */
   public void completeCalls() {
+    if (roles.getRole().getLeaderId() != 0) {
+      lastLeaderNanos = replica.getNanos();
+    }
     if (callsByNonce.isEmpty()) {
       return;
     }
@@ -224,15 +259,22 @@ public final class Administration {
   }
 
   private CompletableFuture<Void> submitResize(
-      StateClass stateClass, ResizeRequest.Builder request, String reason) {
+      StateClass stateClass,
+      ResizeRequest.Builder request,
+      String reason,
+      @Nullable WriteFence fence) {
     request
         .setStateClass(stateClass.ordinal())
         .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
-    return submit(AdminRequest.newBuilder().setResize(request), TIMEOUT_NANOS);
+    return submit(AdminRequest.newBuilder().setResize(request), fence, TIMEOUT_NANOS);
   }
 
-  private CompletableFuture<Void> submit(AdminRequest.Builder request, long timeoutNanos) {
-    PendingCall call = track(request, timeoutNanos);
+  private CompletableFuture<Void> submit(
+      AdminRequest.Builder request, @Nullable WriteFence fence, long timeoutNanos) {
+    if (fence != null) {
+      request.setFenceIndex(fence.logIndex()).setTokenId(fence.tokenId());
+    }
+    PendingCall call = track(request, fence, timeoutNanos);
     int leaderId = roles.getRole().getLeaderId();
     if (leaderId == 0) {
       fail(call, Reason.NO_QUORUM, "no leader is known");
@@ -248,10 +290,12 @@ public final class Administration {
     return call.future;
   }
 
-  private PendingCall track(AdminRequest.Builder request, long timeoutNanos) {
+  private PendingCall track(
+      AdminRequest.Builder request, @Nullable WriteFence fence, long timeoutNanos) {
     PendingCall call =
         new PendingCall(
             request.setNonce(replica.random().nextLong()).build(),
+            fence,
             replica.log().getCurrentTerm(),
             replica.getNanos() + timeoutNanos);
     callsByNonce.put(request.getNonce(), call);
@@ -259,10 +303,14 @@ public final class Administration {
   }
 
   private void dispatch(long term, AdminCall call) {
-    if (term == replica.log().getCurrentTerm() && roles.getRole() instanceof LeaderRole leader) {
-      leader.administer(call);
-    } else {
+    if (term != replica.log().getCurrentTerm() || !(roles.getRole() instanceof LeaderRole leader)) {
       call.fail(Reason.NO_QUORUM, "the leader changed before it received the request");
+    } else if (!tokenValidator.test(call.request().getTokenId())) {
+      call.fail(Reason.OVERLOADED, "the leader cannot verify the bearer token");
+    } else if (OperatorWrites.isFenceStale(replica.configurations().getNewest(), call.request())) {
+      call.fail(Reason.STALE_FENCE, "a later request precedes this one in the log");
+    } else {
+      leader.administer(call);
     }
   }
 

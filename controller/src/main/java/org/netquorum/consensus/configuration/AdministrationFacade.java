@@ -3,14 +3,18 @@ package org.netquorum.consensus.configuration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.AdministrationException;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.LogView;
+import org.netquorum.consensus.wire.MembershipRecord;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.WriteFence;
 
 /** Passes the state thread's requests to {@link Administration}, and their results back. */
 public final class AdministrationFacade implements LogAdministration {
@@ -21,7 +25,8 @@ public final class AdministrationFacade implements LogAdministration {
   private final Executor resultExecutor;
   private final Supplier<LogView> view;
 
-  private int pendingCount;
+  private final AtomicInteger pendingCount;
+  private final @Nullable WriteFence fence;
 
   /** {@code resultExecutor} is called on the consensus thread and runs on the state thread. */
   public AdministrationFacade(
@@ -33,6 +38,22 @@ public final class AdministrationFacade implements LogAdministration {
     this.consensusThread = consensusThread;
     this.resultExecutor = resultExecutor;
     this.view = view;
+    pendingCount = new AtomicInteger();
+    fence = null;
+  }
+
+  private AdministrationFacade(AdministrationFacade original, WriteFence fence) {
+    target = original.target;
+    consensusThread = original.consensusThread;
+    resultExecutor = original.resultExecutor;
+    view = original.view;
+    pendingCount = original.pendingCount;
+    this.fence = fence;
+  }
+
+  @Override
+  public LogAdministration withFence(WriteFence newFence) {
+    return new AdministrationFacade(this, newFence);
   }
 
   @Override
@@ -58,12 +79,12 @@ public final class AdministrationFacade implements LogAdministration {
 
   @Override
   public CompletableFuture<Void> pinQuorum(StateClass stateClass, QuorumSize size, String reason) {
-    return forwardCall(() -> target.pinQuorum(stateClass, size, reason));
+    return forwardCall(() -> target.pinQuorum(stateClass, size, reason, fence));
   }
 
   @Override
   public CompletableFuture<Void> unpinQuorum(StateClass stateClass, String reason) {
-    return forwardCall(() -> target.unpinQuorum(stateClass, reason));
+    return forwardCall(() -> target.unpinQuorum(stateClass, reason, fence));
   }
 
   @Override
@@ -78,30 +99,31 @@ public final class AdministrationFacade implements LogAdministration {
 
   @Override
   public CompletableFuture<Void> changeMembers(List<Member> members) {
-    List<Member> copy = List.copyOf(members);
+    MembershipRecord.Builder request =
+        MembershipRecord.newBuilder().addAllMembers(MemberCodec.encodeMembers(members));
     // The caller derived its request from these members; the consensus thread may know newer ones.
-    List<Integer> previousIds = view.get().members().stream().map(Member::id).toList();
-    return forwardCall(() -> target.changeMembers(copy, previousIds));
+    request.addAllPreviousIds(view.get().members().stream().map(Member::id).toList());
+    return forwardCall(() -> target.changeMembers(request.build(), fence));
   }
 
   @Override
   public CompletableFuture<Void> acceptDisks() {
-    return forwardCall(target::acceptDisks);
+    return forwardCall(() -> target.acceptDisks(fence));
   }
 
   private CompletableFuture<Void> forwardCall(Supplier<CompletableFuture<Void>> call) {
-    if (pendingCount >= MAX_PENDING_CALLS) {
+    if (pendingCount.get() >= MAX_PENDING_CALLS) {
       return CompletableFuture.failedFuture(
           new AdministrationException(
               Reason.OVERLOADED, "more than " + MAX_PENDING_CALLS + " changes are pending"));
     }
-    pendingCount++;
+    pendingCount.incrementAndGet();
     CompletableFuture<Void> result = new CompletableFuture<>();
     consensusThread.execute(() ->
         call.get()
             .whenCompleteAsync(
                 (_, failure) -> {
-                  pendingCount--;
+                  pendingCount.decrementAndGet();
                   if (failure == null) {
                     result.complete(null);
                   } else {

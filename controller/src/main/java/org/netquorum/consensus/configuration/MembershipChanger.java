@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -90,6 +91,14 @@ public final class MembershipChanger {
           Reason.OVERLOADED, "this controller has not yet applied the last membership change");
       return;
     }
+    if (Set.copyOf(newCall.request().getChangeMembers().getMembersList())
+        .equals(Set.copyOf(replica.configurations().getNewest().stored().getMembersList()))) {
+      appender.accept(
+          OperatorWrites.recordWrite(
+              replica.configurations().getNewest(), newCall.request(), getNextIndex()));
+      newCall.complete(replica.log().getLastIndex());
+      return;
+    }
     call = newCall;
     step = Step.REVOKING_LEASES;
     deadlineNanos = replica.getNanos() + CATCH_UP_TIMEOUT_NANOS;
@@ -132,7 +141,7 @@ public final class MembershipChanger {
             .toList();
     step = Step.CATCHING_UP;
     appender.accept(
-        newest.stored().toBuilder()
+        OperatorWrites.recordWrite(newest, current.request(), getNextIndex())
             .clearQuorums()
             .clearWeakPins()
             .addAllQuorums(Collections.nCopies(StrongClasses.COUNT, majority))

@@ -8,6 +8,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.StrongClasses;
 import org.netquorum.consensus.read.LeaseGrantor;
+import org.netquorum.consensus.wire.AdminRequest;
 import org.netquorum.consensus.wire.ConfigurationRecord;
 import org.netquorum.consensus.wire.QuorumRecord;
 import org.netquorum.consensus.wire.ResizeRequest;
@@ -67,7 +68,7 @@ public final class QuorumResizer {
   public void advance() {
     for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
       AdminCall call = pendingCalls.get(stateClass);
-      if (call != null && tryResize(call.request().getResize())) {
+      if (call != null && tryResize(call.request())) {
         pendingCalls.remove(stateClass);
         call.complete(replica.log().getLastIndex());
       }
@@ -82,7 +83,7 @@ public final class QuorumResizer {
   /** Any size of a weak class is safe, so it needs only to be in range. */
   private void storeWeakPin(AdminCall call, ResizeRequest request) {
     Configuration configuration = replica.configurations().getNewest();
-    ConfigurationRecord.Builder next = configuration.stored().toBuilder();
+    ConfigurationRecord.Builder next = createNextConfiguration(call.request());
     if (request.getPin()) {
       QuorumSize size = new QuorumSize(request.getWrite(), request.getRead());
       Optional<String> violation =
@@ -93,13 +94,14 @@ public final class QuorumResizer {
       }
       next.putWeakPins(request.getStateClass(), createRecord(request, size));
     } else {
-      next.removeWeakPins(request.getStateClass());
+      next.putWeakPins(request.getStateClass(), createRecord(request, new QuorumSize(0, 0)));
     }
     appender.accept(next);
     call.complete(replica.log().getLastIndex());
   }
 
-  private boolean tryResize(ResizeRequest request) {
+  private boolean tryResize(AdminRequest call) {
+    ResizeRequest request = call.getResize();
     Configuration configuration = replica.configurations().getNewest();
     QuorumSize target = getTargetSize(request);
     if (target.write() < configuration.getSize(request.getStateClass()).write()) {
@@ -108,10 +110,10 @@ public final class QuorumResizer {
       }
       QuorumSize majority = QuorumRules.getMajoritySize(configuration.getMemberCount());
       if (target.write() > majority.write()) {
-        appendSize(request, majority);
+        appendSize(call, majority);
       }
     }
-    appendSize(request, target);
+    appendSize(call, target);
     return true;
   }
 
@@ -121,10 +123,16 @@ public final class QuorumResizer {
         : new QuorumSize(request.getWrite(), request.getRead());
   }
 
-  private void appendSize(ResizeRequest request, QuorumSize size) {
+  private void appendSize(AdminRequest call, QuorumSize size) {
+    ResizeRequest request = call.getResize();
     appender.accept(
-        replica.configurations().getNewest().stored().toBuilder()
+        createNextConfiguration(call)
             .setQuorums(request.getStateClass(), createRecord(request, size)));
+  }
+
+  private ConfigurationRecord.Builder createNextConfiguration(AdminRequest request) {
+    return OperatorWrites.recordWrite(
+        replica.configurations().getNewest(), request, replica.log().getLastIndex() + 1);
   }
 
   private QuorumRecord createRecord(ResizeRequest request, QuorumSize size) {

@@ -2,8 +2,10 @@ package org.netquorum.reservation.admission;
 
 import com.google.protobuf.ByteString;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.model.StateClass;
@@ -55,6 +57,8 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
   private final Routing routing;
   private final WorkScheduler<PendingProposal> queue;
 
+  private volatile LongPredicate tokenValidator = _ -> true;
+
   /** Null unless this controller leads. */
   private @Nullable ProposalDecider decider;
 
@@ -89,7 +93,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
               @Override
               public void processBatch(List<PendingProposal> batch) {
                 if (decider != null) {
-                  decider.decideProposals(batch);
+                  decider.decideProposals(shedRevokedProposals(batch));
                 }
               }
 
@@ -98,6 +102,11 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
                 reportShed(pending);
               }
             });
+  }
+
+  /** Sets the test of each proposal's token id. */
+  public void setTokenValidator(LongPredicate validator) {
+    tokenValidator = validator;
   }
 
   /** Registers with the log, which must not have started, and starts to receive proposals. */
@@ -153,6 +162,19 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
         reportShed(pending);
       }
     }
+  }
+
+  /** A token may be revoked at any time after the origin has admitted its request. */
+  private List<PendingProposal> shedRevokedProposals(List<PendingProposal> batch) {
+    List<PendingProposal> authorized = new ArrayList<>(batch.size());
+    for (PendingProposal pending : batch) {
+      if (tokenValidator.test(pending.proposal.getTokenId())) {
+        authorized.add(pending);
+      } else {
+        reportShed(pending);
+      }
+    }
+    return authorized;
   }
 
   private void reportShed(PendingProposal pending) {

@@ -486,7 +486,9 @@ final class Write implements ProposalTracker.Proposer {
     proposalId =
         log.propose(
             isRetry ? WorkClass.RETRY : workClass,
-            Proposal.newBuilder().setRequest(Objects.requireNonNull(proposal)),
+            Proposal.newBuilder()
+                .setTokenId(start.fence().tokenId())
+                .setRequest(Objects.requireNonNull(proposal)),
             this);
   }
 

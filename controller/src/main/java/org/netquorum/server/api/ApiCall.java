@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.runtime.ClientId;
+import org.netquorum.token.TokenTable;
 
 /**
  * One HTTP request or gRPC stream: its client, and the memory that it holds until the last byte of
@@ -25,6 +27,7 @@ public final class ApiCall {
   final ApiConnection connection;
   private final CallMemoryLimiter.Account account;
   private final LargeReplyLimiter largeReplies;
+  private final @Nullable String token;
   private final ClientId client;
   private final Executor eventLoop;
   private volatile boolean hasLargeReply;
@@ -47,8 +50,7 @@ public final class ApiCall {
     connection = account.connection;
     arrivalNanos = connection.arrivals.getArrivalNanos();
     InetSocketAddress remote = context.remoteAddress();
-    String token =
-        Authorizer.parseToken(context.request().headers().get(HttpHeaderNames.AUTHORIZATION));
+    token = Authorizer.parseToken(context.request().headers().get(HttpHeaderNames.AUTHORIZATION));
     client =
         new ClientId(
             31 * Objects.hashCode(token) + remote.getAddress().hashCode(), remote.getPort());
@@ -66,6 +68,11 @@ public final class ApiCall {
   /** Returns the thread of the connection. Calls on the same thread get the same object. */
   public Executor getEventLoop() {
     return eventLoop;
+  }
+
+  /** Returns 0 if the request has no bearer token. */
+  long getTokenId() {
+    return token == null ? 0 : TokenTable.computeTokenId(token);
   }
 
   public ClientId getClient() {

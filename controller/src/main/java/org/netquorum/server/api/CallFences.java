@@ -51,7 +51,8 @@ public final class CallFences {
     }
 
     Attempt withFence(WriteFence renewed) {
-      return new Attempt(renewed, source, callId, arrivalNanos, startNanos);
+      return new Attempt(
+          renewed.withTokenId(fence.tokenId()), source, callId, arrivalNanos, startNanos);
     }
   }
 
@@ -101,7 +102,7 @@ public final class CallFences {
       }
       Attempt first =
           new Attempt(
-              fence,
+              fence.withTokenId(ApiCall.getCurrent().getTokenId()),
               source,
               ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
               arrivalNanos,

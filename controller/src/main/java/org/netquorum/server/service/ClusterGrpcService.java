@@ -4,7 +4,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.BackupChunk;
@@ -19,6 +18,8 @@ import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
+import org.netquorum.server.api.CallFences;
 import org.netquorum.server.status.StatusReporter;
 
 /** The API of the cluster's status and lifecycle. */
@@ -45,8 +46,9 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
   public void addController(AddControllerRequest request, StreamObserver<Done> observer) {
     runOperation(
         observer,
-        () ->
+        fence ->
             lifecycle.addMember(
+                fence,
                 new Member(
                     parseId(request.getId()),
                     Arguments.checkName("region", request.getRegion()),
@@ -58,7 +60,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void removeController(RemoveControllerRequest request, StreamObserver<Done> observer) {
-    runOperation(observer, () -> lifecycle.removeMember(parseId(request.getId())));
+    runOperation(observer, fence -> lifecycle.removeMember(fence, parseId(request.getId())));
   }
 
   @Override
@@ -71,8 +73,9 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
     Replies.reply(
         observer,
         () ->
-            CompletableFuture.supplyAsync(
-                () -> lifecycle.setDraining(!request.getCancel()), stateThread));
+            CompletableFuture.completedFuture(CallFences.getCurrent())
+                .thenApplyAsync(
+                    fence -> lifecycle.setDraining(fence, !request.getCancel()), stateThread));
   }
 
   @Override
@@ -81,12 +84,12 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
   }
 
   private void runOperation(
-      StreamObserver<Done> observer, Supplier<CompletableFuture<Void>> operation) {
+      StreamObserver<Done> observer, Function<WriteFence, CompletableFuture<Void>> operation) {
     Replies.reply(
         observer,
         () ->
-            CompletableFuture.supplyAsync(operation, stateThread)
-                .thenCompose(Function.identity())
+            CompletableFuture.completedFuture(CallFences.getCurrent())
+                .thenComposeAsync(operation, stateThread)
                 .thenApply(_ -> Done.getDefaultInstance()));
   }
 

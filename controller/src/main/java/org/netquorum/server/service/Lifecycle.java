@@ -3,6 +3,7 @@ package org.netquorum.server.service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.DrainResponse;
@@ -15,6 +16,7 @@ import org.netquorum.model.StateClass;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.PeerHealth;
+import org.netquorum.runtime.WriteFence;
 
 /** Membership changes and draining. State thread only. */
 public final class Lifecycle {
@@ -22,35 +24,56 @@ public final class Lifecycle {
   private final LogAdministration administration;
   private final PeerHealth health;
   private final OwnershipManager ownership;
+  private final LongSupplier clock;
   private boolean isDraining;
+
+  // When the last request of each kind was executed, or else when this process started.
+  private long lastDrainNanos;
+  private long lastCancellationNanos;
 
   public Lifecycle(
       ConsensusModule log,
       LogAdministration administration,
       PeerHealth health,
-      OwnershipManager ownership) {
+      OwnershipManager ownership,
+      LongSupplier clock) {
     this.log = log;
     this.administration = administration;
     this.health = health;
     this.ownership = ownership;
+    this.clock = clock;
+    lastDrainNanos = clock.getAsLong();
+    lastCancellationNanos = lastDrainNanos;
   }
 
   /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
-  CompletableFuture<Void> addMember(Member added) {
-    return changeMembers(() -> computeMembersWith(added));
+  CompletableFuture<Void> addMember(WriteFence fence, Member added) {
+    return changeMembers(fence, () -> computeMembersWith(added));
   }
 
-  CompletableFuture<Void> removeMember(int id) {
-    return changeMembers(() -> computeMembersWithout(id));
+  CompletableFuture<Void> removeMember(WriteFence fence, int id) {
+    return changeMembers(fence, () -> computeMembersWithout(id))
+        .exceptionallyCompose(failure -> {
+          CompletableFuture<Void> refusal = CompletableFuture.failedFuture(failure);
+          // A delayed addition must not undo a removal that found nothing to remove.
+          return failure.getCause() instanceof ApiException error
+                  && error.getReason() == Reason.NOT_FOUND
+              ? administration
+                  .withFence(fence)
+                  .changeMembers(log.getMembers())
+                  .thenCompose(_ -> refusal)
+              : refusal;
+        });
   }
 
   /**
    * The leader rejects a change that is based on outdated members. A refusal does not reach the
    * leader, so it stands only after a linearizable read.
    */
-  private CompletableFuture<Void> changeMembers(Supplier<List<Member>> computeMembers) {
+  private CompletableFuture<Void> changeMembers(
+      WriteFence fence, Supplier<List<Member>> computeMembers) {
     try {
-      return administration.changeMembers(computeMembers.get());
+      return administration.withFence(fence).changeMembers(computeMembers.get());
     } catch (ApiException _) {
       CompletableFuture<Boolean> read = new CompletableFuture<>();
       log.read(StateClass.OWNERSHIP, ReplicatedLog.MEMBERS_KEY, read::complete);
@@ -59,7 +82,7 @@ public final class Lifecycle {
           throw new ApiException(
               Reason.NO_QUORUM, "no quorum confirmed the members; retry on another controller");
         }
-        return administration.changeMembers(computeMembers.get());
+        return administration.withFence(fence).changeMembers(computeMembers.get());
       });
     }
   }
@@ -100,22 +123,26 @@ public final class Lifecycle {
     return remaining;
   }
 
-  CompletableFuture<Void> acceptDisks() {
-    return administration.acceptDisks();
+  CompletableFuture<Void> acceptDisks(WriteFence fence) {
+    return administration.withFence(fence).acceptDisks();
   }
 
-  DrainResponse setDraining(boolean draining) {
+  DrainResponse setDraining(WriteFence fence, boolean draining) {
+    if (fence.nanos() < (draining ? lastCancellationNanos : lastDrainNanos)) {
+      throw fence.createRefusal("the drain of " + Member.formatId(log.getLocalId()));
+    }
     DrainResponse remaining =
         DrainResponse.newBuilder()
             .setLeader(log.getLeaderId() == log.getLocalId())
             .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
             .build();
-    // With fewer than 3 members, no controller can ever be stopped without losing the majority.
-    int voterCount = log.getVoterIds().size();
-    if (draining
-        && voterCount >= 3
-        && (!isDraining || remaining.equals(DrainResponse.getDefaultInstance()))) {
-      requireMajorityWithout(log.getLocalId(), voterCount);
+    if (draining && (!isDraining || remaining.equals(DrainResponse.getDefaultInstance()))) {
+      requireMajorityWithout(log.getLocalId(), log.getVoterIds().size());
+    }
+    if (draining) {
+      lastDrainNanos = clock.getAsLong();
+    } else {
+      lastCancellationNanos = clock.getAsLong();
     }
     isDraining = draining;
     ownership.setDraining(draining);

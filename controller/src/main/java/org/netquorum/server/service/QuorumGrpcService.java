@@ -14,6 +14,8 @@ import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.WriteFence;
+import org.netquorum.server.api.CallFences;
 
 /** Shows the quorums, and pins and unpins them. The log refuses unsafe sizes. */
 public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImplBase {
@@ -35,11 +37,11 @@ public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImpl
     Replies.reply(
         observer,
         () ->
-            CompletableFuture.completedFuture(request)
-                .thenComposeAsync(this::applyRequest, stateThread));
+            CompletableFuture.completedFuture(CallFences.getCurrent())
+                .thenComposeAsync(fence -> applyRequest(request, fence), stateThread));
   }
 
-  private CompletableFuture<Quorum> applyRequest(SetQuorumRequest request) {
+  private CompletableFuture<Quorum> applyRequest(SetQuorumRequest request, WriteFence fence) {
     StateClass stateClass = parseClass(request.getClass_());
     QuorumSize size = new QuorumSize(request.getWriteQuorum(), request.getReadQuorum());
     if (request.getAdaptive()
@@ -51,8 +53,8 @@ public final class QuorumGrpcService extends QuorumServiceGrpc.QuorumServiceImpl
               .formatted(size.write(), size.read(), request.getAdaptive()));
     }
     return request.getAdaptive()
-        ? policy.unpinQuorum(stateClass)
-        : policy.pinQuorum(stateClass, size);
+        ? policy.unpinQuorum(stateClass, fence)
+        : policy.pinQuorum(stateClass, size, fence);
   }
 
   private static StateClass parseClass(String name) {

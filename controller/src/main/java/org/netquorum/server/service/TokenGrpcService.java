@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
@@ -18,8 +18,10 @@ import org.netquorum.api.Token;
 import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.runtime.WriteFence;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
+import org.netquorum.server.api.CallFences;
 import org.netquorum.token.TokenManager;
 import org.netquorum.token.TokenTable;
 
@@ -39,12 +41,13 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
       CreateTokenRequest request, StreamObserver<CreateTokenResponse> observer) {
     runOperation(
         observer,
-        tokens -> {
+        (tokens, fence) -> {
           String name = Arguments.checkName("name", request.getName());
           Role role = parseRole(Arguments.checkName("role", request.getRole()));
           String secret = TokenFile.generateToken();
           return tokens
-              .createToken(TokenTable.createRecord(name, role, TokenFile.computeHash(secret)))
+              .createToken(
+                  TokenTable.createRecord(name, role, TokenFile.computeHash(secret)), fence)
               .thenApply(unconfirmedIds ->
                   CreateTokenResponse.newBuilder()
                       .setName(name)
@@ -57,7 +60,8 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
 
   @Override
   public void listTokens(ListTokensRequest request, StreamObserver<ListTokensResponse> observer) {
-    runOperation(observer, tokens -> tokens.readTokens().thenApply(TokenGrpcService::encodeTable));
+    runOperation(
+        observer, (tokens, _) -> tokens.readTokens().thenApply(TokenGrpcService::encodeTable));
   }
 
   @Override
@@ -65,9 +69,9 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
       RevokeTokenRequest request, StreamObserver<RevokeTokenResponse> observer) {
     runOperation(
         observer,
-        tokens ->
+        (tokens, fence) ->
             tokens
-                .revokeToken(Arguments.checkName("name", request.getName()))
+                .revokeToken(Arguments.checkName("name", request.getName()), fence)
                 .thenApply(unconfirmedIds ->
                     RevokeTokenResponse.newBuilder()
                         .setName(request.getName())
@@ -76,15 +80,17 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
   }
 
   private <R> void runOperation(
-      StreamObserver<R> observer, Function<TokenManager, CompletableFuture<R>> operation) {
+      StreamObserver<R> observer,
+      BiFunction<TokenManager, WriteFence, CompletableFuture<R>> operation) {
     Replies.reply(
         observer,
         () -> {
           if (manager == null) {
             throw Arguments.createError("this cluster has no credentials, so it uses no tokens");
           }
+          WriteFence fence = CallFences.getCurrent();
           return CompletableFuture.completedFuture(manager)
-              .thenComposeAsync(operation, stateThread);
+              .thenComposeAsync(tokens -> operation.apply(tokens, fence), stateThread);
         });
   }
 

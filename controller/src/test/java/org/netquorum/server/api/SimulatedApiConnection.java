@@ -40,6 +40,15 @@ public final class SimulatedApiConnection {
     account = new CallMemoryLimiter(Long.MAX_VALUE).openAccount(connection);
   }
 
+  /** Makes the following calls name {@code secret}, which only the leader checks. */
+  public void setBearerToken(String secret) {
+    context.updateRequest(
+        context
+            .request()
+            .withHeaders(
+                context.request().headers().toBuilder().scheme("https").authority("localhost").set("authorization", "Bearer " + secret)));
+  }
+
   /**
    * Starts a unary call, and returns the action that cancels it.
    *
