@@ -22,4 +22,5 @@ alone would leave linearizable reads open to the token.
 **Cost.** Two reads per second and controller in a secured cluster; 9 bytes per proposal. A controller without a lease is not ready, and a leader
 without one refuses writes with `OVERLOADED`.
 
-**Remains.** A membership change that the leader had begun before the revocation still completes.
+**Remains.** Inventory changes do not yet name their token to the leader, so one that was admitted before the revocation can complete after it.
+A membership change that the leader had begun before the revocation still completes.
