@@ -60,8 +60,12 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
 
   @Override
   public void listTokens(ListTokensRequest request, StreamObserver<ListTokensResponse> observer) {
-    runOperation(
-        observer, (tokens, _) -> tokens.readTokens().thenApply(TokenGrpcService::encodeTable));
+    Replies.reply(
+        observer,
+        () ->
+            CompletableFuture.completedFuture(requireManager())
+                .thenComposeAsync(TokenManager::readTokens, stateThread)
+                .thenApply(TokenGrpcService::encodeTable));
   }
 
   @Override
@@ -85,13 +89,17 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
     Replies.reply(
         observer,
         () -> {
-          if (manager == null) {
-            throw Arguments.createError("this cluster has no credentials, so it uses no tokens");
-          }
           WriteFence fence = CallFences.getCurrent();
-          return CompletableFuture.completedFuture(manager)
+          return CompletableFuture.completedFuture(requireManager())
               .thenComposeAsync(tokens -> operation.apply(tokens, fence), stateThread);
         });
+  }
+
+  private TokenManager requireManager() {
+    if (manager == null) {
+      throw Arguments.createError("this cluster has no credentials, so it uses no tokens");
+    }
+    return manager;
   }
 
   private static Role parseRole(String name) {
