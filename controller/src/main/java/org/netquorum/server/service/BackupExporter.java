@@ -60,7 +60,9 @@ public final class BackupExporter {
 
   private Backup captureBackup() {
     return new Backup(
-        Math.max(log.getAppliedIndex(), reservations.getLastSequence()),
+        Math.max(
+            log.getAppliedIndex() + reservations.getWatchPositionOffset(),
+            reservations.getLastSequence()),
         owners.getMaxEpoch(),
         owners.getFirstMeterId(),
         reservations.captureSnapshot());

@@ -67,6 +67,9 @@ public abstract class ChangeFeed<T, M> {
   /** Captures the full state on the state thread; the watcher's thread reads it. */
   abstract Stream<T> captureState();
 
+  /** Returns a {@code resume_index} minus its log index. State thread only. */
+  abstract long getPositionOffset();
+
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
 
   final void addChange(long index, int[] encodedChange) {
@@ -171,10 +174,13 @@ public abstract class ChangeFeed<T, M> {
   }
 
   /**
-   * An {@code afterIndex} ahead of the log is awaited while {@code mayWait}, since this controller
-   * may lag. After that it is taken for an index of another cluster, which gets the full state.
+   * An {@code afterPosition} ahead of the log is awaited while {@code mayWait}, since this
+   * controller may lag. After that it is taken for an index of another cluster, which gets the full
+   * state.
    */
-  private void readUpdate(long afterIndex, boolean mayWait, CompletableFuture<Update<T>> result) {
+  private void readUpdate(
+      long afterPosition, boolean mayWait, CompletableFuture<Update<T>> result) {
+    long afterIndex = afterPosition <= 0 ? 0 : afterPosition - getPositionOffset();
     boolean isAhead = afterIndex > log.getAppliedIndex();
     if (!log.isReady() || hasGap || (isAhead && mayWait)) {
       result.complete(Update.createUnavailable());
@@ -185,7 +191,9 @@ public abstract class ChangeFeed<T, M> {
             ? null
             : buffer.readChanges(afterIndex, log.getVisibleIndex(stateClass), MESSAGE_CHANGE_COUNT);
     if (batch != null) {
-      result.complete(new Update<>(false, batch.changes().iterator(), batch.throughIndex(), 0));
+      result.complete(
+          new Update<>(
+              false, batch.changes().iterator(), batch.throughIndex() + getPositionOffset(), 0));
       return;
     }
     // The read keeps a watcher that comes from another controller from going back in time.
@@ -202,8 +210,10 @@ public abstract class ChangeFeed<T, M> {
   }
 
   private void readFullState(CompletableFuture<Update<T>> result) {
-    Update<T> update = Update.createReset(captureState().spliterator(), log.getAppliedIndex());
-    log.runWhenVisible(stateClass, update.throughIndex(), () -> result.complete(update));
+    Update<T> update =
+        Update.createReset(
+            captureState().spliterator(), log.getAppliedIndex() + getPositionOffset());
+    log.runWhenVisible(stateClass, log.getAppliedIndex(), () -> result.complete(update));
   }
 
   /**
