@@ -168,7 +168,11 @@ class ViewEncodingTest {
     assertJsonEquals(expected, "/v1/topology");
     CompletableFuture<TopologyView> watched = new CompletableFuture<>();
     try (Watch _ = client.watchTopology(REQUEST, watched::complete)) {
-      assertEquals(expected, watched.get());
+      // A watch adds the time for which the client held the message to both ages.
+      TopologyView message = watched.get();
+      assertTrue(message.getAgeMs() >= 125, message.toString());
+      assertEquals(message.getAgeMs() + 1000, message.getInventoryAgeMs());
+      assertEquals(expected, message.toBuilder().setAgeMs(125).setInventoryAgeMs(1125).build());
     }
   }
 

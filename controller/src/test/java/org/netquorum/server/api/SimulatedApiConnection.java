@@ -46,7 +46,10 @@ public final class SimulatedApiConnection {
         context
             .request()
             .withHeaders(
-                context.request().headers().toBuilder().scheme("https").authority("localhost").set("authorization", "Bearer " + secret)));
+                context.request().headers().toBuilder()
+                    .scheme("https")
+                    .authority("localhost")
+                    .set("authorization", "Bearer " + secret)));
   }
 
   /**
