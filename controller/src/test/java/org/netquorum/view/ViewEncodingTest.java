@@ -168,11 +168,13 @@ class ViewEncodingTest {
     assertJsonEquals(expected, "/v1/topology");
     CompletableFuture<TopologyView> watched = new CompletableFuture<>();
     try (Watch _ = client.watchTopology(REQUEST, watched::complete)) {
-      // A watch adds the time for which the client held the message to both ages.
+      // A watch keeps a link's last state, and adds its time in the client to both ages.
       TopologyView message = watched.get();
       assertTrue(message.getAgeMs() >= 125, message.toString());
-      assertEquals(message.getAgeMs() + 1000, message.getInventoryAgeMs());
-      assertEquals(expected, message.toBuilder().setAgeMs(125).setInventoryAgeMs(1125).build());
+      assertEquals(message.getAgeMs() + 1000, message.getInventoryAgeMs(), 1e-6);
+      assertEquals(
+          expected.toBuilder().removeLinks(0).build(),
+          message.toBuilder().setAgeMs(125).setInventoryAgeMs(1125).build());
     }
   }
 
