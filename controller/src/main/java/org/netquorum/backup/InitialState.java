@@ -9,6 +9,7 @@ import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.RestoredSnapshots;
 import org.netquorum.storage.FileLogStorage;
 
 /** The snapshot with which every founding member of a new cluster starts. */
@@ -40,16 +41,26 @@ public final class InitialState {
     return new InitialState(1, reservations::writeTo, 0, firstMeterId);
   }
 
-  /**
-   * Returns the state of {@code backup}. The epoch floor grows with {@code now}, so that two
-   * restores of one backup do not share epochs either.
-   */
-  public static InitialState restoreBackup(Backup backup, int firstMeterId, Instant now) {
+  /** Returns the state of {@code backup}, with identifiers above those of all earlier clusters. */
+  public static InitialState restoreBackup(Backup backup, int firstMeterId, Instant now)
+      throws IOException {
+    long nowMicros = now.toEpochMilli() * 1000;
+    ByteString.Output reservations = ByteString.newOutput();
+    backup.reservations().writeTo(reservations);
     return new InitialState(
-        backup.index() + INDEX_MARGIN,
-        backup.reservations(),
-        Math.max(backup.maxEpoch() + EPOCH_MARGIN, now.toEpochMilli() * 1000),
+        computeFloor(backup.index(), INDEX_MARGIN, nowMicros),
+        RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
+        computeFloor(backup.maxEpoch(), EPOCH_MARGIN, nowMicros),
         firstMeterId);
+  }
+
+  /**
+   * Only the clock orders independent restores, and no cluster issues an identifier per
+   * microsecond. {@code margin} would put the floor ahead of later clocks, so it applies only if
+   * this one is wrong.
+   */
+  private static long computeFloor(long backupMaximum, long margin, long nowMicros) {
+    return nowMicros > backupMaximum ? nowMicros : backupMaximum + margin;
   }
 
   public void writeDataDirectory(ControllerConfig config) throws IOException {

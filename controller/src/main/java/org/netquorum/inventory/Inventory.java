@@ -5,7 +5,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * An immutable version of the switches and links.
@@ -31,6 +34,7 @@ public final class Inventory {
   private final int[] delaysMicros;
   private final Object2IntOpenHashMap<String> indexById;
   private final Long2IntOpenHashMap indexByDpid;
+  private final Map<String, int[]> removedIndexesById = new HashMap<>();
   private final BitSet removedSwitches;
   private final BitSet removedLinks;
   private final int[][] allOutgoingLinks;
@@ -112,6 +116,12 @@ public final class Inventory {
     for (int index = 0; index < switches.size(); index++) {
       if (!removedSwitches.get(index)) {
         indexById.put(switches.get(index).id(), index);
+      } else {
+        removedIndexesById.merge(
+            switches.get(index).id(),
+            new int[] {index},
+            (first, second) ->
+                IntStream.concat(Arrays.stream(first), Arrays.stream(second)).toArray());
       }
       indexByDpid.put(switches.get(index).dpid(), index);
       allOutgoingLinks[index] = new int[degrees[index]];
@@ -179,6 +189,15 @@ public final class Inventory {
   /** Returns the index of the switch that is not removed, or -1. */
   public int findSwitch(String id) {
     return indexById.getOrDefault(id, -1);
+  }
+
+  /**
+   * Returns the removed switches whose id this present one has. The caller must not modify them.
+   */
+  public int[] findReplacedSwitches(int switchIndex) {
+    return removedIndexesById.isEmpty() || isSwitchRemoved(switchIndex)
+        ? IntArrays.EMPTY_ARRAY
+        : removedIndexesById.getOrDefault(switches.get(switchIndex).id(), IntArrays.EMPTY_ARRAY);
   }
 
   /** Returns the switch index, or -1. It finds a removed switch, whose rules must be deleted. */

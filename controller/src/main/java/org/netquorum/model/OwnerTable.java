@@ -1,11 +1,22 @@
 package org.netquorum.model;
 
 import java.util.function.Consumer;
+import org.netquorum.inventory.Inventory;
 
 /** The committed owner of each switch in the local replica. */
 public interface OwnerTable {
   /** Returns {@link Owner#NONE} for a switch that never had an owner. Callable from any thread. */
   Owner getOwner(int switchIndex);
+
+  /** Returns the owner with the highest epoch among the switches that this one has replaced. */
+  default Owner findReplacedOwner(Inventory inventory, int switchIndex) {
+    Owner latest = Owner.NONE;
+    for (int replacedIndex : inventory.findReplacedSwitches(switchIndex)) {
+      Owner owner = getOwner(replacedIndex);
+      latest = owner.epoch() > latest.epoch() ? owner : latest;
+    }
+    return latest;
+  }
 
   /**
    * Returns the lowest meter id that owners use. It is constant from before the first owner is

@@ -22,12 +22,16 @@ final class AssignmentRound {
   /** A larger batch uses the class-wide key. */
   private static final int MAX_KEY_COUNT = 64;
 
+  /** A replaced switch keeps changing owners, and must not reach the epochs of its replacement. */
+  private static final long REPLACEMENT_EPOCH_MARGIN = 1 << 20;
+
   private final Inventory inventory;
   private final OwnerTable owners;
   private final @Nullable ControllerStatus[] statusById = new ControllerStatus[Member.MAX_ID + 1];
   private final ControllerStatus[] eligibleControllers;
   private final int[] switchCounts = new int[Member.MAX_ID + 1];
   private final Map<Integer, Assignment.Builder> assignments = new TreeMap<>();
+  private final Map<Integer, Long> epochFloors = new TreeMap<>();
   private final LongArrayList keys = new LongArrayList();
 
   AssignmentRound(Inventory inventory, OwnerTable owners, List<ControllerStatus> statuses) {
@@ -53,11 +57,18 @@ final class AssignmentRound {
     return switchCounts[controller.member().id()];
   }
 
-  /** Returns null if the switch has no owner, or its owner failed, restarted or was removed. */
+  /**
+   * Returns null if the switch has had no owner since it replaced another one or was added, or its
+   * owner failed, restarted or was removed.
+   */
   @Nullable ControllerStatus findRunningOwner(int switchIndex) {
     Owner owner = owners.getOwner(switchIndex);
     ControllerStatus status = statusById[owner.controllerId()];
-    return status != null && status.isRunning(owner) ? status : null;
+    return status != null
+            && status.isRunning(owner)
+            && owner.epoch() > owners.findReplacedOwner(inventory, switchIndex).epoch()
+        ? status
+        : null;
   }
 
   boolean isInRegion(ControllerStatus controller, int switchIndex) {
@@ -81,6 +92,10 @@ final class AssignmentRound {
   }
 
   void assignSwitch(int switchIndex, ControllerStatus controller) {
+    long replacedEpoch = owners.findReplacedOwner(inventory, switchIndex).epoch();
+    if (replacedEpoch > 0 && replacedEpoch >= owners.getOwner(switchIndex).epoch()) {
+      epochFloors.put(switchIndex, replacedEpoch + REPLACEMENT_EPOCH_MARGIN);
+    }
     addToOwnerCount(switchIndex, -1);
     switchCounts[controller.member().id()]++;
     keys.add(OwnershipStateMachine.getKey(switchIndex));
@@ -99,7 +114,8 @@ final class AssignmentRound {
   }
 
   ByteString encodeCommand(long basisIndex) {
-    OwnershipCommand.Builder command = OwnershipCommand.newBuilder().setBasisIndex(basisIndex);
+    OwnershipCommand.Builder command =
+        OwnershipCommand.newBuilder().setBasisIndex(basisIndex).putAllEpochFloors(epochFloors);
     assignments.values().forEach(command::addAssignments);
     return command.build().toByteString();
   }

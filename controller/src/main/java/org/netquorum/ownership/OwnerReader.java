@@ -66,7 +66,10 @@ public final class OwnerReader {
         reply,
         () -> {
           if (reservations.getInventory().findSwitch(switchId) == switchIndex) {
-            Owner owner = owners.getOwner(switchIndex);
+            // Until a replacement has an owner, its id keeps that of the replaced switch.
+            Owner assigned = owners.getOwner(switchIndex);
+            Owner replaced = owners.findReplacedOwner(reservations.getInventory(), switchIndex);
+            Owner owner = replaced.epoch() > assigned.epoch() ? replaced : assigned;
             runWhenVisible(owner.index(), reply, () -> reply.complete(owner));
           } else {
             readOwner(switchId, reply); // The switch was removed.

@@ -98,7 +98,12 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     var changed = new IntArrayList();
     for (Assignment assignment : command.getAssignmentsList()) {
       for (int switchIndex : assignment.getSwitchIndexesList()) {
-        if (assignSwitch(switchIndex, assignment, basisIndex, index)) {
+        if (assignSwitch(
+            switchIndex,
+            assignment,
+            command.getEpochFloorsOrDefault(switchIndex, 0),
+            basisIndex,
+            index)) {
           changed.add(switchIndex);
         }
       }
@@ -158,7 +163,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   /** A compare-and-set: fails if the owner changed after {@code basisIndex}. */
   private boolean assignSwitch(
-      int switchIndex, Assignment assignment, long basisIndex, long index) {
+      int switchIndex, Assignment assignment, long switchEpochFloor, long basisIndex, long index) {
     int controllerId = assignment.getControllerId();
     if (switchIndex < 0
         || switchIndex >= MAX_SWITCH_COUNT
@@ -167,7 +172,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       return false;
     }
     Owner previous = getOwner(switchIndex);
-    long epoch = Math.max(previous.epoch(), epochFloor) + 1;
+    long epoch = Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1;
     if (previous.index() > basisIndex || epoch > MAX_EPOCH) {
       return false;
     }

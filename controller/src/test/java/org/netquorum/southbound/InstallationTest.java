@@ -60,6 +60,34 @@ class InstallationTest {
   }
 
   @Test
+  void repairAndTakeoverKeepTheMetersOfAnotherWriter() {
+    fixture.reserve(MATCH, 100, 0, 1);
+    awaitConvergence();
+    source.meterRates.put(5, 7000L);
+    source.meterRates.put(5000, 7000L);
+    source.rules.replaceAll((match, rule) -> new FlowRule(match, rule.createdRevision(), 5, 0, 0));
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(5000);
+    assertEquals(7000L, source.meterRates.remove(5));
+    assertEquals(7000L, source.meterRates.remove(5000));
+    awaitConvergence();
+  }
+
+  @Test
+  void trafficMovesWhileResizesOvertakeEveryMeterCommand() {
+    int slot = fixture.reserve(MATCH, 100, 0, 1);
+    awaitConvergence();
+    source.nanosPerCommand = 30_000_000;
+    fixture.reroute(slot, 101, 0, 2, 1);
+    for (int bandwidthMbps = 102; bandwidthMbps < 150; bandwidthMbps++) {
+      fixture.resize(slot, bandwidthMbps);
+      fixture.events.runFor(10);
+    }
+    assertEquals(3, source.listRules().getFirst().outPort());
+    awaitConvergence();
+  }
+
+  @Test
   void deletionBacklogOfASaturatedSwitchIsBounded() {
     int commandsPerSecond = 200;
     int pendingCount = 300;
@@ -247,6 +275,8 @@ class InstallationTest {
     source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
     source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 102, 5002, 3));
     source.meterRates.putAll(Map.of(101, 7L, 102, 7L, 103, 7000L, 104, 7000L));
+    source.meterBursts.put(103, fixture.meterBurst.computeKilobits(7000));
+    source.meterBursts.put(104, fixture.meterBurst.computeKilobits(7000));
     source.foreignMeterIds.add(103);
     fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
     fixture.assignOwner(1, 1);

@@ -2,6 +2,7 @@ package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ final class LabelAllocator {
   private final int firstLabel;
   private final int labelCount;
   private final IntFunction<IntSet> findLabelsInUse;
+  private final IntFunction<int[]> findPreviousScopes;
   private Int2ObjectOpenHashMap<IntSet> labelsOfWrappedScopes = new Int2ObjectOpenHashMap<>();
 
   /** The wrapped scopes whose set no copy shares. */
@@ -28,9 +30,24 @@ final class LabelAllocator {
   private int[] cursors = new int[0];
 
   LabelAllocator(int firstLabel, int labelCount, IntFunction<IntSet> findLabelsInUse) {
+    this(firstLabel, labelCount, findLabelsInUse, _ -> IntArrays.EMPTY_ARRAY);
+  }
+
+  /** {@code findPreviousScopes} returns the scopes whose cycle a scope continues. */
+  LabelAllocator(
+      int firstLabel,
+      int labelCount,
+      IntFunction<IntSet> findLabelsInUse,
+      IntFunction<int[]> findPreviousScopes) {
+    this.findPreviousScopes = findPreviousScopes;
     this.firstLabel = firstLabel;
     this.labelCount = labelCount;
     this.findLabelsInUse = findLabelsInUse;
+  }
+
+  static int advanceCursor(int cursor, int labelCount, int skippedCount) {
+    int advanced = cursor + skippedCount;
+    return advanced < labelCount ? advanced : labelCount + advanced % labelCount;
   }
 
   void setScopeCount(int scopeCount) {
@@ -89,6 +106,12 @@ final class LabelAllocator {
       return NO_LABEL;
     }
     int offset = cursors[scope] % labelCount;
+    // Only this choice skips the labels of previous scopes, since older logs have repeated them.
+    for (int previousScope : findPreviousScopes.apply(scope)) {
+      if (cursors[previousScope] > cursors[scope]) {
+        offset = Math.max(offset, cursors[previousScope] % labelCount);
+      }
+    }
     while (!isFree(scope, firstLabel + offset)) {
       offset = (offset + 1) % labelCount;
     }

@@ -27,11 +27,16 @@ final class RecordStore {
   private static final int FIRST_LINK_LABEL = 16;
   private static final int FIRST_BINDING_LABEL = 1 << 19;
   static final int LINK_LABEL_COUNT = FIRST_BINDING_LABEL - FIRST_LINK_LABEL;
+  static final int BINDING_LABEL_COUNT = FIRST_BINDING_LABEL;
 
   final LabelAllocator linkLabels =
       new LabelAllocator(FIRST_LINK_LABEL, LINK_LABEL_COUNT, this::findLinkLabels);
   final LabelAllocator bindingLabels =
-      new LabelAllocator(FIRST_BINDING_LABEL, FIRST_BINDING_LABEL, this::findBindingLabels);
+      new LabelAllocator(
+          FIRST_BINDING_LABEL,
+          BINDING_LABEL_COUNT,
+          this::findBindingLabels,
+          switchIndex -> getBookings().getInventory().findReplacedSwitches(switchIndex));
   final StateSize size;
   final RetiringLinkIndex retiringLinks;
 

@@ -3,7 +3,8 @@ package org.netquorum.southbound.openflow;
 /**
  * A rule of table 0. It pushes {@code outLabel} on IPv4 packets and swaps it into MPLS packets.
  *
- * @param createdRevision the log index that created the reservation, stored in the cookie
+ * @param createdRevision the revision that created the reservation, cut to the 48 bits that the
+ *     cookie holds
  * @param meterId 0 for no meter
  * @param outLabel 0 to pop the label
  * @param outPort a port number, also if it equals the match's port; 0 in a rule read from a switch
@@ -27,12 +28,21 @@ public record FlowRule(
     LEGACY_PRIORITY
   }
 
+  public FlowRule {
+    createdRevision &= ~WireFormat.COOKIE_MARKER_MASK;
+  }
+
   public FlowRule(FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
     this(match, createdRevision, meterId, outLabel, outPort, Format.CURRENT);
   }
 
   public static FlowRule createDropRule(FlowMatch match, long createdRevision) {
     return new FlowRule(match, createdRevision, 0, 0, NO_PORT);
+  }
+
+  /** Returns whether the cookie is that of the reservation that {@code revision} created. */
+  public boolean hasCookieOf(long revision) {
+    return createdRevision == (revision & ~WireFormat.COOKIE_MARKER_MASK);
   }
 
   public boolean isDropRule() {

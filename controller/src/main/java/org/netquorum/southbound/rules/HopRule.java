@@ -46,7 +46,7 @@ public record HopRule(
   boolean hasActionsOf(FlowRule rule) {
     return rule.format() == FlowRule.Format.CURRENT
         && rule.meterId() == 0
-        && rule.createdRevision() == createdRevision
+        && rule.hasCookieOf(createdRevision)
         && rule.outLabel() == outLabel
         && rule.outPort() == outPort;
   }

@@ -209,7 +209,7 @@ public final class IngressEntry extends TableEntry {
   private boolean needsDropRule(ReservationRecord record, @Nullable Command forwardingCommand) {
     if (record.phase() == ReservationRecord.Phase.DOWN) {
       return installed == null
-          || (installed.isDropRule() && installed.createdRevision() != record.createdRevision());
+          || (installed.isDropRule() && !installed.hasCookieOf(record.createdRevision()));
     }
     // A prompt installation below which no other reservation lies saves the command.
     return installed == null
@@ -249,9 +249,14 @@ public final class IngressEntry extends TableEntry {
     }
     boolean hopsConfirmed = gate.awaitHops(record, path, this);
     Command meterChange = getMeterCommand(meterId, rateKbps);
-    if (meterChange != null
-        || !hopsConfirmed
-        || !gate.awaitVisibility(record.modifiedIndex(), this)) {
+    // Any rate within the booking is safe, and resizes could keep the newest one out of reach.
+    long preparedKbps = table.getMeters().getRate(meterId);
+    boolean isMeterUsable =
+        meterChange == null
+            || (meterId == nextMeterId
+                && preparedKbps != MeterTable.ABSENT
+                && preparedKbps <= path.bookedMbps() * 1000);
+    if (!isMeterUsable || !hopsConfirmed || !gate.awaitVisibility(record.modifiedIndex(), this)) {
       return meterChange;
     }
     return getAddCommand(

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.model.MeterIds;
 import org.netquorum.southbound.openflow.SwitchMessage;
 
 /** The meters that a switch is known to hold, and the allocation of their ids. */
@@ -17,6 +18,10 @@ final class MeterTable {
 
   private final Int2LongOpenHashMap ratesKbps = new Int2LongOpenHashMap(0);
   private final IntSet idsWithOtherBurst = new IntOpenHashSet(0);
+
+  /** Meters of other writers. They count as absent, so no command names them. */
+  private final IntSet foreignIds = new IntOpenHashSet(0);
+
   private final int firstId;
   private final MeterBurst burst;
 
@@ -32,11 +37,29 @@ final class MeterTable {
   /**
    * Returns whether this controller could have written {@code meter}. Meters have no cookie, so the
    * id, the format, the burst and a rate in whole Mbit/s are the only evidence. Release 0.1.0 set
-   * no burst.
+   * no burst, and its clusters have the lowest first id.
    */
   boolean hasOwnFormat(SwitchMessage.Meter meter) {
     return isAllocatable(meter.meterId())
-        && meter.rateKbps() > 0
+        && hasKnownSettings(meter)
+        && (firstId == MeterIds.MIN_FIRST_ID || hasConfiguredBurst(meter));
+  }
+
+  /**
+   * Returns whether {@code meter}, which no foreign rule uses, may be ours. Below the first id,
+   * that takes an unaltered rule of ours from before the id was raised.
+   */
+  boolean mayOwnMeter(SwitchMessage.Meter meter, boolean hasUnalteredRule) {
+    return isAllocatable(meter.meterId()) || (hasUnalteredRule && hasKnownSettings(meter));
+  }
+
+  void addForeignMeter(int meterId) {
+    foreignIds.add(meterId);
+    setUsed(meterId, true);
+  }
+
+  private boolean hasKnownSettings(SwitchMessage.Meter meter) {
+    return meter.rateKbps() > 0
         && meter.rateKbps() % 1000 == 0
         && (meter.burstKilobits() == 0 || hasConfiguredBurst(meter));
   }
@@ -59,7 +82,7 @@ final class MeterTable {
   void free(int meterId) {
     ratesKbps.remove(meterId);
     idsWithOtherBurst.remove(meterId);
-    setUsed(meterId, false);
+    setUsed(meterId, foreignIds.contains(meterId));
   }
 
   int getMeterCount() {

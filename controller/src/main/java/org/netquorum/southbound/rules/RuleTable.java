@@ -127,7 +127,7 @@ public final class RuleTable {
   public void attach(CommandWriter newWriter, TableContents actual) {
     writer = newWriter;
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
-    actual.meters.forEach(meters::addListedMeter);
+    IntSet unalteredRuleMeterIds = new IntOpenHashSet();
     IntSet usedMeterIds = new IntOpenHashSet();
     actual.foreignRules.forEach(rule -> usedMeterIds.add(rule.meterId()));
     for (FlowRule rule : actual.rules) {
@@ -136,6 +136,17 @@ public final class RuleTable {
         getHopEntry(HopRule.createKey(match)).setInstalled(rule);
       } else {
         getIngressEntry(match).addListedRule(rule);
+        if (rule.outPort() != 0) {
+          unalteredRuleMeterIds.add(rule.meterId());
+        }
+      }
+    }
+    for (SwitchMessage.Meter meter : actual.meters) {
+      if (!usedMeterIds.contains(meter.meterId())
+          && meters.mayOwnMeter(meter, unalteredRuleMeterIds.contains(meter.meterId()))) {
+        meters.addListedMeter(meter);
+      } else {
+        meters.addForeignMeter(meter.meterId());
       }
     }
     ingresses.values().forEach(entry -> usedMeterIds.add(entry.getMeterId()));

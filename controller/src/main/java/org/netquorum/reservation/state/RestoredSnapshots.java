@@ -1,0 +1,64 @@
+package org.netquorum.reservation.state;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.wire.SnapshotHeader;
+import org.netquorum.reservation.wire.StoredRecord;
+
+/** Adapts the snapshot of a backup to a network that has kept changing since. */
+public final class RestoredSnapshots {
+  /** An eighth of a cycle. Skipping more would bring the lost labels back sooner. */
+  private static final int MIN_SKIPPED_LABEL_COUNT = 1 << 16;
+
+  private RestoredSnapshots() {}
+
+  /**
+   * Returns {@code snapshot} with every path unconfirmed, since its rules may be gone, and with the
+   * label cursors beyond the labels of lost reservations. {@code seed} varies that distance, so
+   * that two restores of one backup continue at different labels.
+   */
+  public static ByteString convertSnapshot(ByteString snapshot, long seed) throws IOException {
+    InputStream input = snapshot.newInput();
+    ByteString.Output output = ByteString.newOutput();
+    SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(input);
+    int skippedCount =
+        MIN_SKIPPED_LABEL_COUNT
+            + Math.floorMod(HashCommon.murmurHash3(seed), 2 * MIN_SKIPPED_LABEL_COUNT);
+    header.toBuilder()
+        .clearLinkLabelCursors()
+        .addAllLinkLabelCursors(
+            advanceCursors(
+                header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, skippedCount))
+        .clearBindingLabelCursors()
+        .addAllBindingLabelCursors(
+            advanceCursors(
+                header.getBindingLabelCursorsList(), RecordStore.BINDING_LABEL_COUNT, skippedCount))
+        .build()
+        .writeDelimitedTo(output);
+    for (int count = header.getRecordCount(); count > 0; count--) {
+      markPathUnconfirmed(StoredRecord.parseDelimitedFrom(input)).writeDelimitedTo(output);
+    }
+    return output.toByteString();
+  }
+
+  private static List<Integer> advanceCursors(
+      List<Integer> cursors, int labelCount, int skippedCount) {
+    return cursors.stream()
+        .map(cursor -> LabelAllocator.advanceCursor(cursor, labelCount, skippedCount))
+        .toList();
+  }
+
+  private static StoredRecord markPathUnconfirmed(StoredRecord record) {
+    if (record.getPhase() != Phase.ACTIVE.ordinal()) {
+      return record;
+    }
+    long pathRevision = record.getPathsList().getLast().getRevision();
+    return record.toBuilder()
+        .setRetiredRevision(Math.min(record.getRetiredRevision(), pathRevision - 1))
+        .build();
+  }
+}
