@@ -120,14 +120,14 @@ class CompatibilityTest {
     token = cluster.operatorToken;
     cluster.startControllers(List.of("c1"));
     cluster.waitUntilReady(List.of("c1"), token);
-    assertContentsMatch("c1");
+    assertRestoredContentsMatch();
     assertLoadIsKept("c1", "load-before-backup.json");
     assertRetriesHaveNoEffect();
     Path newBackupFile = clusterDirectory.resolve("new.backup");
     cluster.runCommand("c1", token, "backup", newBackupFile).assertSuccess();
     assertEquals(firstMeterId, Backup.read(newBackupFile).firstMeterId());
     assertOperationsSucceed(List.of("c1"));
-    assertThrows(AssertionError.class, () -> assertContentsMatch("c1"));
+    assertThrows(AssertionError.class, this::assertRestoredContentsMatch);
   }
 
   /**
@@ -162,8 +162,23 @@ class CompatibilityTest {
     }
   }
 
+  /** No switch has confirmed the restored paths yet. */
+  private void assertRestoredContentsMatch() throws Exception {
+    JsonNode contents = readFixture("contents.json");
+    for (JsonNode reservation : contents.findParents("state")) {
+      if (reservation.get("state").asText().equals("INSTALLED")) {
+        ((ObjectNode) reservation).put("state", "COMMITTED");
+      }
+    }
+    assertContentsMatch("c1", contents);
+  }
+
   private void assertContentsMatch(String id) throws Exception {
-    for (Map.Entry<String, JsonNode> reply : readFixture("contents.json").properties()) {
+    assertContentsMatch(id, readFixture("contents.json"));
+  }
+
+  private void assertContentsMatch(String id, JsonNode contents) throws Exception {
+    for (Map.Entry<String, JsonNode> reply : contents.properties()) {
       assertFieldsMatch(
           id + " " + reply.getKey(),
           removeLoad(reply.getValue()),

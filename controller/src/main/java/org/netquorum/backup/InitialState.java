@@ -7,6 +7,7 @@ import java.util.List;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
+import org.netquorum.model.IdentifierFloors;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.RestoredSnapshots;
@@ -14,15 +15,6 @@ import org.netquorum.storage.FileLogStorage;
 
 /** The snapshot with which every founding member of a new cluster starts. */
 public final class InitialState {
-  /** More epochs than the old cluster can have issued after the backup. */
-  private static final long EPOCH_MARGIN = 1L << 32;
-
-  /**
-   * More log entries or decisions than the old cluster can have appended after the backup.
-   * Revisions and rule cookies are sequence numbers, which start above the log index, and watchers
-   * resume at log indexes. None may get a second meaning.
-   */
-  private static final long INDEX_MARGIN = 1L << 36;
 
   private final long index;
   private final List<Snapshot> states;
@@ -48,19 +40,10 @@ public final class InitialState {
     ByteString.Output reservations = ByteString.newOutput();
     backup.reservations().writeTo(reservations);
     return new InitialState(
-        computeFloor(backup.index(), INDEX_MARGIN, nowMicros),
+        IdentifierFloors.computeIndexFloor(backup.index(), nowMicros),
         RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
-        computeFloor(backup.maxEpoch(), EPOCH_MARGIN, nowMicros),
+        IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros),
         firstMeterId);
-  }
-
-  /**
-   * Only the clock orders independent restores, and no cluster issues an identifier per
-   * microsecond. {@code margin} would put the floor ahead of later clocks, so it applies only if
-   * this one is wrong.
-   */
-  private static long computeFloor(long backupMaximum, long margin, long nowMicros) {
-    return nowMicros > backupMaximum ? nowMicros : backupMaximum + margin;
   }
 
   public void writeDataDirectory(ControllerConfig config) throws IOException {

@@ -2,6 +2,7 @@ package org.netquorum.consensus;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalLong;
 import org.netquorum.model.StateClass;
 
 /**
@@ -16,8 +17,20 @@ public interface BlockLog {
   int MAX_BODY_BYTES = 2 << 20;
   int MAX_KEY_COUNT = 1 << 17;
 
-  /** A command or block in the log, committed or not. */
-  record TailEntry(long index, long term, StateClass stateClass, ByteString body) {}
+  /**
+   * A command or block in the log, committed or not, or the input of {@link
+   * StateMachine#skipLostIdentifiers}.
+   */
+  record TailEntry(
+      long index,
+      long term,
+      StateClass stateClass,
+      ByteString body,
+      OptionalLong recoveryTimeMicros) {
+    public TailEntry(long index, long term, StateClass stateClass, ByteString body) {
+      this(index, term, stateClass, body, OptionalLong.empty());
+    }
+  }
 
   /**
    * The log that the first block of a producer continues.

@@ -1,5 +1,7 @@
 package org.netquorum.consensus;
 
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.netquorum.quorum.QuorumRules;
  * @param commitNoticesOnly only the leader counts acknowledgements. That saves the messages between
  *     relays, but adds a trip through the leader to each commit; use it where regions have no delay
  *     between them (journal/replication-path.md).
+ * @param wallClock orders the recoveries from accepted disks
  */
 public record ConsensusOptions(
     int localId,
@@ -24,7 +27,8 @@ public record ConsensusOptions(
     int toleratedRollbacks,
     boolean directFanOut,
     boolean commitNoticesOnly,
-    Limits limits) {
+    Limits limits,
+    InstantSource wallClock) {
   /**
    * Memory and message bounds. Entries count as their payload plus a fixed overhead.
    *
@@ -74,20 +78,33 @@ public record ConsensusOptions(
         Objects.requireNonNullElse(toleratedRollbacks, QuorumRules.ANY_MINORITY),
         false,
         false,
-        Limits.DEFAULT);
+        Limits.DEFAULT,
+        InstantSource.fixed(Instant.EPOCH));
   }
 
   public ConsensusOptions withDirectFanOut() {
     return new ConsensusOptions(
-        localId, members, toleratedRollbacks, true, commitNoticesOnly, limits);
+        localId, members, toleratedRollbacks, true, commitNoticesOnly, limits, wallClock);
   }
 
   public ConsensusOptions withCommitNoticesOnly() {
-    return new ConsensusOptions(localId, members, toleratedRollbacks, directFanOut, true, limits);
+    return new ConsensusOptions(
+        localId, members, toleratedRollbacks, directFanOut, true, limits, wallClock);
   }
 
   public ConsensusOptions withLimits(Limits newLimits) {
     return new ConsensusOptions(
-        localId, members, toleratedRollbacks, directFanOut, commitNoticesOnly, newLimits);
+        localId,
+        members,
+        toleratedRollbacks,
+        directFanOut,
+        commitNoticesOnly,
+        newLimits,
+        wallClock);
+  }
+
+  public ConsensusOptions withWallClock(InstantSource clock) {
+    return new ConsensusOptions(
+        localId, members, toleratedRollbacks, directFanOut, commitNoticesOnly, limits, clock);
   }
 }

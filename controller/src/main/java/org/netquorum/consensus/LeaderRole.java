@@ -89,7 +89,12 @@ public final class LeaderRole implements Role {
   }
 
   void start() {
-    appendEntry(EntryPayload.newBuilder().setTermId(replica.random().nextLong()));
+    EntryPayload.Builder firstEntry =
+        EntryPayload.newBuilder().setTermId(replica.random().nextLong());
+    if (toleratedRollbacks == QuorumRules.TRUST_ALL_DISKS) {
+      firstEntry.setRecoveryTimeMicros(replica.options().wallClock().millis() * 1000);
+    }
+    appendEntry(firstEntry);
     if (replica.confirmation().getEntryIndex() == 0) {
       appendConfirmation(replica.getLocalId(), replica.confirmation().getStatus());
     }

@@ -88,6 +88,10 @@ final class LogApplier {
       Command command = payload.getCommand();
       machines.get(command.getStateClass()).apply(appliedIndex, command.getBody());
     }
+    if (payload.hasRecoveryTimeMicros()) {
+      machines.forEach(
+          machine -> machine.skipLostIdentifiers(appliedIndex, payload.getRecoveryTimeMicros()));
+    }
   }
 
   void restoreSnapshot(SnapshotInfo snapshot, List<Runnable> restorers) {

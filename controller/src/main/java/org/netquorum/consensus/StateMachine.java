@@ -13,6 +13,13 @@ public interface StateMachine {
    */
   void apply(long index, ByteString command);
 
+  /**
+   * Applies the first entry of a term that was elected on accepted disks, at Unix time {@code
+   * timeMicros}. Committed entries may have been lost before it, and their identifiers must not be
+   * issued again.
+   */
+  default void skipLostIdentifiers(long index, long timeMicros) {}
+
   /** Captures the current state without serializing it. */
   Snapshot captureSnapshot();
 

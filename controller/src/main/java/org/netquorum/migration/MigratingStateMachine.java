@@ -32,6 +32,11 @@ public final class MigratingStateMachine implements StateMachine, Admission.Stat
   }
 
   @Override
+  public void skipLostIdentifiers(long index, long timeMicros) {
+    machine.skipLostIdentifiers(index, timeMicros);
+  }
+
+  @Override
   public Snapshot captureSnapshot() {
     return machine.captureSnapshot();
   }

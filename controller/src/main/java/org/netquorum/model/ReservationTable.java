@@ -28,6 +28,11 @@ public interface ReservationTable {
   /** Returns the sequence number of the decision that is being applied or was applied last. */
   long getLastSequence();
 
+  /** Returns a watch position minus its log index. Accepted disks can repeat a log index. */
+  default long getWatchPositionOffset() {
+    return 0;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 
@@ -49,7 +54,10 @@ public interface ReservationTable {
 
     default void onInventoryChanged(Inventory inventory) {}
 
-    /** A snapshot replaced all records, without {@link #onRecordChanged} calls. */
+    /**
+     * A snapshot replaced all records, without {@link #onRecordChanged} calls, or the log may have
+     * lost entries.
+     */
     default void onSnapshotLoaded() {}
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.IdentifierFloors;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
@@ -109,6 +110,22 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       }
     }
     notifyListeners(changed.toIntArray());
+  }
+
+  @Override
+  public void skipLostIdentifiers(long index, long timeMicros) {
+    epochFloor = IdentifierFloors.computeEpochFloor(getMaxEpoch(), timeMicros);
+    int[] assigned =
+        IntStream.range(0, owners.length())
+            .filter(switchIndex -> getOwner(switchIndex).epoch() > 0)
+            .toArray();
+    for (int switchIndex : assigned) {
+      // The switch may hold a lost epoch. An owner that names no process makes it get a new one.
+      Owner owner = getOwner(switchIndex);
+      owners.set(
+          switchIndex, new Owner(owner.controllerId(), /* incarnation= */ 0, owner.epoch(), index));
+    }
+    notifyListeners(assigned);
   }
 
   @Override

@@ -144,7 +144,8 @@ final class ProcessEnvironment implements ControllerEnvironment {
   @Override
   public ConsensusOptions getConsensusOptions() {
     ConsensusOptions options =
-        ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks());
+        ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks())
+            .withWallClock(getWallClock());
     if (Boolean.getBoolean("netquorum.directFanOut")) {
       options = options.withDirectFanOut();
     }

@@ -51,6 +51,22 @@ class IdentifierReuseTest {
     }
   }
 
+  @Test
+  void acceptedDisksSkipLabelsRevisionsAndWatchPositions() {
+    long timeMicros = 1_800_000_000_000_000L;
+    assertReserveGetsNewLabels();
+    ReservationRecord kept = cluster.getState().getRecord(0);
+    labels.addAll(Set.of(kept.bindingLabel() + 1, kept.getCurrentPath().labels()[0] + 1));
+    long logIndex = cluster.getState().getLastIndex();
+    cluster.leader.endLeadership();
+    cluster.replicas.forEach(replica -> replica.state.skipLostIdentifiers(logIndex, timeMicros));
+    cluster.leader.startLeadership();
+    assertReserveGetsNewLabels();
+    assertTrue(cluster.getState().getRecord(1).revision() > timeMicros);
+    assertEquals(timeMicros, cluster.getState().getInventory().getRevision());
+    assertEquals(timeMicros, logIndex + cluster.getState().getWatchPositionOffset());
+  }
+
   private void assertReserveGetsNewLabels() {
     ReservationRecord record =
         cluster.await(cluster.reserve(1, "r" + labels.size(), "a", "b", 1)).orElseThrow().record();

@@ -1,8 +1,10 @@
 package org.netquorum.consensus.replication;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.netquorum.consensus.BlockChannel;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.Replica;
@@ -12,6 +14,7 @@ import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.model.StateClass;
 
 /**
  * The blocks that a leader has accepted and that wait for its next batch. It accepts only the block
@@ -116,6 +119,14 @@ public final class BlockQueue {
                 entry.term(),
                 StrongClasses.ALL.get(command.getStateClass()),
                 command.getBody()));
+      } else if (payload.hasRecoveryTimeMicros()) {
+        tail.add(
+            new BlockLog.TailEntry(
+                index,
+                entry.term(),
+                StateClass.OWNERSHIP,
+                ByteString.EMPTY,
+                OptionalLong.of(payload.getRecoveryTimeMicros())));
       }
     }
     return tail;

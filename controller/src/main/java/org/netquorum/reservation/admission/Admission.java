@@ -126,6 +126,9 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
   @Override
   public void onLeadershipStarted(BlockLog.Leadership leadership, ReplicaState state) {
     for (BlockLog.TailEntry entry : leadership.tail()) {
+      entry
+          .recoveryTimeMicros()
+          .ifPresent(timeMicros -> state.skipLostIdentifiers(entry.index(), timeMicros));
       if (entry.stateClass() == StateClass.RESERVATION) {
         stateSource.applyEntry(state, entry.index(), entry.body());
       }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -16,6 +17,9 @@ import java.util.function.IntFunction;
  */
 final class LabelAllocator {
   static final int NO_LABEL = -1;
+
+  /** An eighth of a cycle. Skipping more would bring the lost labels back sooner. */
+  private static final int MIN_SKIPPED_COUNT = 1 << 16;
 
   private final int firstLabel;
   private final int labelCount;
@@ -45,8 +49,21 @@ final class LabelAllocator {
     this.findLabelsInUse = findLabelsInUse;
   }
 
-  static int advanceCursor(int cursor, int labelCount, int skippedCount) {
-    int advanced = cursor + skippedCount;
+  /** Advances every cursor. The caller then passes every label in use to {@link #loadLabel}. */
+  void skipLostLabels(long seed) {
+    labelsOfWrappedScopes.clear();
+    loadCursors(
+        Arrays.stream(cursors).map(cursor -> advanceCursor(cursor, labelCount, seed)).toArray());
+  }
+
+  /**
+   * Skips the labels that a lost history may have issued, by a distance that {@code seed} varies.
+   */
+  static int advanceCursor(int cursor, int labelCount, long seed) {
+    int advanced =
+        cursor
+            + MIN_SKIPPED_COUNT
+            + Math.floorMod(HashCommon.murmurHash3(seed), 2 * MIN_SKIPPED_COUNT);
     return advanced < labelCount ? advanced : labelCount + advanced % labelCount;
   }
 

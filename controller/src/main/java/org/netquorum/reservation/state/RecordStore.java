@@ -190,6 +190,16 @@ final class RecordStore {
   /** Adds a record of a snapshot, whose label cursors must be loaded. */
   void loadRecord(EncodedRecord record) {
     replaceRecord(record.getSlot(), null, record);
+    loadLabels(record);
+  }
+
+  void skipLostLabels(long seed) {
+    linkLabels.skipLostLabels(seed);
+    bindingLabels.skipLostLabels(seed);
+    usedSlots.stream().forEach(slot -> loadLabels(viewCandidate(slot)));
+  }
+
+  private void loadLabels(EncodedRecord record) {
     bindingLabels.loadLabel(record.getSource(), record.getBindingLabel());
     for (int path = record.getFirstPath();
         path < record.getLength();

@@ -22,6 +22,7 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.IdentifierFloors;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.wire.InventoryChange;
@@ -49,6 +50,8 @@ public final class ReplicaState {
 
   /** Other threads read it. Release stores avoid a memory fence per decision. */
   private final AtomicLong lastSequence = new AtomicLong();
+
+  private long watchPositionOffset;
 
   ReplicaState(DecisionApplier.Observer observer) {
     this(
@@ -86,6 +89,7 @@ public final class ReplicaState {
             copyUploads(),
             new DecisionApplier.Observer() {});
     copy.inventoryFences.loadSequences(inventoryFences.copySequences());
+    copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
   }
@@ -124,6 +128,25 @@ public final class ReplicaState {
   /** Returns the sequence number of the decision that is being applied or was applied last. */
   public long getLastSequence() {
     return lastSequence.getAcquire();
+  }
+
+  /** See {@link StateMachine#skipLostIdentifiers}. */
+  public void skipLostIdentifiers(long logIndex, long timeMicros) {
+    long floor =
+        IdentifierFloors.computeIndexFloor(
+            Math.max(getLastSequence(), logIndex + watchPositionOffset), timeMicros);
+    lastSequence.setRelease(floor);
+    watchPositionOffset = floor - logIndex;
+    // View sessions may have seen a lost inventory revision.
+    Inventory inventory =
+        InventoryChanges.applyChange(
+            getInventory(), InventoryChange.getDefaultInstance(), floor, logIndex);
+    store.setBookings(new LinkBookings(inventory, getBookings()));
+    store.skipLostLabels(timeMicros);
+  }
+
+  long getWatchPositionOffset() {
+    return watchPositionOffset;
   }
 
   public Inventory getInventory() {
@@ -311,7 +334,8 @@ public final class ReplicaState {
         SnapshotHeader.newBuilder()
             .addAllUploads(uploads.capture())
             .addAllInventoryFences(inventoryFences.copySequences())
-            .setLastSequence(getLastSequence());
+            .setLastSequence(getLastSequence())
+            .setWatchPositionOffset(watchPositionOffset);
     return new StateMachine.Snapshot() {
       @Override
       public void writeTo(OutputStream output) throws IOException {
@@ -357,6 +381,7 @@ public final class ReplicaState {
     store.bindingLabels.loadCursors(
         WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
     history.load(header.getHistory());
+    watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
     inventoryFences.loadSequences(header.getInventoryFencesList());

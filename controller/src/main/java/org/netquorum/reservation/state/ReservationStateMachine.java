@@ -43,6 +43,18 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public long getWatchPositionOffset() {
+    return state.getWatchPositionOffset();
+  }
+
+  @Override
+  public void skipLostIdentifiers(long index, long timeMicros) {
+    startEntry(index).skipLostIdentifiers(index, timeMicros);
+    listeners.forEach(listener -> listener.onInventoryChanged(getInventory()));
+    listeners.forEach(Listener::onSnapshotLoaded);
+  }
+
+  @Override
   public Snapshot captureSnapshot() {
     return state.captureSnapshot();
   }

@@ -1,7 +1,6 @@
 package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -11,8 +10,6 @@ import org.netquorum.reservation.wire.StoredRecord;
 
 /** Adapts the snapshot of a backup to a network that has kept changing since. */
 public final class RestoredSnapshots {
-  /** An eighth of a cycle. Skipping more would bring the lost labels back sooner. */
-  private static final int MIN_SKIPPED_LABEL_COUNT = 1 << 16;
 
   private RestoredSnapshots() {}
 
@@ -25,18 +22,16 @@ public final class RestoredSnapshots {
     InputStream input = snapshot.newInput();
     ByteString.Output output = ByteString.newOutput();
     SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(input);
-    int skippedCount =
-        MIN_SKIPPED_LABEL_COUNT
-            + Math.floorMod(HashCommon.murmurHash3(seed), 2 * MIN_SKIPPED_LABEL_COUNT);
+
     header.toBuilder()
+        .clearWatchPositionOffset()
         .clearLinkLabelCursors()
         .addAllLinkLabelCursors(
-            advanceCursors(
-                header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, skippedCount))
+            advanceCursors(header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, seed))
         .clearBindingLabelCursors()
         .addAllBindingLabelCursors(
             advanceCursors(
-                header.getBindingLabelCursorsList(), RecordStore.BINDING_LABEL_COUNT, skippedCount))
+                header.getBindingLabelCursorsList(), RecordStore.BINDING_LABEL_COUNT, seed))
         .build()
         .writeDelimitedTo(output);
     for (int count = header.getRecordCount(); count > 0; count--) {
@@ -45,10 +40,9 @@ public final class RestoredSnapshots {
     return output.toByteString();
   }
 
-  private static List<Integer> advanceCursors(
-      List<Integer> cursors, int labelCount, int skippedCount) {
+  private static List<Integer> advanceCursors(List<Integer> cursors, int labelCount, long seed) {
     return cursors.stream()
-        .map(cursor -> LabelAllocator.advanceCursor(cursor, labelCount, skippedCount))
+        .map(cursor -> LabelAllocator.advanceCursor(cursor, labelCount, seed))
         .toList();
   }
 

@@ -69,7 +69,9 @@ public final class BackupExporter {
           }
         });
     return new Backup(
-        Math.max(log.getAppliedIndex(), reservations.getLastSequence()),
+        Math.max(
+            log.getAppliedIndex() + reservations.getWatchPositionOffset(),
+            reservations.getLastSequence()),
         owners.getMaxEpoch(),
         owners.getFirstMeterId(),
         snapshot);

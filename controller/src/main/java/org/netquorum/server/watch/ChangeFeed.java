@@ -78,6 +78,9 @@ public abstract class ChangeFeed<T, M> {
     return 1;
   }
 
+  /** Returns a {@code resume_index} minus its log index. State thread only. */
+  abstract long getPositionOffset();
+
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
 
   final void addChange(long index, int[] encodedChange) {
@@ -129,16 +132,16 @@ public abstract class ChangeFeed<T, M> {
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
   private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
       throws InterruptedException {
-    long index = resumeIndex;
+    long position = resumeIndex;
     int partialCount = 0;
     long progressNanos = stateThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
     while (!stream.isCancelled() && stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
-      long afterIndex = index;
+      long afterPosition = position;
       int skipCount = partialCount;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
-      stateThread.execute(() -> readUpdate(afterIndex, skipCount, mayWait, pending));
+      stateThread.execute(() -> readUpdate(afterPosition, skipCount, mayWait, pending));
       Update<T> update =
           pending
               .completeOnTimeout(new Unavailable<>(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
@@ -148,20 +151,19 @@ public abstract class ChangeFeed<T, M> {
         case Unavailable<T> _ -> {}
         case FullState<T> state -> {
           sendFullState(state, stream, call);
-          index = state.throughIndex();
+          position = state.position();
           partialCount = 0;
           sendNanos = stateThread.getNanos();
           progressNanos = sendNanos;
         }
-        case Changes<T>(ChangeBuffer.Batch<T> batch) -> {
+        case Changes<T>(ChangeBuffer.Batch<T> batch, long batchPosition) -> {
           if (!batch.changes().isEmpty() || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
             StallTimeout.waitUntilReady(stream, stateThread::getNanos);
             stream.onNext(
-                encodeMessage(
-                    batch.changes(), false, batch.isPartial() ? 0 : batch.throughIndex()));
+                encodeMessage(batch.changes(), false, batch.isPartial() ? 0 : batchPosition));
             sendNanos = stateThread.getNanos();
           }
-          index = batch.throughIndex();
+          position = batchPosition;
           partialCount = batch.isPartial() ? partialCount + batch.changes().size() : 0;
           hasBacklog = batch.changes().stream().mapToInt(this::getWeight).sum() >= MESSAGE_WEIGHT;
           progressNanos = stateThread.getNanos();
@@ -188,8 +190,7 @@ public abstract class ChangeFeed<T, M> {
           changes.add(remaining.next());
           weight += getWeight(changes.getLast());
         }
-        stream.onNext(
-            encodeMessage(changes, isFirst, remaining.hasNext() ? 0 : state.throughIndex()));
+        stream.onNext(encodeMessage(changes, isFirst, remaining.hasNext() ? 0 : state.position()));
         isFirst = false;
       } while (remaining.hasNext() && !stream.isCancelled());
     } finally {
@@ -198,11 +199,13 @@ public abstract class ChangeFeed<T, M> {
   }
 
   /**
-   * An {@code afterIndex} ahead of the log is awaited while {@code mayWait}, since this controller
-   * may lag. After that it is taken for an index of another cluster, which gets the full state.
+   * An {@code afterPosition} ahead of the log is awaited while {@code mayWait}, since this
+   * controller may lag. After that it is taken for an index of another cluster, which gets the full
+   * state.
    */
   private void readUpdate(
-      long afterIndex, int skipCount, boolean mayWait, CompletableFuture<Update<T>> result) {
+      long afterPosition, int skipCount, boolean mayWait, CompletableFuture<Update<T>> result) {
+    long afterIndex = afterPosition <= 0 ? 0 : afterPosition - getPositionOffset();
     boolean isAhead = afterIndex > log.getAppliedIndex();
     if (!log.isReady() || hasGap || (isAhead && mayWait)) {
       result.complete(new Unavailable<>());
@@ -214,7 +217,7 @@ public abstract class ChangeFeed<T, M> {
             : buffer.readChanges(
                 afterIndex, skipCount, log.getVisibleIndex(stateClass), MESSAGE_WEIGHT);
     if (batch != null) {
-      result.complete(new Changes<>(batch));
+      result.complete(new Changes<>(batch, batch.throughIndex() + getPositionOffset()));
       return;
     }
     // The read keeps a watcher that comes from another controller from going back in time.
@@ -235,14 +238,17 @@ public abstract class ChangeFeed<T, M> {
     Spliterator<T> elements = copy.spliterator();
     FullState<T> state =
         new FullState<>(
-            copy, elements, transfers.openTransfer(elements.estimateSize()), log.getAppliedIndex());
+            copy,
+            elements,
+            transfers.openTransfer(elements.estimateSize()),
+            log.getAppliedIndex() + getPositionOffset());
     var _ =
         result.thenAccept(update -> {
           if (update instanceof Unavailable<T>) {
             state.close();
           }
         });
-    heldUpdates.runWhenVisible(state.throughIndex(), result, () -> result.complete(state));
+    heldUpdates.runWhenVisible(log.getAppliedIndex(), result, () -> result.complete(state));
   }
 
   /** What a watcher sends next. */
@@ -251,10 +257,10 @@ public abstract class ChangeFeed<T, M> {
   /** The controller has no quorum, or has not yet reached the watcher's index. */
   private record Unavailable<T>() implements Update<T> {}
 
-  private record Changes<T>(ChangeBuffer.Batch<T> batch) implements Update<T> {}
+  private record Changes<T>(ChangeBuffer.Batch<T> batch, long position) implements Update<T> {}
 
   private record FullState<T>(
-      Stream<T> copy, Spliterator<T> elements, StateTransfers.Transfer transfer, long throughIndex)
+      Stream<T> copy, Spliterator<T> elements, StateTransfers.Transfer transfer, long position)
       implements Update<T>, AutoCloseable {
     @Override
     public void close() {

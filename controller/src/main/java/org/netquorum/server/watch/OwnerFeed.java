@@ -76,6 +76,11 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
+  long getPositionOffset() {
+    return reservations.getWatchPositionOffset();
+  }
+
+  @Override
   Stream<Change> captureState() {
     List<Change> state =
         IntStream.range(0, reservations.getInventory().getSwitchCount())

@@ -105,6 +105,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   }
 
   @Override
+  long getPositionOffset() {
+    return table.getWatchPositionOffset();
+  }
+
+  @Override
   Stream<ReservationRecord> captureState() {
     return table.copyRecords().filter(record -> record.phase() != Phase.RELEASED);
   }

@@ -64,7 +64,8 @@ public final class Simulation {
                 toleratedRollbacks,
                 directFanOut,
                 commitNoticesOnly,
-                limits));
+                limits,
+                options.wallClock()));
   }
 
   private long runPhases(List<FaultInjector.Fault> allowedFaults) {

@@ -59,6 +59,11 @@ class ChangeFeedTest {
   private final ChangeFeed<Integer, OwnerEvents> feed =
       new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
+        long getPositionOffset() {
+          return 0;
+        }
+
+        @Override
         Stream<Integer> captureState() {
           throw new UnsupportedOperationException();
         }

@@ -77,6 +77,11 @@ class StallTimeoutTest {
   private final ChangeFeed<Integer, OwnerEvents> feed =
       new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
+        long getPositionOffset() {
+          return 0;
+        }
+
+        @Override
         Stream<Integer> captureState() {
           return IntStream.range(0, 100_000).boxed().onClose(closedCopyCount::incrementAndGet);
         }

@@ -1,0 +1,23 @@
+package org.netquorum.model;
+
+/**
+ * The values above which identifiers continue after a restore or accepted disks, when later ones
+ * may have been issued and lost. Only the clock orders independent recoveries, and no cluster
+ * issues an identifier per microsecond. A margin would put a floor ahead of later clocks, so it
+ * applies only if the clock is evidently wrong.
+ */
+public final class IdentifierFloors {
+  private static final long EPOCH_MARGIN = 1L << 32;
+  private static final long INDEX_MARGIN = 1L << 36;
+
+  private IdentifierFloors() {}
+
+  public static long computeEpochFloor(long maxKnownEpoch, long nowMicros) {
+    return nowMicros > maxKnownEpoch ? nowMicros : maxKnownEpoch + EPOCH_MARGIN;
+  }
+
+  /** Returns the floor of revisions and watch positions. */
+  public static long computeIndexFloor(long maxKnownIndex, long nowMicros) {
+    return nowMicros > maxKnownIndex ? nowMicros : maxKnownIndex + INDEX_MARGIN;
+  }
+}
