@@ -172,6 +172,13 @@ final class ReservationWorkload implements Workload {
       }
 
       @Override
+      public void skipLostIdentifiers(long index, long timeMicros) {
+        state.skipLostIdentifiers(index, timeMicros);
+        equalReplicas.check(index, state);
+        new ExactBookings().check(state);
+      }
+
+      @Override
       public Snapshot captureSnapshot() {
         return state.captureSnapshot();
       }
