@@ -96,7 +96,8 @@ class CompatibilityTest {
         assertTokensMatch(id);
       }
     }
-    assertRetriesHaveNoEffect();
+    sendRetries();
+    assertContentsMatch("c1");
     assertOperationsSucceed(MEMBER_IDS);
   }
 
@@ -122,7 +123,8 @@ class CompatibilityTest {
     cluster.waitUntilReady(List.of("c1"), token);
     assertRestoredContentsMatch();
     assertLoadIsKept("c1", "load-before-backup.json");
-    assertRetriesHaveNoEffect();
+    sendRetries();
+    assertRestoredContentsMatch();
     Path newBackupFile = clusterDirectory.resolve("new.backup");
     cluster.runCommand("c1", token, "backup", newBackupFile).assertSuccess();
     assertEquals(firstMeterId, Backup.read(newBackupFile).firstMeterId());
@@ -278,7 +280,7 @@ class CompatibilityTest {
     }
   }
 
-  private void assertRetriesHaveNoEffect() throws Exception {
+  private void sendRetries() throws Exception {
     for (JsonNode retry : readFixture("retries.json")) {
       sendRequest(
           "c1",
@@ -287,7 +289,6 @@ class CompatibilityTest {
           retry.get("path").asText(),
           retry.withObject("body").put("wait_for", "COMMITTED").toString());
     }
-    assertContentsMatch("c1");
   }
 
   /** Connects empty switches, and then changes every reservation. */
