@@ -13,3 +13,19 @@
 **Test.** `DiskScenarioTest.leaderReplacesItsTruncatedSnapshot`; `MutationTest` shows that it fails without the rule.
 
 **Cost.** None.
+
+## Corruption on a volume that is over half full
+
+**How it showed.** Each start exited with "No space left on device", never named the corruption, and left another `corrupt-*` directory.
+
+**Cause.** Recovery copied every file, spares included, and logged the damage only after that.
+
+**Fix.** Recovery logs first. It saves only the manifest, the damaged files and those that it discards because of them, and as hard links, which need no space. `SegmentPool`
+neither recycles nor cuts a file with a second link; that check had had no effect with copies.
+
+**Test.** `DamagedDirectoryTest.quarantineNeedsNoSpaceAndHoldsOnlyTheUnusableFiles` failed before the fix.
+
+**Cost.** The file system must have hard links. The saved files keep their space, so the repair needs room for what it fetches in their place. If there is none, the controller halts with
+a full disk, and deleting `corrupt-*` now lets it continue.
+
+**Rejected.** Deleting the saved files when space is short: they may hold the last copy of an entry, as in a cluster of one.

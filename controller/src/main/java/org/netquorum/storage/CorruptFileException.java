@@ -7,7 +7,14 @@ import java.nio.file.Path;
 final class CorruptFileException extends IOException {
   private static final long serialVersionUID = 1;
 
+  private final transient Path file;
+
   CorruptFileException(Path file, String problem) {
     super(file + ": " + problem);
+    this.file = file;
+  }
+
+  Path getFile() {
+    return file;
   }
 }

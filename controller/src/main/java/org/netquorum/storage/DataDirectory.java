@@ -120,6 +120,10 @@ final class DataDirectory implements AutoCloseable {
     return path.resolve(String.format(Locale.ROOT, "segment-%010d", fileNumber));
   }
 
+  boolean isSegmentFile(Path dataFile) {
+    return dataFile.equals(getSegmentFile(parseFileNumber(dataFile)));
+  }
+
   Path getSnapshotFile(long fileNumber) {
     return path.resolve(String.format(Locale.ROOT, "snapshot-%010d", fileNumber));
   }
@@ -188,14 +192,22 @@ final class DataDirectory implements AutoCloseable {
     syncPath(path);
   }
 
-  /** Copies the manifest and all data files to a new subdirectory, and returns its path. */
-  Path quarantineFiles() throws IOException {
+  /** Returns whether a quarantine directory has a link to {@code file}, which must not change. */
+  static boolean isQuarantined(Path file) throws IOException {
+    return !Files.getAttribute(file, "unix:nlink").equals(1);
+  }
+
+  /**
+   * Saves the manifest and {@code dataFiles} in a new subdirectory, and returns its path. It
+   * creates hard links, since the volume may have no room for copies.
+   */
+  Path quarantineFiles(List<Path> dataFiles) throws IOException {
     Path quarantine = Files.createTempDirectory(path, "corrupt-");
-    List<Path> files = new ArrayList<>(listDataFiles());
+    List<Path> files = new ArrayList<>(dataFiles);
     files.add(getManifestFile());
     for (Path file : files) {
       if (Files.exists(file)) {
-        syncPath(Files.copy(file, quarantine.resolve(file.getFileName())));
+        Files.createLink(quarantine.resolve(file.getFileName()), file);
       }
     }
     syncNewFile(quarantine);

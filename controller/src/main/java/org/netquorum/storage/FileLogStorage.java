@@ -22,6 +22,7 @@ import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.Vote;
 import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.storage.wire.Manifest;
+import org.netquorum.storage.wire.SegmentRecord;
 import org.netquorum.storage.wire.SnapshotRecord;
 import org.netquorum.storage.wire.StoredCondition;
 import org.slf4j.Logger;
@@ -144,11 +145,14 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   public Recovery recover() {
     try {
       StoredState state = StoredState.read(directory);
-      if (!state.problems().isEmpty()) {
+      if (state.problems().isEmpty()) {
+        deleteIncompleteFiles(state.manifest());
+      } else {
         LOGGER.error(
-            "corrupt data directory, to be repaired from peers; its files are saved in {}: {}",
-            directory.quarantineFiles(),
+            "corrupt data directory, to be repaired from peers: {}",
             String.join("; ", state.problems()));
+        LOGGER.warn(
+            "the unusable files are saved in {}", directory.quarantineFiles(state.unusableFiles()));
       }
       startWriter(state);
       return state.toRecovery();
@@ -296,6 +300,20 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
         cause instanceof IOException ioCause ? ioCause : new IOException(cause));
   }
 
+  /** A partial spare or snapshot may have filled the volume, so it goes before the first write. */
+  private void deleteIncompleteFiles(Manifest manifest) throws IOException {
+    List<Path> files = new ArrayList<>(directory.listDataFiles());
+    files.remove(directory.getSnapshotFile(manifest.getSnapshot().getFileNumber()));
+    for (SegmentRecord segment : manifest.getSegmentsList()) {
+      files.remove(directory.getSegmentFile(segment.getFileNumber()));
+    }
+    for (Path file : files) {
+      if (!directory.isSegmentFile(file) || Files.size(file) < pool.getSegmentBytes()) {
+        Files.delete(file);
+      }
+    }
+  }
+
   private void startWriter(StoredState state) throws IOException {
     Manifest manifest =
         state.manifest().toBuilder().setClusterId(clusterId).setControllerId(controllerId).build();
@@ -318,7 +336,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       unusedFiles.remove(directory.getSnapshotFile(manifest.getSnapshot().getFileNumber()));
     }
     for (Path file : unusedFiles) {
-      if (file.equals(directory.getSegmentFile(DataDirectory.parseFileNumber(file)))) {
+      if (directory.isSegmentFile(file)) {
         pool.releaseFile(file);
       } else {
         Files.delete(file);

@@ -33,6 +33,9 @@ final class LogWriter implements AutoCloseable {
   private final List<LogEntry> pendingEntries = new ArrayList<>();
   private final List<Path> obsoleteFiles = new ArrayList<>();
 
+  /** The segments that were closed since the last write of the manifest. */
+  private final List<Segment> closedSegments = new ArrayList<>();
+
   /** A payload that contained the salt could make a torn tail look like corruption. */
   private final SecureRandom saltSource = new SecureRandom();
 
@@ -54,6 +57,7 @@ final class LogWriter implements AutoCloseable {
     this.pool = pool;
     this.manifest = manifest.toBuilder();
     this.segments = new ArrayList<>(segments);
+    closedSegments.addAll(segments);
     activeChannel = addSegment(nextIndex);
   }
 
@@ -183,6 +187,12 @@ final class LogWriter implements AutoCloseable {
     manifest.clearSegments().addAllSegments(segments.stream().map(Segment::getRecord).toList());
     directory.writeManifest(manifest.build());
     manifestDirty = false;
+    for (Segment segment : closedSegments) {
+      if (!obsoleteFiles.contains(segment.getFile())) {
+        pool.trimFile(segment);
+      }
+    }
+    closedSegments.clear();
     for (Path file : obsoleteFiles) {
       pool.releaseFile(file);
     }
@@ -191,6 +201,9 @@ final class LogWriter implements AutoCloseable {
 
   private void startSegment(long firstIndex) throws IOException {
     activeChannel.close();
+    if (!segments.isEmpty()) {
+      closedSegments.add(segments.getLast());
+    }
     activeChannel = addSegment(firstIndex);
   }
 

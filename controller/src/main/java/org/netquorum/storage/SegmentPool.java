@@ -57,10 +57,23 @@ final class SegmentPool {
   void releaseFile(Path file) throws IOException {
     if (spareFiles.size() < MAX_SPARE_COUNT
         && Files.size(file) >= segmentBytes
-        && Files.getAttribute(file, "unix:nlink").equals(1)) {
+        && !DataDirectory.isQuarantined(file)) {
       spareFiles.add(file);
     } else {
       backgroundThread.submit(() -> Files.delete(file));
+    }
+  }
+
+  /**
+   * Frees the unused end of a closed segment, so that the log's files have at most twice the size
+   * of its batches. A fuller file keeps its size, and can be recycled.
+   */
+  void trimFile(Segment segment) throws IOException {
+    Path file = segment.getFile();
+    if (segment.getSizeBytes() < Files.size(file) / 2 && !DataDirectory.isQuarantined(file)) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        channel.truncate(segment.getSizeBytes());
+      }
     }
   }
 

@@ -1,9 +1,11 @@
 package org.netquorum.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.Vote;
@@ -17,17 +19,27 @@ import org.netquorum.storage.wire.StoredCondition;
  * @param manifest without the snapshot if that is damaged; {@code segments} supersedes its list
  * @param entries the consecutive intact entries after the snapshot
  * @param problems one message per damaged file
+ * @param unusableFiles the damaged files, and those whose content is discarded because of them
  */
 record StoredState(
-    Manifest manifest, List<Segment> segments, List<LogEntry> entries, List<String> problems) {
+    Manifest manifest,
+    List<Segment> segments,
+    List<LogEntry> entries,
+    List<String> problems,
+    List<Path> unusableFiles) {
 
   static StoredState read(DataDirectory directory) throws IOException {
     List<String> problems = new ArrayList<>();
     Manifest manifest = Manifest.getDefaultInstance();
+    List<Path> unusableFiles = new ArrayList<>(directory.listDataFiles());
     try {
       manifest = Objects.requireNonNullElse(directory.readManifest(), manifest);
+      unusableFiles.retainAll(listRequiredSegments(directory, manifest));
       if (manifest.hasSnapshot()) {
+        Path snapshotFile = directory.getSnapshotFile(manifest.getSnapshot().getFileNumber());
+        unusableFiles.add(snapshotFile);
         SnapshotFiles.verify(directory, manifest.getSnapshot());
+        unusableFiles.remove(snapshotFile);
       }
     } catch (CorruptFileException e) {
       problems.add(e.getMessage());
@@ -35,10 +47,12 @@ record StoredState(
     }
     List<Segment> segments = new ArrayList<>();
     List<LogEntry> entries = new ArrayList<>();
+    Path damagedSegment = null;
     try {
       scanSegments(directory, manifest, segments, entries);
     } catch (CorruptFileException e) {
       problems.add(e.getMessage());
+      damagedSegment = e.getFile();
     }
     if (!problems.isEmpty()) {
       manifest =
@@ -48,7 +62,28 @@ record StoredState(
       segments.clear();
       entries.clear();
     }
-    return new StoredState(manifest, segments, entries, problems);
+    for (Segment segment : segments) {
+      if (!segment.getFile().equals(damagedSegment)) {
+        unusableFiles.remove(segment.getFile());
+      }
+    }
+    return new StoredState(manifest, segments, entries, problems, unusableFiles);
+  }
+
+  /** Returns the segment files that the snapshot of {@code manifest} does not cover. */
+  private static List<Path> listRequiredSegments(DataDirectory directory, Manifest manifest) {
+    return IntStream.range(0, manifest.getSegmentsCount())
+        .filter(position -> getEndIndex(manifest, position) > manifest.getSnapshot().getIndex())
+        .mapToObj(
+            position -> directory.getSegmentFile(manifest.getSegments(position).getFileNumber()))
+        .toList();
+  }
+
+  /** Returns the first index after the segment at {@code position}. */
+  private static long getEndIndex(Manifest manifest, int position) {
+    return position + 1 < manifest.getSegmentsCount()
+        ? manifest.getSegments(position + 1).getFirstIndex()
+        : Long.MAX_VALUE;
   }
 
   long getNextIndex() {
@@ -75,10 +110,7 @@ record StoredState(
     List<SegmentRecord> records = manifest.getSegmentsList();
     for (int position = 0; position < records.size(); position++) {
       SegmentRecord record = records.get(position);
-      long endIndex =
-          position + 1 < records.size()
-              ? records.get(position + 1).getFirstIndex()
-              : Long.MAX_VALUE;
+      long endIndex = getEndIndex(manifest, position);
       if (endIndex > snapshotIndex) {
         var segment = new Segment(directory.getSegmentFile(record.getFileNumber()), record);
         try {

@@ -3,6 +3,7 @@ package org.netquorum.storage;
 import static org.junit.jupiter.api.Assertions.*;
 import static org.netquorum.storage.StorageHarness.createEntries;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -10,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +140,33 @@ class DamagedDirectoryTest {
       Path copy = quarantine.resolve(segments.getLast().getFile().getFileName());
       assertArrayEquals(laterSegment, Files.readAllBytes(copy));
     }
+  }
+
+  @Test
+  void quarantineNeedsNoSpaceAndHoldsOnlyTheUnusableFiles() throws Exception {
+    Path damagedFile = segments.get(segments.size() - 2).getFile();
+    flipBit(damagedFile, segments.get(segments.size() - 2).getSizeBytes() - 1);
+    Map<Object, ByteString> expectedByInode = new HashMap<>();
+    for (Path file :
+        List.of(directory.resolve("manifest"), damagedFile, segments.getLast().getFile())) {
+      expectedByInode.put(
+          Files.getAttribute(file, "unix:ino"), ByteString.copyFrom(Files.readAllBytes(file)));
+    }
+    try (var harness = new StorageHarness(directory)) {
+      // The repair recycles every file that it may.
+      harness.appendSynced(createEntries(harness.recovery.entries().getLast().index() + 1, 90, 3));
+      harness.writeSnapshot(90, 3, new byte[100]);
+      harness.storage.compactThrough(90);
+      harness.appendSynced(createEntries(91, 200, 3));
+    }
+    Map<Object, ByteString> savedByInode = new HashMap<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.skip(1).filter(each -> !each.getParent().equals(directory)).toList()) {
+        savedByInode.put(
+            Files.getAttribute(file, "unix:ino"), ByteString.copyFrom(Files.readAllBytes(file)));
+      }
+    }
+    assertEquals(expectedByInode, savedByInode);
   }
 
   @Test
