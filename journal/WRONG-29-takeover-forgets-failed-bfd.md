@@ -1,11 +1,12 @@
-# WRONG-29: takeover forgets failed bfd
+# WRONG-29: a takeover forgets a failed BFD session
 
-**Found by** an independent model tester of real switches.
+**Found by** an independent model tester of real switches. After a takeover, a link with failed BFD read `UP` if its switches had no other live port.
 
-**How it shows.** After a takeover, a link with failed BFD reads `UP` if its switches have no other live port.
+**Cause.** `SwitchMonitor` took a missing `OFPPS_LIVE` for a failure only after it had seen that bit on some port in the same session.
 
-**Cause,** as reported; no patch has confirmed it. `SwitchMonitor.reportsLiveness` starts as false in each session, and only a port with `OFPPS_LIVE` sets it.
+**Fix.** The description of Open vSwitch implies that the switch sets the bit.
 
-**Fix.** Not reached.
+**Test.** `MonitoringTest.portOfOpenVSwitchWithoutTheLiveBitIsDownAlsoIfNoPortIsLive`.
 
-**Test.** `known-issues/run WRONG-29` is an expected failure. It covers one case.
+**Cost.** A switch that describes itself as Open vSwitch and never sets the bit has no usable port. For other switches OpenFlow 1.3
+has no capability flag, so they are still recognized by one live port.

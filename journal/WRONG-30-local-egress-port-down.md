@@ -1,11 +1,12 @@
-# WRONG-30: local egress port down
+# WRONG-30: no fault while the default egress port is down
 
-**Found by** an independent model tester of real switches.
+**Found by** an independent model tester of real switches. The LOCAL port of a new bridge is down; a reservation to it delivered nothing, and had no fault.
 
-**How it shows.** A reservation to the default egress port, LOCAL, shows no fault while that port is down.
+**Cause.** `SwitchMonitor` discarded all reserved ports, and `FaultFinder` skipped port 0.
 
-**Cause,** as reported; no patch has confirmed it. `SwitchMonitor` discards reserved ports, and `FaultFinder.checkAccessPort` skips port 0.
+**Fix.** LOCAL is reported like an access port. A reservation without `egress_port`, or without a match, gets `ACCESS_PORT_DOWN` for port 0.
+Its nominal speed is not compared.
 
-**Fix.** Not reached.
+**Test.** `MonitoringTest.localPortIsReported`, `ReservationFaultTest.localPortOfTheDestinationIsTheDefaultEgressPort`.
 
-**Test.** `known-issues/run WRONG-30` is an expected failure. It covers one case.
+**Cost.** One more port range in each switch's details.

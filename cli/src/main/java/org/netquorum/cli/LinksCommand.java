@@ -47,7 +47,13 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
   void printResponse(ListLinksResponse response, PrintWriter output) {
     Table table =
         new Table(
-            "SOURCE", "TARGET", "CAPACITY_MBPS", "RESERVED_MBPS", "RETIRING_MBPS", "DELAY_US");
+            "SOURCE",
+            "TARGET",
+            "CAPACITY_MBPS",
+            "RESERVED_MBPS",
+            "RETIRING_MBPS",
+            "DELAY_US",
+            "DOWN");
     for (LinkBooking link : response.getLinksList()) {
       table.addRow(
           Table.formatPort(link.getSource(), link.getSourcePort()),
@@ -55,7 +61,8 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
           link.getCapacityMbps(),
           link.getReservedMbps(),
           link.getRetiringMbps(),
-          link.getDelayUs());
+          link.getDelayUs(),
+          link.getDown());
     }
     table.print(output);
   }

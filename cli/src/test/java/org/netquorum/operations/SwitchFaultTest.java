@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
+import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.client.NetquorumException;
@@ -89,6 +90,16 @@ class SwitchFaultTest {
     waitUntilHealthy();
     commitReservation("unique");
     TestCluster.waitUntilDelivered(directory, List.of(waitUntilInstalled("unique")));
+  }
+
+  @Test
+  void linkListMarksALinkThatIsDown() throws Exception {
+    ListLinksRequest request = ListLinksRequest.newBuilder().setSwitch("e").build();
+    for (boolean down : List.of(true, false)) {
+      emulators.setLinkUp("e", 1, !down).join();
+      Polling.waitUntil(
+          () -> cluster.client.listLinks(request).getLinks(0).getDown(), isDown -> isDown == down);
+    }
   }
 
   private static void commitReservation(String id) {

@@ -290,7 +290,10 @@ public final class ControllerAssembly {
   private List<BindableService> createServices() {
     ReservationEncoder encoder =
         new ReservationEncoder(
-            reservationState::getBookings, view.getLinkStates(), view.getSwitchStates());
+            reservationState::getBookings,
+            view.getLinkStates(),
+            view.getSwitchStates(),
+            readiness::isReady);
     ReservationFeed reservationFeed =
         new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
 
@@ -300,7 +303,7 @@ public final class ControllerAssembly {
     return List.of(
         new ReservationGrpcService(
             stateThread, reservations, reservationFeed, encoder, backgroundPool),
-        new InventoryGrpcService(stateThread, reservations, backgroundPool),
+        new InventoryGrpcService(stateThread, reservations, view.getLinkStates(), backgroundPool),
         new OwnershipGrpcService(
             stateThread,
             countingLog,

@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,6 +10,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchPort;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.wire.Request;
 import org.netquorum.server.service.ReservationEncoder;
 
 /** The faults that a reply derives from the view. */
@@ -16,6 +21,7 @@ class ReservationFaultTest {
   private final ScriptedCluster cluster = new ScriptedCluster("a x 10 1", "x b 10 1", "b y 10 1");
   private final ReservationRecord record =
       cluster.await(cluster.reserve(1, "r", "a", "b", 1)).orElseThrow().record();
+  private boolean isReady = true;
 
   @ParameterizedTest
   @CsvSource({"1, DOWN, LINK_DOWN x 2", "1, DAMPED, ''", "1, STALE, ''", "2, DOWN, ''"})
@@ -56,9 +62,53 @@ class ReservationFaultTest {
     assertEquals("", formatFaults());
   }
 
+  @Test
+  void switchIsUnreachableOnlyAtAReadyController() {
+    cluster.linkStates.unreachableSwitches.add(0);
+    assertEquals("SWITCH_UNREACHABLE a 0", formatFaults());
+    isReady = false;
+    assertEquals("", formatFaults());
+  }
+
+  @Test
+  void localPortOfTheDestinationIsTheDefaultEgressPort() {
+    cluster.linkStates.downPorts.add(List.of(record.demand().source(), SwitchPort.LOCAL_NUMBER));
+    assertEquals("", formatFaults());
+    cluster.linkStates.downPorts.add(
+        List.of(record.demand().destination(), SwitchPort.LOCAL_NUMBER));
+    assertEquals("ACCESS_PORT_DOWN b 0", formatFaults());
+  }
+
+  @Test
+  void accessPortIsTooSlowForTheSumOfItsReservationsInOneDirection() {
+    cluster.linkStates.portSpeedMbps = 10;
+    ReservationRecord first = reserveWithPorts("first", "a", 7, "b", 9);
+    reserveWithPorts("reverse", "b", 9, "a", 7);
+    assertEquals("", formatFaults(first));
+    reserveWithPorts("second", "y", 7, "b", 9);
+    assertEquals("PORT_TOO_SLOW b 9", formatFaults(first));
+    cluster.await(cluster.resize("second", 4));
+    assertEquals("", formatFaults(first));
+    assertEquals("PORT_TOO_SLOW b 9", formatFaults(reserveWithPorts("third", "b", 9, "y", 8)));
+  }
+
+  private ReservationRecord reserveWithPorts(
+      String id, String source, int inPort, String destination, int egressPort) {
+    TrafficMatch match = new TrafficMatch(inPort, 0, 0, 0, id.hashCode(), 32, egressPort);
+    WriteRequest.Endpoints endpoints = new WriteRequest.Endpoints(source, destination, 1000, match);
+    return cluster
+        .await(cluster.submit(1, Request.Kind.RESERVE, id, 0, 6, endpoints))
+        .orElseThrow()
+        .record();
+  }
+
   private String formatFaults() {
+    return formatFaults(record);
+  }
+
+  private String formatFaults(ReservationRecord record) {
     return new ReservationEncoder(
-            cluster.getState()::getBookings, cluster.linkStates, cluster.linkStates)
+            cluster.getState()::getBookings, cluster.linkStates, cluster.linkStates, () -> isReady)
             .encodeReservation(new ReservationView(record, cluster.getState().getInventory(), true))
             .getFaultsList()
             .stream()

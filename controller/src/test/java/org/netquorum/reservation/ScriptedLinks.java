@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.netquorum.model.LinkState;
@@ -20,6 +21,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
   int staleSwitchIndex = -1;
+  int portSpeedMbps;
+
+  /** Pairs of a switch index and a port number. */
+  final Set<List<Integer>> downPorts = new HashSet<>();
+
   private final Map<Integer, Map<SwitchCondition, String>> conditionsBySwitch = new HashMap<>();
   final Set<Integer> flappingLinks = new HashSet<>();
   final Set<Integer> unreachableSwitches = new HashSet<>();
@@ -99,12 +105,12 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
 
   @Override
   public PortState getPortState(int switchIndex, int port) {
-    return PortState.UP;
+    return downPorts.contains(List.of(switchIndex, port)) ? PortState.DOWN : PortState.UP;
   }
 
   @Override
   public int getPortSpeedMbps(int switchIndex, int port) {
-    return 0;
+    return portSpeedMbps;
   }
 
   @Override

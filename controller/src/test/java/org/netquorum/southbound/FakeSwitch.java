@@ -54,6 +54,7 @@ public final class FakeSwitch {
   public final List<Command> executed = new ArrayList<>();
   final List<Connection> connections = new ArrayList<>();
   String host = "192.0.2.1";
+  Dialect dialect = Dialect.STANDARD;
   long hardwareAddress;
   long generation = -1;
   ErrorReply refusalError = new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
@@ -333,11 +334,7 @@ public final class FakeSwitch {
         case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
             mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
         case DESCRIPTION ->
-            reply(
-                xid,
-                refusesDescription
-                    ? refusalError
-                    : new SwitchMessage.Description(Dialect.STANDARD));
+            reply(xid, refusesDescription ? refusalError : new SwitchMessage.Description(dialect));
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {

@@ -12,6 +12,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.model.SwitchPort;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 
@@ -41,7 +43,7 @@ class MonitoringTest {
 
   @BeforeEach
   void checkInitialPortList() {
-    assertEquals(List.of("ports 2 epoch 1 [1, 2, 4, 5]"), takeObservations(500));
+    assertEquals(List.of("ports 2 epoch 1 [-2, 1, 2, 4, 5]"), takeObservations(500));
   }
 
   @Test
@@ -157,7 +159,7 @@ class MonitoringTest {
     assertEquals(List.of("unreachable 2 epoch 1"), takeObservations(400));
     monitored.upByPort.put(1, false);
     monitored.setSilent(false);
-    assertEquals(List.of("ports 2 epoch 1 [2, 4, 5]"), takeObservations(100));
+    assertEquals(List.of("ports 2 epoch 1 [-2, 2, 4, 5]"), takeObservations(100));
   }
 
   @Test
@@ -257,5 +259,20 @@ class MonitoringTest {
         Set.copyOf(takeObservations(10)));
     monitored.sendPortStatus(new Port(1, true, false, 0, 0));
     assertEquals(List.of("port 2:1 down"), takeObservations(10));
+  }
+
+  @Test
+  void portOfOpenVSwitchWithoutTheLiveBitIsDownAlsoIfNoPortIsLive() {
+    monitored.dialect = Dialect.OPEN_VSWITCH;
+    monitored.findConnection(owner).close();
+    takeObservations(10);
+    fixture.connectAll();
+    assertEquals(List.of("ports 2 epoch 1 [-2]"), takeObservations(100));
+  }
+
+  @Test
+  void localPortIsReported() {
+    monitored.sendPortStatus(new Port(SwitchPort.LOCAL_NUMBER, false));
+    assertEquals(List.of("port 2:-2 down"), takeObservations(10));
   }
 }

@@ -24,12 +24,16 @@ public final class LinkBookings {
   private final Inventory inventory;
   private final int[] values;
 
+  /** Shared with the bookings of the previous inventory version, since it names no link. */
+  private final AccessPortBookings accessPorts;
+
   /**
    * Carries over the bookings of {@code previous}; a link that they overbook has negative free
    * bandwidth.
    */
   LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
     this.inventory = inventory;
+    accessPorts = previous == null ? new AccessPortBookings() : previous.accessPorts;
     values = new int[STRIDE * inventory.getDirectedLinkCount()];
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
       values[STRIDE * link + FREE_MBPS] = (int) inventory.getCapacityMbps(link);
@@ -44,6 +48,7 @@ public final class LinkBookings {
   private LinkBookings(LinkBookings original) {
     inventory = original.inventory;
     values = original.values.clone();
+    accessPorts = original.accessPorts.copy();
   }
 
   public LinkBookings copy() {
@@ -52,6 +57,10 @@ public final class LinkBookings {
 
   public Inventory getInventory() {
     return inventory;
+  }
+
+  public AccessPortBookings getAccessPorts() {
+    return accessPorts;
   }
 
   public long getFreeMbps(int link) {
@@ -164,6 +173,7 @@ public final class LinkBookings {
 
   /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
   private void addBookings(EncodedRecord record, int sign) {
+    accessPorts.addRecord(record, sign);
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {

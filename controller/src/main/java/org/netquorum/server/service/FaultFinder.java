@@ -12,10 +12,12 @@ import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchPort;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.state.AccessPortBookings;
 import org.netquorum.reservation.state.LinkBookings;
 
 /** Compares one reservation with the local view, in a few lock-free lookups per hop. */
@@ -24,17 +26,20 @@ final class FaultFinder {
   private final LinkBookings bookings;
   private final LinkStateTable linkStates;
   private final SwitchStateTable switchStates;
+  private final boolean isReady;
   private final List<ReservationFault> faults = new ArrayList<>();
 
   FaultFinder(
       ReservationView view,
       LinkBookings bookings,
       LinkStateTable linkStates,
-      SwitchStateTable switchStates) {
+      SwitchStateTable switchStates,
+      boolean isReady) {
     this.view = view;
     this.bookings = bookings;
     this.linkStates = linkStates;
     this.switchStates = switchStates;
+    this.isReady = isReady;
   }
 
   /** Returns the faults in path order. A reservation that is down has only those of its ends. */
@@ -42,8 +47,12 @@ final class FaultFinder {
     Demand demand = view.record().demand();
     TrafficMatch match = demand.match();
     PathVersion path = view.record().getCurrentPath();
-    if (match != null) {
-      checkAccessPort(demand.source(), match.inPort());
+    AccessPortBookings accessPorts = bookings.getAccessPorts();
+    if (match != null && match.inPort() != 0) {
+      checkAccessPort(
+          demand.source(),
+          match.inPort(),
+          accessPorts.getInboundMbps(demand.source(), match.inPort()));
     }
     checkSwitch(demand.source());
     if (path == null) {
@@ -57,22 +66,28 @@ final class FaultFinder {
         checkSwitch(view.inventory().getTarget(link));
       }
     }
-    if (match != null) {
-      checkAccessPort(demand.destination(), match.egressPort());
+    if (match != null && match.egressPort() != 0) {
+      checkAccessPort(
+          demand.destination(),
+          match.egressPort(),
+          accessPorts.getOutboundMbps(demand.destination(), match.egressPort()));
+    } else if (isPortDown(demand.destination(), SwitchPort.LOCAL_NUMBER)) {
+      addFault(Reason.ACCESS_PORT_DOWN, demand.destination(), 0);
     }
     return faults;
   }
 
-  private void checkAccessPort(int switchIndex, int port) {
-    if (port == 0) {
-      return;
-    }
-    PortState state = switchStates.getPortState(switchIndex, port);
-    if (state == PortState.DOWN || state == PortState.ABSENT) {
+  private void checkAccessPort(int switchIndex, int port, long reservedMbps) {
+    if (isPortDown(switchIndex, port)) {
       addFault(Reason.ACCESS_PORT_DOWN, switchIndex, port);
     } else {
-      checkPortSpeed(switchIndex, port, view.record().bandwidthMbps());
+      checkPortSpeed(switchIndex, port, Math.max(view.record().bandwidthMbps(), reservedMbps));
     }
+  }
+
+  private boolean isPortDown(int switchIndex, int port) {
+    PortState state = switchStates.getPortState(switchIndex, port);
+    return state == PortState.DOWN || state == PortState.ABSENT;
   }
 
   private void checkLink(int link) {
@@ -98,8 +113,10 @@ final class FaultFinder {
       return;
     }
     Map<SwitchCondition, String> conditions = switchStates.getConditions(switchIndex);
-    if (switchStates.getSwitchState(switchIndex) == SwitchState.UNREACHABLE
-        || conditions.containsKey(SwitchCondition.UNANSWERED_BARRIER)) {
+    // Without a quorum, the owner that reports a switch as unreachable may have been replaced.
+    if (isReady
+        && (switchStates.getSwitchState(switchIndex) == SwitchState.UNREACHABLE
+            || conditions.containsKey(SwitchCondition.UNANSWERED_BARRIER))) {
       addFault(Reason.SWITCH_UNREACHABLE, switchIndex, 0);
     }
     if (conditions.containsKey(SwitchCondition.REFUSED_RULE)

@@ -20,6 +20,8 @@ import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.inventory.InventoryUpdate;
@@ -36,12 +38,17 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   private final Scheduler stateThread;
   private final ReservationManager manager;
+  private final LinkStateTable linkStates;
   private final Executor backgroundPool;
 
   public InventoryGrpcService(
-      Scheduler stateThread, ReservationManager manager, Executor backgroundPool) {
+      Scheduler stateThread,
+      ReservationManager manager,
+      LinkStateTable linkStates,
+      Executor backgroundPool) {
     this.stateThread = stateThread;
     this.manager = manager;
+    this.linkStates = linkStates;
     this.backgroundPool = backgroundPool;
   }
 
@@ -165,7 +172,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   }
 
   /** {@code links} includes removed links, so that a removal does not shift the following pages. */
-  private static ListLinksResponse encodePage(
+  private ListLinksResponse encodePage(
       LinkBookings bookings, int[] links, int offset, int pageSize) {
     Inventory inventory = bookings.getInventory();
     ListLinksResponse.Builder response = ListLinksResponse.newBuilder();
@@ -186,6 +193,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
               .setTargetPort(inventory.getTargetPort(link))
               .setCapacityMbps(inventory.getCapacityMbps(link))
               .setDelayUs(inventory.getDelayMicros(link))
+              .setDown(linkStates.getReportedState(link) == LinkState.DOWN)
               .setReservedMbps(bookings.getReservedMbps(link))
               .setRetiringMbps(bookings.getBookedMbps(link) - bookings.getReservedMbps(link)));
     }

@@ -1,5 +1,6 @@
 package org.netquorum.server.service;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Match;
@@ -20,12 +21,17 @@ public final class ReservationEncoder {
   private final Supplier<LinkBookings> bookings;
   private final LinkStateTable linkStates;
   private final SwitchStateTable switchStates;
+  private final BooleanSupplier isReady;
 
   public ReservationEncoder(
-      Supplier<LinkBookings> bookings, LinkStateTable linkStates, SwitchStateTable switchStates) {
+      Supplier<LinkBookings> bookings,
+      LinkStateTable linkStates,
+      SwitchStateTable switchStates,
+      BooleanSupplier isReady) {
     this.bookings = bookings;
     this.linkStates = linkStates;
     this.switchStates = switchStates;
+    this.isReady = isReady;
   }
 
   public Reservation encodeReservation(ReservationView view) {
@@ -42,7 +48,9 @@ public final class ReservationEncoder {
             .setMaxDelayUs(demand.maxDelayMicros())
             .setRevision(record.revision())
             .addAllFaults(
-                new FaultFinder(view, bookings.get(), linkStates, switchStates).findFaults());
+                new FaultFinder(
+                        view, bookings.get(), linkStates, switchStates, isReady.getAsBoolean())
+                    .findFaults());
     if (match == null) {
       reservation.setBindingLabel(record.bindingLabel());
     } else {

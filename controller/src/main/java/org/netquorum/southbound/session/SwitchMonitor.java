@@ -15,6 +15,7 @@ import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 import org.netquorum.southbound.openflow.SwitchMessage.Signal;
@@ -60,7 +61,7 @@ public final class SwitchMonitor {
   /** Whether the observer has the port list, and has not been told of silence since. */
   private boolean reporting;
 
-  /** Whether the switch has set OFPPS_LIVE on any port. Its absence then means a failed link. */
+  /** Whether the switch is known to set OFPPS_LIVE. Its absence then means a failed link. */
   private boolean reportsLiveness;
 
   /** Whether the last statistics request got an error, or its reply after that of a later probe. */
@@ -99,6 +100,7 @@ public final class SwitchMonitor {
 
   void startReporting() {
     fenced = true;
+    reportsLiveness |= session.getDialect() == Dialect.OPEN_VSWITCH;
     portsByNumber.clear();
     portsNanos = context.scheduler().getNanos();
     // An owner keeps reporting after a demotion, which makes it a slave.
@@ -233,11 +235,11 @@ public final class SwitchMonitor {
       reportsLiveness = true;
       if (reporting) {
         portsByNumber.values().stream()
-            .filter(other -> other.up() && other.number() != port.number())
+            .filter(other -> other.up() && !isUsable(other) && other.number() != port.number())
             .forEach(other -> observer.onPortChanged(switchIndex, convertPort(other)));
       }
     }
-    if (port.isReserved()) {
+    if (!isMonitored(port)) {
       return;
     }
     int portCount = portsByNumber.size();
@@ -260,14 +262,19 @@ public final class SwitchMonitor {
     return new SwitchPort(port.number(), exists ? state : PortState.ABSENT, port.speedMbps());
   }
 
+  private static boolean isMonitored(Port port) {
+    return !port.isReserved() || port.number() == SwitchPort.LOCAL_NUMBER;
+  }
+
+  /** LOCAL has no link, so a switch need not mark it as live. */
   private boolean isUsable(Port port) {
-    return port.up() && (port.live() || !reportsLiveness);
+    return port.up() && (port.live() || !reportsLiveness || port.isReserved());
   }
 
   private void onPorts(SwitchMessage.Ports part) {
     for (Port port : part.ports()) {
       reportsLiveness |= port.live();
-      if (!port.isReserved()) {
+      if (isMonitored(port)) {
         portsByNumber.put(port.number(), port);
       }
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -52,6 +53,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private final SessionRegistry registry;
   private State state = State.AWAITING_HELLO;
   private @Nullable MasterSession master;
+  private Dialect dialect = Dialect.STANDARD;
   private long dpid;
   private long lastReadGeneration = UNDEFINED_GENERATION;
   private int lastXid;
@@ -100,6 +102,10 @@ public final class SwitchSession implements SwitchConnection.Handler {
     int xid = send(request);
     pendingRequests.add(new PendingRequest(xid, request, replyHandler));
     return xid;
+  }
+
+  Dialect getDialect() {
+    return dialect;
   }
 
   String getRemoteAddress() {
@@ -206,6 +212,9 @@ public final class SwitchSession implements SwitchConnection.Handler {
     if (message instanceof SwitchMessage.EchoRequest request) {
       connection.send(xid, new ControllerMessage.EchoReply(request.data()));
       connection.flush();
+    }
+    if (message instanceof SwitchMessage.Description description) {
+      dialect = description.dialect();
     }
     if (state != State.IDENTIFIED) {
       continueHandshake(xid, message);
