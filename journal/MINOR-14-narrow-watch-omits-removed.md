@@ -2,10 +2,12 @@
 
 **Found by** an independent model tester of the clients.
 
-**How it shows.** A topology watch of one link or switch ends with `NOT_FOUND` and never sends `REMOVED`.
+**How it showed.** A topology watch of one link or switch ended with `NOT_FOUND` and never sent `REMOVED`.
 
-**Cause,** as reported; no patch has confirmed it. `ViewWatch.runStep` resolves the scope in every step, and fails with its `NOT_FOUND`.
+**Cause.** `ViewWatch` resolves its scope in every step, and failed with the `NOT_FOUND` of that.
 
-**Fix.** Not reached.
+**Fix.** While the client holds links, a missing scope is read as empty, so the difference lists them as `REMOVED`. The next step ends the watch with `NOT_FOUND`.
 
-**Test.** `known-issues/run MINOR-14` is an expected failure. It covers one case.
+**Test.** `TopologyWatchTest.watchOfARemovedLinkSendsTheRemovalAndThenEnds`.
+
+**Cost.** The watch ends up to 200 ms later. A watch that resumes after the removal gets only `NOT_FOUND`.

@@ -18,11 +18,25 @@ public class ApiException extends RuntimeException {
   private static final Metadata.Key<String> REASON_KEY =
       Metadata.Key.of(REASON_TRAILER, Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Metadata.Key<String> SESSION_TOKEN_KEY =
+      Metadata.Key.of("netquorum-session-token", Metadata.ASCII_STRING_MARSHALLER);
+
   private final Reason reason;
+  private final String sessionToken;
 
   public ApiException(Reason reason, @Nullable String message) {
+    this(reason, message, "");
+  }
+
+  public ApiException(Reason reason, @Nullable String message, String sessionToken) {
     super(message, null, false, false);
     this.reason = reason;
+    this.sessionToken = sessionToken;
+  }
+
+  /** Returns the {@code session_token} of a topology or load read that got NOT_FOUND, or "". */
+  public String getSessionToken() {
+    return sessionToken;
   }
 
   public Reason getReason() {
@@ -46,6 +60,9 @@ public class ApiException extends RuntimeException {
         };
     Metadata trailers = new Metadata();
     trailers.put(REASON_KEY, reason.name());
+    if (!sessionToken.isEmpty()) {
+      trailers.put(SESSION_TOKEN_KEY, sessionToken);
+    }
     return new StacklessStatusException(status.withDescription(getMessage()), trailers);
   }
 
@@ -77,6 +94,14 @@ public class ApiException extends RuntimeException {
     return value == null ? Reason.OUTCOME_UNKNOWN : Reason.valueOf(value);
   }
 
+  /** Converts the end of a failed call. */
+  public static ApiException fromTrailers(Metadata trailers, String message) {
+    return new ApiException(
+        parseReason(trailers),
+        message,
+        Objects.requireNonNullElse(trailers.get(SESSION_TOKEN_KEY), ""));
+  }
+
   /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */
   public static ApiException fromThrowable(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
@@ -87,8 +112,8 @@ public class ApiException extends RuntimeException {
     }
     Metadata trailers = Status.trailersFromThrowable(failure);
     Status status = Status.fromThrowable(failure);
-    return new ApiException(
-        trailers == null ? Reason.OUTCOME_UNKNOWN : parseReason(trailers),
+    return fromTrailers(
+        Objects.requireNonNullElseGet(trailers, Metadata::new),
         Objects.requireNonNullElse(status.getDescription(), failure.toString()));
   }
 }

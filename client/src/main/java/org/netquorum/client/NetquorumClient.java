@@ -84,6 +84,7 @@ public final class NetquorumClient implements AutoCloseable {
         settings,
         new ViewSession<>(TopologyView::getSessionToken),
         new ViewSession<>(LoadView::getSessionToken));
+    topologySession.shareInventoryRevision(loadSession);
   }
 
   private NetquorumClient(

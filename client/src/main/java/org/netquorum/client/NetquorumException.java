@@ -23,6 +23,11 @@ public final class NetquorumException extends ApiException {
     this.controllerUrl = controllerUrl;
   }
 
+  NetquorumException(ApiException error, @Nullable URI controllerUrl) {
+    super(error.getReason(), error.getMessage(), error.getSessionToken());
+    this.controllerUrl = controllerUrl;
+  }
+
   /**
    * Returns the controller of the attempt that this error describes, or null if it describes none.
    */
@@ -33,8 +38,6 @@ public final class NetquorumException extends ApiException {
   /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */
   public static NetquorumException fromThrowable(Throwable failure) {
     ApiException error = ApiException.fromThrowable(failure);
-    return error instanceof NetquorumException known
-        ? known
-        : new NetquorumException(error.getReason(), error.getMessage(), null);
+    return error instanceof NetquorumException known ? known : new NetquorumException(error, null);
   }
 }

@@ -283,8 +283,7 @@ final class RetryingCall<Q, R> {
     public void onRefusal(NetquorumException refusal) {
       endpoint.removeCall(this);
       endpoint.recordActivity();
-      lastRefusal =
-          new NetquorumException(refusal.getReason(), refusal.getMessage(), endpoint.getUrl());
+      lastRefusal = new NetquorumException(refusal, endpoint.getUrl());
       if (refusal.getReason() == Reason.NO_QUORUM) {
         endpoint.suspend();
       }

@@ -4,22 +4,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.ViewRequest;
+import org.netquorum.client.wire.SessionTokens;
 
 /**
  * Makes the reads of one weak class monotonic. The reads run one at a time, and each carries a
- * token that covers the previous reply and all watch messages delivered so far.
+ * token that covers the previous reply, all watch messages delivered so far, and the inventory that
+ * the other class has shown.
  */
 final class ViewSession<V> {
   private final Function<V, String> getToken;
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(true);
-  private String token = "";
+  private volatile String token = "";
+  private @Nullable ViewSession<?> otherSession;
 
   /** Covers the watch messages since the last read was sent, which its reply may not cover. */
   private String watchToken = "";
 
   ViewSession(Function<V, String> getToken) {
     this.getToken = getToken;
+  }
+
+  /** Makes both sessions share their inventory revision. Call it before either is used. */
+  void shareInventoryRevision(ViewSession<?> other) {
+    otherSession = other;
+    other.otherSession = this;
   }
 
   /** Runs {@code read}. A request with its own session_token is not part of this session. */
@@ -38,7 +49,15 @@ final class ViewSession<V> {
     return previousRead
         .thenCompose(_ -> read.apply(startRead(request)))
         .thenApply(this::recordReply)
-        .whenComplete((_, _) -> finished.complete(true))
+        .whenComplete((_, failure) -> {
+          try {
+            if (failure != null) {
+              recordFailure(failure);
+            }
+          } finally {
+            finished.complete(true);
+          }
+        })
         .copy();
   }
 
@@ -59,7 +78,10 @@ final class ViewSession<V> {
   }
 
   private synchronized ViewRequest addToken(ViewRequest request) {
-    return request.toBuilder().setSessionToken(token).build();
+    String otherToken = otherSession == null ? "" : otherSession.token;
+    return request.toBuilder()
+        .setSessionToken(SessionTokens.mergeInventoryRevision(otherToken, token))
+        .build();
   }
 
   private synchronized ViewRequest startRead(ViewRequest request) {
@@ -70,6 +92,11 @@ final class ViewSession<V> {
   private synchronized V recordReply(V view) {
     token = SessionTokens.merge(watchToken, getToken.apply(view));
     return view;
+  }
+
+  /** NOT_FOUND can reveal a removal, so it has a token. */
+  private synchronized void recordFailure(Throwable failure) {
+    token = SessionTokens.merge(token, ApiException.fromThrowable(failure).getSessionToken());
   }
 
   private synchronized void recordWatchMessage(V view) {

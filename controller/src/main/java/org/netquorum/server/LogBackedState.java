@@ -1,6 +1,5 @@
 package org.netquorum.server;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
@@ -36,17 +35,24 @@ record LogBackedState(
   }
 
   @Override
-  public void verifyCurrent(Runnable callback) {
-    AtomicInteger remainingCount = new AtomicInteger(2);
-    ReplicatedLog.ReadCallback readCallback =
-        confirmed -> {
-          if (confirmed && remainingCount.decrementAndGet() == 0) {
-            callback.run();
-          }
-        };
-    stateThread.execute(() -> {
-      log.read(StateClass.RESERVATION, INVENTORY_KEY, readCallback);
-      log.read(StateClass.OWNERSHIP, ReplicatedLog.ALL_KEYS, readCallback);
-    });
+  public void verifyInventory(Runnable callback) {
+    verifyKey(StateClass.RESERVATION, INVENTORY_KEY, callback);
+  }
+
+  @Override
+  public void verifyEpochs(Runnable callback) {
+    verifyKey(StateClass.OWNERSHIP, ReplicatedLog.ALL_KEYS, callback);
+  }
+
+  private void verifyKey(StateClass stateClass, long key, Runnable callback) {
+    stateThread.execute(() ->
+        log.read(
+            stateClass,
+            key,
+            confirmed -> {
+              if (confirmed) {
+                callback.run();
+              }
+            }));
   }
 }

@@ -186,23 +186,31 @@ public final class NetworkView implements WeakQuorums {
   public CompletableFuture<TopologySnapshot> readTopology(ViewRequest request) {
     return startRead(
         request,
+        false,
         read ->
             topologyReader.readTopology(
                 read, topologyReadQuorum, RetryMode.CONSULT_OWNERS_AND_WAIT));
   }
 
-  /** As {@link #readTopology}, with R = 1 and no wait for late switches; for watches. */
-  public CompletableFuture<TopologySnapshot> readLocalTopology(ViewRequest request) {
+  /**
+   * As {@link #readTopology}, with R = 1 and no wait for late switches; for watches. With {@code
+   * allowsMissingScope}, a scope that is not in the inventory is empty instead of NOT_FOUND.
+   */
+  public CompletableFuture<TopologySnapshot> readLocalTopology(
+      ViewRequest request, boolean allowsMissingScope) {
     return startRead(
-        request, read -> topologyReader.readTopology(read, 1, RetryMode.CONSULT_OWNERS));
+        request,
+        allowsMissingScope,
+        read -> topologyReader.readTopology(read, 1, RetryMode.CONSULT_OWNERS));
   }
 
   /** The future completes on the switch thread, so encode the reply elsewhere. */
   public CompletableFuture<LoadSnapshot> readLoad(ViewRequest request) {
-    return startRead(request, loadReader::readLoad);
+    return startRead(request, false, loadReader::readLoad);
   }
 
-  private <T> CompletableFuture<T> startRead(ViewRequest request, Consumer<ViewRead<T>> reader) {
+  private <T> CompletableFuture<T> startRead(
+      ViewRequest request, boolean allowsMissingScope, Consumer<ViewRead<T>> reader) {
     SessionToken token;
     try {
       token = SessionToken.parse(request.getSessionToken(), state.getClusterId());
@@ -218,7 +226,7 @@ public final class NetworkView implements WeakQuorums {
     result.whenComplete((_, _) -> readPermits.release());
     scheduler.execute(() -> {
       refreshInventory();
-      admission.admitRead(request, token, result, reader);
+      admission.admitRead(request, allowsMissingScope, token, result, reader);
     });
     return result;
   }

@@ -12,8 +12,11 @@ public interface ReplicatedState {
   long getEpoch(int switchIndex);
 
   /**
-   * Runs {@code callback}, on any thread, once the inventory and the epochs include every change
-   * that was visible anywhere before this call. It never runs if no read quorum answers.
+   * Runs {@code callback}, on any thread, once the inventory includes every change that was visible
+   * anywhere before this call. It never runs if no read quorum answers.
    */
-  void verifyCurrent(Runnable callback);
+  void verifyInventory(Runnable callback);
+
+  /** As {@link #verifyInventory}, for the epochs. */
+  void verifyEpochs(Runnable callback);
 }

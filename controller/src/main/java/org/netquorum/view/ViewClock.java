@@ -18,6 +18,9 @@ public final class ViewClock {
   /** The age at which a value becomes stale, so that reading it has time to complete. */
   public static final long STALE_AGE_NANOS = 475 * MILLISECOND_NANOS;
 
+  /** The age from which a read waits for a newer value, which leaves time to encode the reply. */
+  public static final long RECENT_AGE_NANOS = 400 * MILLISECOND_NANOS;
+
   /** A time or tick before all others, whose differences do not overflow. */
   public static final long NEVER = Long.MIN_VALUE / 4;
 

@@ -65,7 +65,7 @@ class LoadViewTest {
         });
     network.runMillis(1000);
 
-    ViewRequest.Builder request = createRequest().setSwitch("s1");
+    ViewRequest.Builder request = createRequest().setSwitch("s1").setPartial(true);
     long previousBytes = 0;
     for (int index = 0; index < 12; index++) {
       LoadView reply = cluster.readLoad(1 + index % 2, request);
@@ -93,7 +93,9 @@ class LoadViewTest {
   void lateTicksDoNotMultiplyThePollPeriod() {
     network.getNode(1).tickLagNanos = 44 * SimulatedNetwork.MILLISECOND;
     for (int index = 0; index < 100; index++) {
-      double ageMillis = cluster.readLoad(1, createRequest().setSwitch("s1")).getAgeMs();
+      // The age of a partial reply leaves out that of the inventory.
+      double ageMillis =
+          cluster.readLoad(1, createRequest().setSwitch("s1").setPartial(true)).getAgeMs();
       // With ticks of 60 ms, polls are 3 ticks apart, and a sample is published 1 tick later.
       assertTrue(ageMillis < 245, "age_ms " + ageMillis);
       network.runMillis(10);
@@ -212,7 +214,9 @@ class LoadViewTest {
   void partitionedSideServesTheLoadOfItsOwnSwitches() {
     network.setPartition(id -> id <= 3);
     network.runMillis(1500);
-    assertEquals(24, cluster.readLoad(1, createRequest().setRegion("r0")).getLinksCount());
+    assertEquals(
+        24, cluster.readLoad(1, createRequest().setRegion("r0").setPartial(true)).getLinksCount());
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(1, createRequest().setRegion("r0")));
     assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(1, createRequest()));
     assertEquals(24, cluster.readLoad(1, createRequest().setPartial(true)).getStaleSwitchesCount());
   }

@@ -298,7 +298,16 @@ final class SimulatedViews {
     }
 
     @Override
-    public void verifyCurrent(Runnable callback) {
+    public void verifyInventory(Runnable callback) {
+      readLog(callback);
+    }
+
+    @Override
+    public void verifyEpochs(Runnable callback) {
+      readLog(callback);
+    }
+
+    private void readLog(Runnable callback) {
       node.schedule(
           LOG_READ_NANOS,
           () -> {

@@ -46,7 +46,8 @@ class TopologyViewTest {
     network.setPartition(id -> id <= 3);
     network.runMillis(1500);
 
-    TopologyView minority = cluster.readTopology(1, createRequest().setRegion("r0"));
+    TopologyView minority =
+        cluster.readTopology(1, createRequest().setRegion("r0").setPartial(true));
     assertEquals(11, minority.getLinksCount());
     assertEquals(List.of("s12", "s35"), minority.getStaleSwitchesList());
     assertEquals(12, cluster.readTopology(4, createRequest().setRegion("r2")).getLinksCount());
@@ -373,7 +374,7 @@ class TopologyViewTest {
             ViewReplies.toTopologyView(
                 difference.buildMessage(
                     cluster.awaitResult(
-                        cluster.getView(5).readLocalTopology(createRequest().build()))));
+                        cluster.getView(5).readLocalTopology(createRequest().build(), false))));
     assertEquals(36, next.get().getLinksCount());
     toggleLink(1, 2);
     toggleLink(2, 3);
@@ -390,7 +391,7 @@ class TopologyViewTest {
             ViewReplies.toTopologyView(
                     difference.buildMessage(
                         cluster.awaitResult(
-                            cluster.getView(5).readLocalTopology(createRequest().build()))))
+                            cluster.getView(5).readLocalTopology(createRequest().build(), false))))
                 .getLinksList()
                 .stream()
                 .map(link -> SimulatedViews.getLink(link) + " " + link.getState())

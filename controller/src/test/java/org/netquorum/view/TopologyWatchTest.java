@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,22 @@ class TopologyWatchTest {
   }
 
   @Test
+  void watchOfARemovedLinkSendsTheRemovalAndThenEnds() throws InterruptedException {
+    startCluster(4);
+    RecordingStream stream = openWatch(createRequest().setSwitch("s3").setPort(1));
+    runUntil(() -> !stream.messages.isEmpty());
+    cluster.inventories[2] = InventoryAgeTest.removeLink(cluster.inventories[2], 3);
+    runUntil(() -> stream.failure != null);
+    assertEquals(Reason.NOT_FOUND, stream.failure);
+    assertEquals(
+        List.of(LinkStatus.State.UP, LinkStatus.State.REMOVED),
+        stream.messages.stream()
+            .flatMap(message -> message.getLinksList().stream())
+            .map(LinkStatus::getState)
+            .toList());
+  }
+
+  @Test
   void onlyAStalledWatchIsEnded() throws InterruptedException {
     startCluster(4);
     List<RecordingStream> streams =
@@ -151,7 +168,11 @@ class TopologyWatchTest {
 
   private void runUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
-      tasks.take().run();
+      // No task is queued while a read waits for simulated time to pass.
+      Runnable task = tasks.poll(20, TimeUnit.MILLISECONDS);
+      if (task != null) {
+        task.run();
+      }
       cluster.network.runMillis(1);
     }
   }

@@ -19,6 +19,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +38,7 @@ import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.Watch;
+import org.netquorum.client.wire.Session;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.server.api.JsonMessageWriter;
@@ -48,7 +51,10 @@ import org.netquorum.view.read.ViewReply;
 @Timeout(120)
 class ViewEncodingTest {
   private static final String SOURCE = "caf\u00e9 \"1\"\\";
+  private static final String TOKEN =
+      encodeToken(createSession(5).addPositions(Session.Position.newBuilder().setStream(1)));
   private static final ViewRequest REQUEST = ViewRequest.getDefaultInstance();
+  private static final String REMOVAL_TOKEN = encodeToken(createSession(7));
   private static final Inventory INVENTORY =
       new Inventory(
           1,
@@ -100,7 +106,7 @@ class ViewEncodingTest {
 
     @Override
     public String getSessionToken() {
-      return "token";
+      return TOKEN;
     }
 
     @Override
@@ -110,7 +116,7 @@ class ViewEncodingTest {
   }
 
   private final TopologyView topologyFields =
-      TopologyView.newBuilder().setSessionToken("token").addStaleSwitches("c").build();
+      TopologyView.newBuilder().setSessionToken(TOKEN).addStaleSwitches("c").build();
   private final List<String> receivedTokens = new CopyOnWriteArrayList<>();
   private volatile long encodingMillis = 25;
   private ApiServer server;
@@ -128,6 +134,12 @@ class ViewEncodingTest {
                 ViewGrpcService.bindMethods(
                     (request, observer) -> {
                       receivedTokens.add(request.getSessionToken());
+                      if (request.getSwitch().equals("removed")) {
+                        observer.onError(
+                            new ApiException(Reason.NOT_FOUND, "removed", REMOVAL_TOKEN)
+                                .toStatusException());
+                        return;
+                      }
                       observer.onNext(new SlowReply(topologyFields));
                       observer.onCompleted();
                     },
@@ -192,7 +204,42 @@ class ViewEncodingTest {
             HttpResponse.BodyHandlers.discarding());
       }
     }
-    assertEquals(List.of("", "token", "own", "", "token"), receivedTokens);
+    assertEquals(List.of("", TOKEN, "own", encodeToken(createSession(5)), TOKEN), receivedTokens);
+  }
+
+  @Test
+  void cookieJarKeepsTheInventoryRevisionOfNotFoundForBothClasses() throws Exception {
+    try (HttpClient http = HttpClient.newBuilder().cookieHandler(new CookieManager()).build()) {
+      List<String> bodies = new ArrayList<>();
+      for (String path : List.of("topology?switch=removed", "load", "topology")) {
+        HttpRequest request =
+            HttpRequest.newBuilder(createUrl("/v1/" + path))
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
+        bodies.add(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+      }
+      assertTrue(bodies.getFirst().contains(REMOVAL_TOKEN), bodies.getFirst());
+    }
+    assertEquals(List.of("", REMOVAL_TOKEN, REMOVAL_TOKEN), receivedTokens);
+  }
+
+  @Test
+  void clientKeepsTheInventoryRevisionOfNotFoundForBothClasses() {
+    ViewRequest removed = ViewRequest.newBuilder().setSwitch("removed").build();
+    assertEquals(
+        REMOVAL_TOKEN,
+        assertThrows(ApiException.class, () -> client.getTopology(removed)).getSessionToken());
+    client.getLoad(REQUEST);
+    client.getTopology(REQUEST);
+    assertEquals(List.of("", REMOVAL_TOKEN, REMOVAL_TOKEN), receivedTokens);
+  }
+
+  private static Session.Builder createSession(long inventoryRevision) {
+    return Session.newBuilder().setInventoryRevision(inventoryRevision);
+  }
+
+  private static String encodeToken(Session.Builder session) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
   }
 
   @Test

@@ -68,6 +68,9 @@ public final class JsonMessageWriter {
               generator.writeStartObject();
               generator.writeStringField("reason", error.getReason().name());
               generator.writeStringField("message", error.getMessage());
+              if (!error.getSessionToken().isEmpty()) {
+                generator.writeStringField("session_token", error.getSessionToken());
+              }
               generator.writeEndObject();
             })
         .toByteArray();

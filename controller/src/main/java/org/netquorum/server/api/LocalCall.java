@@ -71,8 +71,8 @@ final class LocalCall<Q, R> extends ServerCall<Q, R> {
         result.complete(response);
       } else {
         result.completeExceptionally(
-            new ApiException(
-                ApiException.parseReason(trailers),
+            ApiException.fromTrailers(
+                trailers,
                 Objects.requireNonNullElse(status.getDescription(), status.getCode().name())));
       }
     });

@@ -6,15 +6,21 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.client.wire.SessionTokens;
 import org.netquorum.view.read.ViewReply;
 
 /**
  * Keeps the {@code session_token} of an HTTP client in a cookie. Topology and load have one cookie
- * each, so that concurrent replies of the two classes do not overwrite each other's token.
+ * each, so that concurrent replies of the two classes do not overwrite each other's token. A read
+ * takes the inventory revision from both.
  */
 final class SessionCookies {
+  private static final String TOPOLOGY_COOKIE = "netquorum_topology_session";
+  private static final String LOAD_COOKIE = "netquorum_load_session";
+
   private SessionCookies() {}
 
   /** Runs {@code call}. A request with its own token neither reads nor replaces the cookie. */
@@ -27,26 +33,38 @@ final class SessionCookies {
     if (!(request instanceof ViewRequest read) || !read.getSessionToken().isEmpty()) {
       return call.apply(request);
     }
-    String name =
-        method.getFullMethodName().equals(ViewServiceGrpc.getGetLoadMethod().getFullMethodName())
-            ? "netquorum_load_session"
-            : "netquorum_topology_session";
+    boolean isLoad =
+        method.getFullMethodName().equals(ViewServiceGrpc.getGetLoadMethod().getFullMethodName());
+    String name = isLoad ? LOAD_COOKIE : TOPOLOGY_COOKIE;
     String token =
-        context.request().headers().cookies().stream()
-            .filter(cookie -> cookie.name().equals(name))
-            .map(Cookie::value)
-            .findFirst()
-            .orElse("");
+        SessionTokens.mergeInventoryRevision(
+            getCookie(context, isLoad ? TOPOLOGY_COOKIE : LOAD_COOKIE), getCookie(context, name));
     return call.apply((Q) read.toBuilder().setSessionToken(token).build())
-        .thenApply(reply -> {
-          Cookie cookie =
-              Cookie.secureBuilder(name, ((ViewReply) reply).getSessionToken())
-                  .secure(context.sessionProtocol().isTls())
-                  .path("/")
-                  .build();
-          context.addAdditionalResponseHeader(
-              HttpHeaderNames.SET_COOKIE, cookie.toSetCookieHeader());
-          return reply;
+        .whenComplete((reply, failure) -> {
+          String nextToken =
+              failure == null
+                  ? ((ViewReply) reply).getSessionToken()
+                  : ApiException.fromThrowable(failure).getSessionToken();
+          if (!nextToken.isEmpty()) {
+            setCookie(context, name, nextToken);
+          }
         });
+  }
+
+  private static String getCookie(ServiceRequestContext context, String name) {
+    return context.request().headers().cookies().stream()
+        .filter(cookie -> cookie.name().equals(name))
+        .map(Cookie::value)
+        .findFirst()
+        .orElse("");
+  }
+
+  private static void setCookie(ServiceRequestContext context, String name, String token) {
+    Cookie cookie =
+        Cookie.secureBuilder(name, token)
+            .secure(context.sessionProtocol().isTls())
+            .path("/")
+            .build();
+    context.addAdditionalResponseHeader(HttpHeaderNames.SET_COOKIE, cookie.toSetCookieHeader());
   }
 }

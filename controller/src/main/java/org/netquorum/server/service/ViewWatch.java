@@ -43,6 +43,9 @@ final class ViewWatch {
   private long sentNanos;
   private long readyNanos;
 
+  /** If so, the removal of the scope is first sent as the removal of these links. */
+  private boolean clientHasLinks;
+
   ViewWatch(
       NetworkView view,
       ViewRequest request,
@@ -86,7 +89,7 @@ final class ViewWatch {
       return;
     }
     observedChangeCount = changeCount;
-    view.readLocalTopology(request)
+    view.readLocalTopology(request, clientHasLinks)
         .thenAcceptAsync(this::sendDifference, executor)
         .exceptionally(failure -> {
           fail(failure);
@@ -112,6 +115,7 @@ final class ViewWatch {
       return;
     }
     TopologyView message = change.buildOtherFields();
+    clientHasLinks = snapshot.getLinkCount() > 0 || message.getIncomplete();
     request = request.toBuilder().setSessionToken(message.getSessionToken()).build();
     if (change.getLinkCount() > 0 || isHeartbeatDue()) {
       sentNanos = clock.getAsLong();

@@ -245,12 +245,7 @@ public final class LoadReader {
         staleSwitches.set(switchIndex);
       }
     }
-    return new ReplyLabel(
-        clock,
-        scope.inventory(),
-        attempt.read.inventoryVerifiedNanos(),
-        lastVerifiedNanos,
-        staleSwitches,
-        gate.encodeToken(attempt.read.token()));
+    return attempt.read.createLabel(
+        clock, lastVerifiedNanos, staleSwitches, gate.encodeToken(attempt.read.token()));
   }
 }

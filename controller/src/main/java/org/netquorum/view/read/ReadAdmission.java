@@ -10,12 +10,17 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.view.ViewClock;
 
 /**
- * Resolves the scope of a read in an inventory that is at least as new as the session's. {@code
- * NOT_FOUND} carries no age, so it requires an inventory that was verified after the read began.
+ * Resolves the scope of a read in an inventory that is at least as new as the session's and, unless
+ * the read is partial, within the age bound. {@code NOT_FOUND} carries no age, so it requires an
+ * inventory that was verified after the read began.
  */
 public final class ReadAdmission {
+  /** A read starts again if its inventory was replaced, and has aged, while the read waited. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private record Request<T>(
       ViewRequest message,
+      boolean allowsMissingScope,
       SessionToken token,
       long startNanos,
       CompletableFuture<T> result,
@@ -24,6 +29,7 @@ public final class ReadAdmission {
   private final ViewClock clock;
   private final SessionGate gate;
   private final StateVerifier verifier;
+  private final StateVerifier.Verification verification;
   private final ReadWaiters waiters;
   private final Supplier<Inventory> inventorySupplier;
   private final ViewScope.Resolver scopeResolver = new ViewScope.Resolver();
@@ -37,61 +43,128 @@ public final class ReadAdmission {
     this.clock = clock;
     this.gate = gate;
     this.verifier = verifier;
+    verification = verifier.getInventoryVerification();
     this.waiters = waiters;
     this.inventorySupplier = inventorySupplier;
   }
 
-  /** Passes the read to {@code reader}, or completes {@code result} with an error. */
+  /**
+   * Passes the read to {@code reader}, or completes {@code result} with an error. With {@code
+   * allowsMissingScope}, a scope that is not in the inventory is empty instead of NOT_FOUND.
+   */
   public <T> void admitRead(
       ViewRequest message,
+      boolean allowsMissingScope,
       SessionToken token,
       CompletableFuture<T> result,
       Consumer<ViewRead<T>> reader) {
-    Request<T> request = new Request<>(message, token, clock.getNanos(), result, reader);
-    if (verifier.getVerifiedNanos() == ViewClock.NEVER) {
-      startAfterVerification(request);
+    Request<T> request =
+        new Request<>(message, allowsMissingScope, token, clock.getNanos(), result, reader);
+    if (verification.getVerifiedNanos() == ViewClock.NEVER) {
+      startAfterVerification(request, 1);
     } else {
-      gate.runWhenSatisfied(token, () -> startRead(request, !verifier.isOverdue()));
+      startAttempt(request, 1);
     }
   }
 
-  private <T> void startAfterVerification(Request<T> request) {
-    verifier.requestVerification();
-    waiters.waitUntil(
-        () -> verifier.getVerifiedNanos() >= request.startNanos(),
-        _ -> gate.runWhenSatisfied(request.token(), () -> startRead(request, false)));
+  private <T> void startAttempt(Request<T> request, int attemptNumber) {
+    boolean isPartial = request.message().getPartial();
+    if (!isPartial) {
+      verifier.requestShortPeriod();
+    }
+    gate.runWhenSatisfied(
+        request.token(),
+        () ->
+            waiters.waitUntil(
+                () ->
+                    isPartial
+                        || isRecent(verification.getVerifiedNanos())
+                        || verification.isOverdue(),
+                _ -> startRead(request, attemptNumber, !verification.isOverdue())));
   }
 
-  private <T> void startRead(Request<T> request, boolean mayWait) {
-    long verifiedNanos = verifier.getVerifiedNanos();
+  private <T> void startAfterVerification(Request<T> request, int attemptNumber) {
+    verifier.requestVerification();
+    waiters.waitUntil(
+        () -> verification.getVerifiedNanos() >= request.startNanos(),
+        _ ->
+            gate.runWhenSatisfied(request.token(), () -> startRead(request, attemptNumber, false)));
+  }
+
+  private <T> void startRead(Request<T> request, int attemptNumber, boolean mayWait) {
+    long verifiedNanos = verification.getVerifiedNanos();
     try {
       if (verifiedNanos == ViewClock.NEVER) {
         throw new ApiException(
             Reason.STALE_VIEW,
             "no quorum has verified this controller's inventory since it started");
       }
-      ViewScope scope = resolveScope(request.message(), request.token());
-      request
-          .reader()
-          .accept(
-              new ViewRead<>(
-                  scope,
-                  verifiedNanos,
-                  request.token(),
-                  request.message().getPartial(),
-                  request.result()));
+      ViewScope scope = resolveScope(request);
+      boolean isPartial = request.message().getPartial();
+      if (!isPartial && !clock.isFresh(verifiedNanos)) {
+        throw createStaleError(verifiedNanos);
+      }
+      ViewRead<T> read =
+          new ViewRead<>(
+              scope,
+              () -> verifier.getVerifiedNanos(scope.inventory(), verifiedNanos),
+              request.token(),
+              isPartial,
+              new CompletableFuture<>());
+      read.result()
+          .whenComplete((reply, failure) -> {
+            if (failure == null) {
+              finishAttempt(
+                  request, attemptNumber, read.inventoryVerifiedNanos().getAsLong(), reply);
+            } else {
+              request.result().completeExceptionally(failure);
+            }
+          });
+      request.reader().accept(read);
     } catch (ApiException failure) {
-      if (failure.getReason() != Reason.NOT_FOUND || verifiedNanos >= request.startNanos()) {
+      if (failure.getReason() != Reason.NOT_FOUND) {
         request.result().completeExceptionally(failure);
+      } else if (verifiedNanos >= request.startNanos()) {
+        // The session has learned of a removal.
+        request
+            .result()
+            .completeExceptionally(
+                new ApiException(
+                    Reason.NOT_FOUND, failure.getMessage(), gate.encodeToken(request.token())));
       } else if (mayWait) {
-        startAfterVerification(request);
+        startAfterVerification(request, attemptNumber);
       } else {
         request.result().completeExceptionally(createUnverifiedError(failure, verifiedNanos));
       }
     }
   }
 
-  private ViewScope resolveScope(ViewRequest message, SessionToken token) {
+  private <T> void finishAttempt(
+      Request<T> request, int attemptNumber, long verifiedNanos, T reply) {
+    if (request.message().getPartial() || isRecent(verifiedNanos)) {
+      request.result().complete(reply);
+    } else if (attemptNumber < MAX_ATTEMPT_COUNT) {
+      startAttempt(request, attemptNumber + 1);
+    } else if (clock.isFresh(verifiedNanos)) {
+      request.result().complete(reply);
+    } else {
+      request.result().completeExceptionally(createStaleError(verifiedNanos));
+    }
+  }
+
+  private boolean isRecent(long verifiedNanos) {
+    return clock.getAgeNanos(verifiedNanos) <= ViewClock.RECENT_AGE_NANOS;
+  }
+
+  private ApiException createStaleError(long verifiedNanos) {
+    return new ApiException(
+        Reason.STALE_VIEW,
+        "inventory_age_ms is %d, and no quorum has verified the inventory since; ask another controller, or set partial to accept an old list of links"
+            .formatted(clock.getAgeNanos(verifiedNanos) / ViewClock.MILLISECOND_NANOS));
+  }
+
+  private ViewScope resolveScope(Request<?> request) {
+    SessionToken token = request.token();
     Inventory inventory = inventorySupplier.get();
     if (token.getInventoryRevision() > inventory.getRevision()) {
       throw new ApiException(
@@ -100,7 +173,14 @@ public final class ReadAdmission {
               .formatted(token.getInventoryRevision(), inventory.getRevision()));
     }
     token.recordInventory(inventory);
-    return scopeResolver.resolveScope(inventory, message);
+    try {
+      return scopeResolver.resolveScope(inventory, request.message());
+    } catch (ApiException failure) {
+      if (failure.getReason() == Reason.NOT_FOUND && request.allowsMissingScope()) {
+        return ViewScope.createEmptyScope(inventory);
+      }
+      throw failure;
+    }
   }
 
   private ApiException createUnverifiedError(ApiException notFound, long verifiedNanos) {

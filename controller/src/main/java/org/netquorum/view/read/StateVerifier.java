@@ -1,6 +1,7 @@
 package org.netquorum.view.read;
 
 import java.util.concurrent.Executor;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.view.Peers;
 import org.netquorum.view.ReplicatedState;
 import org.netquorum.view.ViewClock;
@@ -16,15 +17,44 @@ public final class StateVerifier {
   /** How long {@link #requestShortPeriod} lasts. */
   private static final long SHORT_PERIOD_DURATION_TICKS = 6 * ViewClock.MAX_AGE_TICKS;
 
+  /** The newest successful read of one part of the state. */
+  public final class Verification {
+    private long verifiedTick;
+    private long verifiedNanos = ViewClock.NEVER;
+
+    /** The result applies to the state that is read after this call. */
+    public long getVerifiedNanos() {
+      return verifiedNanos;
+    }
+
+    /**
+     * Returns whether a verification has timed out, in which case reads do not wait for the next.
+     */
+    public boolean isOverdue() {
+      return clock.getTicksSince(verifiedTick) > getIdlePeriodTicks() + ViewClock.MAX_AGE_TICKS;
+    }
+
+    private Runnable createCallback() {
+      long startTick = clock.getTick();
+      long startNanos = clock.getNanos();
+      return () ->
+          switchThread.execute(() -> {
+            verifiedTick = Math.max(verifiedTick, startTick);
+            verifiedNanos = Math.max(verifiedNanos, startNanos);
+            waiters.checkConditions();
+          });
+    }
+  }
+
   private final ReplicatedState state;
   private final Peers peers;
   private final ViewClock clock;
   private final Executor switchThread;
   private final ReadWaiters waiters;
-  private long requestedTick = ViewClock.NEVER;
+  private long requestedNanos = ViewClock.NEVER;
   private long shortPeriodTick = ViewClock.NEVER;
-  private long verifiedTick;
-  private long verifiedNanos = ViewClock.NEVER;
+  private final Verification inventory = new Verification();
+  private final Verification epochs = new Verification();
 
   public StateVerifier(
       ReplicatedState state,
@@ -39,19 +69,24 @@ public final class StateVerifier {
     this.waiters = waiters;
   }
 
-  /** The result applies to the state that is read after this call. */
-  public long getVerifiedNanos() {
-    return verifiedNanos;
+  public Verification getInventoryVerification() {
+    return inventory;
   }
 
-  /** Returns whether a verification has timed out, in which case reads do not wait for the next. */
-  public boolean isOverdue() {
-    return clock.getTicksSince(verifiedTick) > getIdlePeriodTicks() + ViewClock.MAX_AGE_TICKS;
+  public Verification getEpochVerification() {
+    return epochs;
+  }
+
+  /** Returns when {@code earlier}, which was current at {@code earlierNanos}, last was so. */
+  long getVerifiedNanos(Inventory earlier, long earlierNanos) {
+    return state.getInventory().getRevision() <= earlier.getRevision()
+        ? inventory.getVerifiedNanos()
+        : earlierNanos;
   }
 
   /** Starts a verification in the next tick. */
   void requestVerification() {
-    requestedTick = ViewClock.NEVER;
+    requestedNanos = ViewClock.NEVER;
   }
 
   public void requestShortPeriod() {
@@ -60,18 +95,14 @@ public final class StateVerifier {
 
   public void onTick() {
     boolean isShort = clock.getTicksSince(shortPeriodTick) < SHORT_PERIOD_DURATION_TICKS;
-    if (clock.getTicksSince(requestedTick) < (isShort ? MIN_PERIOD_TICKS : getIdlePeriodTicks())) {
+    // The period is measured in time, since late ticks must not age the inventory.
+    long periodNanos = (isShort ? MIN_PERIOD_TICKS : getIdlePeriodTicks()) * ViewClock.TICK_NANOS;
+    if (clock.getNanos() - requestedNanos < periodNanos) {
       return;
     }
-    long startTick = clock.getTick();
-    long startNanos = clock.getNanos();
-    requestedTick = startTick;
-    state.verifyCurrent(() ->
-        switchThread.execute(() -> {
-          verifiedTick = Math.max(verifiedTick, startTick);
-          verifiedNanos = Math.max(verifiedNanos, startNanos);
-          waiters.checkConditions();
-        }));
+    requestedNanos = clock.getNanos();
+    state.verifyInventory(inventory.createCallback());
+    state.verifyEpochs(epochs.createCallback());
   }
 
   /** A read asks up to half of the members, so this bounds each controller's message rate. */

@@ -56,6 +56,10 @@ public record ViewScope(
     return singlePort ? links : inventory.getOutgoingLinks(switchIndex);
   }
 
+  static ViewScope createEmptyScope(Inventory inventory) {
+    return createScope(inventory, new int[0], new int[0], new BitSet(), false);
+  }
+
   private static ViewScope createSwitchScope(Inventory inventory, ViewRequest request) {
     String name = "switch \"" + request.getSwitch() + "\"";
     int switchIndex = inventory.findSwitch(request.getSwitch());

@@ -12,8 +12,6 @@ import org.netquorum.view.read.ViewScope;
  * such a delay is usually a short pause. A read never waits for a failed or partitioned owner.
  */
 public final class FreshnessGate {
-  /** Leaves time to encode a reply. The limit rises to the stale age during the wait. */
-  static final long RECENT_AGE_NANOS = 400 * ViewClock.MILLISECOND_NANOS;
 
   private static final long TIMEOUT_TICKS =
       1500 * ViewClock.MILLISECOND_NANOS / ViewClock.TICK_NANOS;
@@ -63,8 +61,10 @@ public final class FreshnessGate {
     if (elapsedTicks < TIMEOUT_TICKS && mayWait) {
       long oldestNanos =
           clock.getNanos()
-              - RECENT_AGE_NANOS
-              - (ViewClock.STALE_AGE_NANOS - RECENT_AGE_NANOS) * elapsedTicks / TIMEOUT_TICKS;
+              - ViewClock.RECENT_AGE_NANOS
+              - (ViewClock.STALE_AGE_NANOS - ViewClock.RECENT_AGE_NANOS)
+                  * elapsedTicks
+                  / TIMEOUT_TICKS;
       int[] switches = waiter.scope().requiredSwitches();
       for (int step = 0; step < switches.length; step++) {
         int position = (waiter.position() + step) % switches.length;

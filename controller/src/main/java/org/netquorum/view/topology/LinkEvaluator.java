@@ -30,8 +30,8 @@ public final class LinkEvaluator {
     return switch (linkState) {
       case UP, DAMPED -> mayRepeatOutage(directedLink, token);
       case UNREACHABLE ->
-          clock.getNanos() - getUnreachableNanos(directedLink) > FreshnessGate.RECENT_AGE_NANOS
-              && !verifier.isOverdue();
+          clock.getNanos() - getUnreachableNanos(directedLink) > ViewClock.RECENT_AGE_NANOS
+              && !verifier.getEpochVerification().isOverdue();
       case DOWN, STALE -> false;
     };
   }
@@ -73,7 +73,7 @@ public final class LinkEvaluator {
   private long getSourceUnreachableNanos(int directedLink) {
     TopologyTable.Entry entry = getSourceEntry(directedLink);
     if (entry.epoch >= state.getEpoch(table.getInventory().getSource(directedLink))) {
-      entry.epochVerifiedNanos = verifier.getVerifiedNanos();
+      entry.epochVerifiedNanos = verifier.getEpochVerification().getVerifiedNanos();
     }
     return entry.isUnreachable() ? entry.epochVerifiedNanos : ViewClock.NEVER;
   }

@@ -144,7 +144,7 @@ public final class TopologyReader {
     boolean isLate =
         !complete
             || (mayWait
-                && clock.getNanos() - sources.lastVerifiedNanos() > FreshnessGate.RECENT_AGE_NANOS);
+                && clock.getNanos() - sources.lastVerifiedNanos() > ViewClock.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && (mayWait || retryMode == RetryMode.CONSULT_OWNERS)) {
       quorumReader.consultPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
@@ -211,12 +211,7 @@ public final class TopologyReader {
 
   private ReplyLabel createLabel(ViewRead<?> read, Sources sources, BitSet staleSwitches) {
     sources.feeds().forEach(read.token()::recordTopology);
-    return new ReplyLabel(
-        clock,
-        read.scope().inventory(),
-        read.inventoryVerifiedNanos(),
-        sources.lastVerifiedNanos(),
-        staleSwitches,
-        gate.encodeToken(read.token()));
+    return read.createLabel(
+        clock, sources.lastVerifiedNanos(), staleSwitches, gate.encodeToken(read.token()));
   }
 }

@@ -1,14 +1,18 @@
-package org.netquorum.client;
+package org.netquorum.client.wire;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.netquorum.client.wire.Session;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
 
-/** Merges the tokens of replies that did not follow each other, such as a read's and a watch's. */
-final class SessionTokens {
+/**
+ * Merges the tokens of replies that did not follow each other, such as a read's and a watch's. Not
+ * part of the API.
+ */
+public final class SessionTokens {
   /**
    * Only a controller removes the positions of ended processes, so this bounds the token of a
    * client that watches and never reads. It exceeds the number of controllers.
@@ -18,7 +22,7 @@ final class SessionTokens {
   private SessionTokens() {}
 
   /** Returns a token that implies both arguments, either of which may be empty. */
-  static String merge(String earlierToken, String laterToken) {
+  public static String merge(String earlierToken, String laterToken) {
     if (earlierToken.isEmpty() || laterToken.isEmpty() || earlierToken.equals(laterToken)) {
       return laterToken.isEmpty() ? earlierToken : laterToken;
     }
@@ -41,7 +45,20 @@ final class SessionTokens {
                 Math.max(earlier.getInventoryRevision(), later.getInventoryRevision()))
             .clearPositions();
     positionsByStream.values().stream().limit(MAX_POSITION_COUNT).forEach(merged::addPositions);
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(merged.build().toByteArray());
+    return encode(merged);
+  }
+
+  /**
+   * Returns a token that implies {@code token} and the inventory revision of {@code otherToken}.
+   */
+  public static String mergeInventoryRevision(String otherToken, String token) {
+    return otherToken.isEmpty()
+        ? token
+        : merge(encode(decode(otherToken).toBuilder().clearPositions()), token);
+  }
+
+  private static String encode(Session.Builder session) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
   }
 
   private static Session.Position mergePositions(Session.Position first, Session.Position second) {
@@ -54,9 +71,9 @@ final class SessionTokens {
   private static Session decode(String token) {
     try {
       return Session.parseFrom(Base64.getUrlDecoder().decode(token));
-    } catch (IllegalArgumentException | InvalidProtocolBufferException failure) {
-      throw new IllegalStateException(
-          "a controller sent the malformed session_token " + token, failure);
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT, "a session_token is not a token from an earlier reply");
     }
   }
 }

@@ -1,0 +1,88 @@
+package org.netquorum.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.view.TopologyViewTest.assertRefused;
+import static org.netquorum.view.TopologyViewTest.createRequest;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.api.TopologyView;
+import org.netquorum.api.ViewRequest;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.wire.InventoryChange;
+
+/** The age bound and the session cover the list of links. c1 owns s0 to s3. */
+class InventoryAgeTest {
+  private final SimulatedViews cluster = new SimulatedViews(1, 3, 3, 4);
+  private final SimulatedNetwork network = cluster.network;
+
+  @BeforeEach
+  void waitForFreshViews() {
+    network.runMillis(1000);
+  }
+
+  @Test
+  void isolatedControllerListsARemovedLinkOnlyWithinTheAgeOfTheReply() {
+    network.setPartition(id -> id <= 3);
+    cluster.committedInventory = removeLink(cluster.inventories[1], 1);
+    long removedNanos = network.getTrueNanos();
+    ViewRequest.Builder link = createRequest().setSwitch("s1").setPort(1);
+    assertRefused(
+        Reason.STALE_VIEW,
+        () -> {
+          for (int index = 0; index < 60; index++) {
+            TopologyView reply = cluster.readTopology(1, link);
+            assertTrue(reply.getAgeMs() >= reply.getInventoryAgeMs() - 0.001, reply.toString());
+            assertTrue(reply.getAgeMs() * 1e6 >= network.getTrueNanos() - removedNanos - 1e6);
+            network.runMillis(10);
+          }
+        });
+    assertEquals(1, cluster.readTopology(1, link.setPartial(true)).getLinksCount());
+  }
+
+  @Test
+  void sessionThatHasReadNotFoundNeverSeesTheLinkAgain() {
+    network.setPartition(id -> id <= 3);
+    cluster.committedInventory = removeLink(cluster.inventories[1], 1);
+    network.runMillis(300);
+    ViewRequest.Builder link = createRequest().setSwitch("s1").setPort(1).setPartial(true);
+    ApiException notFound = assertThrows(ApiException.class, () -> cluster.readTopology(4, link));
+    assertEquals(Reason.NOT_FOUND, notFound.getReason());
+    link.setSessionToken(notFound.getSessionToken());
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readTopology(1, link));
+  }
+
+  @Test
+  void readWhoseInventoryIsReplacedWhileItWaitsStartsAgain() {
+    network.getNode(1).pause(1000 * SimulatedNetwork.MILLISECOND);
+    network.runMillis(450);
+    CompletableFuture<TopologyView> read =
+        cluster
+            .getView(4)
+            .readTopology(createRequest().build())
+            .thenApply(ViewReplies::toTopologyView);
+    network.runMillis(10);
+    cluster.committedInventory = removeLink(cluster.inventories[1], 20);
+    assertEquals(35, cluster.awaitResult(read).getLinksCount());
+  }
+
+  @Test
+  void largeClusterRefusesNoReadAfterAnIdlePeriod() {
+    SimulatedViews large = new SimulatedViews(1, 8, 6, 1);
+    large.network.runMillis(2300);
+    for (int id = 1; id <= 48; id++) {
+      assertEquals(48, large.readTopology(id, createRequest()).getLinksCount());
+    }
+  }
+
+  static Inventory removeLink(Inventory inventory, int link) {
+    return InventoryChanges.applyChange(
+        inventory, InventoryChange.newBuilder().addRemovedLinks(link).build(), 100, 100);
+  }
+}
