@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReserveRequest;
@@ -111,6 +113,24 @@ class LocalClusterTest {
     try (NetquorumClient client = startSingleController(file)) {
       assertEquals(4, client.getInventory().getNodesCount());
       assertEquals(100, client.getInventory().getLinks(0).getCapacityMbps());
+    }
+  }
+
+  @Test
+  void clusterRestartsAfterTheRemovalOfAController() throws IOException {
+    writeTopology();
+    Path file = directory.resolve("topology.json");
+    try (NetquorumClient client =
+        LocalCluster.start(directory, file, 3, null, _ -> {}).createClientBuilder().build()) {
+      NetquorumClient.await(
+          client.call(
+              ClusterServiceGrpc.getRemoveControllerMethod(),
+              RemoveControllerRequest.newBuilder().setId("c3").build()));
+    }
+    LocalCluster.stop(directory);
+    try (NetquorumClient client =
+        LocalCluster.start(directory, file, 3, null, _ -> {}).createClientBuilder().build()) {
+      assertEquals(2, client.getStatus().getControllersCount());
     }
   }
 

@@ -49,7 +49,12 @@ public final class JsonFiles {
 
   /** Reads one value of {@code type}; an unknown or repeated key is an error. */
   public static <T> T read(Path file, Class<T> type) throws IOException {
-    try (JsonParser parser = createParser(InputFiles.read(file, MAX_MEBIBYTES))) {
+    byte[] content = InputFiles.read(file, MAX_MEBIBYTES);
+    try (JsonParser keyParser = createParser(content);
+        JsonParser parser = createParser(content)) {
+      keyParser.nextToken();
+      JsonKeys.requireKnownKeys(
+          MAPPER.getDeserializationConfig(), keyParser, MAPPER.constructType(type));
       T value = parser.nextToken() == null ? null : MAPPER.readValue(parser, type);
       if (value == null) {
         throw new InvalidFileException(file, "contains no JSON value");

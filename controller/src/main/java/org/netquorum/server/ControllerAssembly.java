@@ -33,6 +33,7 @@ import org.netquorum.server.api.FenceSource;
 import org.netquorum.server.fence.FenceTracker;
 import org.netquorum.server.service.BackupExporter;
 import org.netquorum.server.service.ClusterGrpcService;
+import org.netquorum.server.service.DrainAnnouncer;
 import org.netquorum.server.service.InventoryGrpcService;
 import org.netquorum.server.service.Lifecycle;
 import org.netquorum.server.service.OwnershipGrpcService;
@@ -71,6 +72,7 @@ public final class ControllerAssembly {
   private static final int HEAP_TOPIC = 7;
   private static final int TOKEN_TOPIC = 8;
   private static final int FENCE_TOPIC = 9;
+  private static final int DRAIN_TOPIC = 10;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -297,9 +299,18 @@ public final class ControllerAssembly {
     ReservationFeed reservationFeed =
         new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
 
+    DrainAnnouncer drains =
+        new DrainAnnouncer(
+            log, network.openChannel(stateThread, DRAIN_TOPIC), ownership::isDraining);
+    drains.start(stateThread);
     Lifecycle lifecycle =
         new Lifecycle(
-            log, log.getAdministration(), network.getHealth(), ownership, stateThread::getNanos);
+            log,
+            log.getAdministration(),
+            network.getHealth(),
+            ownership,
+            drains,
+            stateThread::getNanos);
     return List.of(
         new ReservationGrpcService(
             stateThread, reservations, reservationFeed, encoder, backgroundPool),

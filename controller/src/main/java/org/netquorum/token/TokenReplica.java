@@ -127,8 +127,7 @@ public final class TokenReplica implements TokenSource {
   @Override
   public boolean hasAllChanges() {
     return isCurrent()
-        || hasMajorityOfTables(
-            id -> id == localId || lease.isRecentProbe(getReport(id).getProbeId()));
+        || hasEnoughTables(id -> id == localId || lease.isRecentProbe(getReport(id).getProbeId()));
   }
 
   /** Callable from any thread. */
@@ -288,7 +287,7 @@ public final class TokenReplica implements TokenSource {
   private void verifyKnownTable() {
     if (knownTable != null
         && (verifiedTable != null
-            || hasMajorityOfTables(_ -> true)
+            || hasEnoughTables(_ -> true)
             || reportsById.values().stream().anyMatch(Report::getCurrent))) {
       publishTable(knownTable);
     } else {
@@ -316,10 +315,18 @@ public final class TokenReplica implements TokenSource {
     return causes.toString();
   }
 
-  private boolean hasMajorityOfTables(IntPredicate isCounted) {
+  /**
+   * A majority stores each change before it returns, so the tables of half of the voters include
+   * it. A majority must have answered, so that half of a split cluster does not count.
+   */
+  private boolean hasEnoughTables(IntPredicate isCounted) {
     List<Integer> voterIds = log.getVoterIds();
-    return voterIds.stream().filter(id -> hasTokens(id) && isCounted.test(id)).count()
-        > voterIds.size() / 2;
+    List<Integer> answeredIds =
+        voterIds.stream()
+            .filter(id -> (id == localId || reportsById.containsKey(id)) && isCounted.test(id))
+            .toList();
+    return answeredIds.size() > voterIds.size() / 2
+        && 2 * answeredIds.stream().filter(this::hasTokens).count() >= voterIds.size();
   }
 
   private boolean canImport() {

@@ -71,6 +71,15 @@ class ConfigFileTest {
     assertTrue(message.contains("must be outside data_directory"), message);
   }
 
+  @Test
+  void misspelledRequiredKeyIsNamedAtItsLine() throws IOException {
+    Path file = directory.resolve("misspelled.json");
+    Files.writeString(file, "{\"members\": [\n{\"hots\": \"a\",\n\"id\": \"c1\"}\n]}");
+    String message =
+        assertThrows(InvalidFileException.class, () -> ConfigFile.read(file)).getMessage();
+    assertTrue(message.startsWith(file + ":2:2: members[0].hots: unknown key"), message);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

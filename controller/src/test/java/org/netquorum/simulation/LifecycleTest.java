@@ -109,6 +109,28 @@ class LifecycleTest {
   }
 
   @Test
+  void drainedMemberDoesNotCountForAnotherDrainUntilItsRestart() {
+    drainController(followerId).awaitResponse();
+    advanceMillis(100);
+    assertEquals(
+        Reason.INVALID_ARGUMENT, drainController(otherFollowerId).awaitCompletion().getReason());
+    deployment.getHost(followerId).killProcess();
+    deployment.getHost(followerId).startProcess();
+    deployment.runUntil(10_000, "the follower is ready", deployment.getHost(followerId)::isReady);
+    drainController(otherFollowerId).awaitResponse();
+  }
+
+  @Test
+  void failedAdditionKeepsThePins() {
+    setQuorum(leaderId, "reservation", 3).awaitResponse();
+    deployment.getHost(4).killProcess();
+    addSpareController(leaderId);
+    advanceMillis(35_000);
+    assertEquals(3, deployment.readStatus(leaderId).getControllersCount());
+    assertFalse(listSettings(leaderId, "reservation").getLast().getAdaptive());
+  }
+
+  @Test
   void drainOfOneOfTwoMembersIsRefused() {
     removeController(leaderId, otherFollowerId).awaitResponse();
     assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());

@@ -393,6 +393,30 @@ class TokenReplicationTest {
   }
 
   @Test
+  void clusterOfTwoRecoversFromAnEmptyDiskWithItsRevocations() {
+    startCluster();
+    deployment
+        .startCall(
+            1,
+            ClusterServiceGrpc.getRemoveControllerMethod(),
+            RemoveControllerRequest.newBuilder().setId("c3").build())
+        .awaitResponse();
+    deployment.getHost(3).killProcess();
+    awaitOutcome(revokeToken(1, "b"));
+    deployment.getHost(2).cutPower();
+    getDisk(2).table = null;
+    deployment.getHost(2).wipeDisk();
+    forbidSecret("b", false, 1, 2);
+    restartControllers(2);
+    advanceMillis(5_000);
+    assertTrue(deployment.getHost(1).getAssembly().getTokenSource().hasAllChanges());
+    deployment.startCall(
+        1, ClusterServiceGrpc.getAcceptDisksMethod(), AcceptDisksRequest.getDefaultInstance());
+    awaitReadiness();
+    assertResults("a", "operator");
+  }
+
+  @Test
   void importKeepsTheTokensThatAllFilesHave() {
     getDisk(1).table = createFile("a", "b", "c");
     getDisk(2).table = createFile("a", "b", "c");

@@ -1,5 +1,7 @@
 package org.netquorum.init;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -63,14 +65,22 @@ public final class ClusterInitializer {
 
   /**
    * Writes the directories of controllers that will join the cluster initialized in {@code
-   * directory}. They get unused ids and no state, so they cannot form a cluster of their own.
+   * directory}. They get unused ids and no state, so they cannot form a cluster of their own. One
+   * with the peer address of an earlier controller replaces it, as add-controller verifies.
    */
   public static List<Path> addControllers(Path directory, ClusterDescription description)
       throws IOException {
     ControllerConfig newest = readNewestConfig(directory);
-    List<Member> members = description.appendMembers(newest.members());
+    List<Member> members = new ArrayList<>(description.appendMembers(newest.members()));
+    List<Member> added = List.copyOf(members.subList(newest.members().size(), members.size()));
+    members
+        .subList(0, newest.members().size())
+        .removeIf(earlier ->
+            added.stream()
+                .anyMatch(member ->
+                    member.host().equals(earlier.host())
+                        && member.peerPort() == earlier.peerPort()));
     validateMembers(members);
-    List<Member> added = members.subList(newest.members().size(), members.size());
     checkRegionSpellings(members, added);
     for (Member member : added) {
       requireAbsent(directory, Member.formatId(member.id()));
@@ -87,8 +97,17 @@ public final class ClusterInitializer {
                 newest.credentials() != null,
                 null));
       }
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot create credentials in " + directory + ": " + e.getMessage(), e);
+    } catch (IOException | GeneralSecurityException e) {
+      // The directories did not exist before, and would block a retry.
+      for (Member member : added) {
+        Path output = directory.resolve(Member.formatId(member.id()));
+        if (Files.exists(output)) {
+          MoreFiles.deleteRecursively(output, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+      }
+      throw e instanceof IOException failure
+          ? failure
+          : new IOException("cannot create credentials in " + directory + ": " + e.getMessage(), e);
     }
     return configFiles;
   }

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ControllerStatus;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
@@ -38,8 +41,8 @@ final class StartupMonitor {
   }
 
   /**
-   * Waits until all controllers are ready, have together reconciled {@code switchCount} switches,
-   * and each have {@code linkCount} fresh links. Fails when one of {@code processIds} exits.
+   * Waits until all members are ready, have together reconciled {@code switchCount} switches, and
+   * each have {@code linkCount} fresh links. Fails when one of {@code processIds} exits.
    */
   void awaitReadiness(List<String> processIds, int switchCount, int linkCount) throws IOException {
     long bestScore = -1;
@@ -51,10 +54,7 @@ final class StartupMonitor {
           throw new IOException(processes.describeExit(id));
         }
       }
-      List<ClusterStatus> statuses =
-          cluster.controllers().stream().map(this::requestStatus).toList().stream()
-              .map(CompletableFuture::join)
-              .toList();
+      List<ClusterStatus> statuses = readMemberStatuses();
       long readyCount = statuses.stream().filter(ClusterStatus::getReady).count();
       int reconciledCount =
           statuses.stream().mapToInt(ClusterStatus::getReconciledSwitchCount).sum();
@@ -93,6 +93,20 @@ final class StartupMonitor {
       }
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
+  }
+
+  /** Omits the controllers that a ready controller does not list, since those were removed. */
+  private List<ClusterStatus> readMemberStatuses() {
+    Map<String, CompletableFuture<ClusterStatus>> statusesById =
+        cluster.controllers().stream()
+            .collect(Collectors.toMap(ControllerEntry::id, this::requestStatus));
+    statusesById.values().stream()
+        .map(CompletableFuture::join)
+        .filter(ClusterStatus::getReady)
+        .findFirst()
+        .map(status -> status.getControllersList().stream().map(ControllerStatus::getId).toList())
+        .ifPresent(statusesById.keySet()::retainAll);
+    return statusesById.values().stream().map(CompletableFuture::join).toList();
   }
 
   private CompletableFuture<ClusterStatus> requestStatus(ControllerEntry controller) {

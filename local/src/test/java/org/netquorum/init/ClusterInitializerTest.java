@@ -192,6 +192,30 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void failedAdditionCanBeRepeated() throws IOException {
+    createCluster("a");
+    Path cluster = directory.resolve("a");
+    Files.move(cluster.resolve("authority"), directory.resolve("offline"));
+    assertThrows(IOException.class, () -> ClusterInitializer.addControllers(cluster, ONE_HOST));
+    Files.move(directory.resolve("offline"), cluster.resolve("authority"));
+    assertEquals(
+        List.of(cluster.resolve("c3/config.json")),
+        ClusterInitializer.addControllers(cluster, ONE_HOST));
+  }
+
+  @Test
+  void addedControllerCanTakeTheAddressOfAnEarlierOne() throws IOException {
+    ClusterInitializer.initialize(directory, MEMBERS, false);
+    var host = new ClusterDescription.Host("127.0.0.1", "denver", 7401, 7501, 6654);
+    Path file =
+        ClusterInitializer.addControllers(directory, new ClusterDescription(List.of(host)))
+            .getFirst();
+    assertEquals(
+        List.of(MEMBERS.getFirst(), new Member(3, "denver", "127.0.0.1", 7401, 7501, 6654)),
+        ConfigFile.read(file).members());
+  }
+
+  @Test
   void addedControllerHasANewIdTrustedCredentialsAndNoState() throws IOException {
     Credentials founder = createCluster("a").getFirst();
 

@@ -21,16 +21,18 @@ import org.netquorum.model.Member;
 import org.netquorum.quorum.QuorumRules;
 
 /**
- * The leader's changes of members, one committed entry at a time: majority quorums with the new
- * controllers as joining members; once those are confirmed, the joint configuration; then the new
+ * The leader's changes of members, one committed entry at a time: the new controllers as joining
+ * members; once those are confirmed, majority quorums; the joint configuration; then the new
  * members alone. A new leader finishes a joint configuration and abandons an earlier step.
  */
 public final class MembershipChanger {
   static final long CATCH_UP_TIMEOUT_NANOS = 30_000 * Timing.MILLISECOND;
 
   private enum Step {
-    REVOKING_LEASES,
+    JOINING,
     CATCHING_UP,
+    REVOKING_LEASES,
+    RESETTING_QUORUMS,
     SWITCHING
   }
 
@@ -39,7 +41,7 @@ public final class MembershipChanger {
   private final IntPredicate readyReplica;
   private final Consumer<ConfigurationRecord.Builder> appender;
   private @Nullable AdminCall call;
-  private Step step = Step.REVOKING_LEASES;
+  private Step step = Step.JOINING;
   private long deadlineNanos;
 
   /** {@code readyReplica} tells whether a controller is reachable, confirmed and caught up. */
@@ -100,7 +102,7 @@ public final class MembershipChanger {
       return;
     }
     call = newCall;
-    step = Step.REVOKING_LEASES;
+    step = Step.JOINING;
     deadlineNanos = replica.getNanos() + CATCH_UP_TIMEOUT_NANOS;
   }
 
@@ -119,8 +121,10 @@ public final class MembershipChanger {
       appender.accept(next.clearJoiningMembers());
     } else {
       switch (step) {
-        case REVOKING_LEASES -> addJoiningMembers(call, newest);
-        case CATCHING_UP -> enterJointConfiguration(call, newest);
+        case JOINING -> addJoiningMembers(call, newest);
+        case CATCHING_UP -> checkCatchUp(call, newest);
+        case REVOKING_LEASES -> resetQuorums(newest);
+        case RESETTING_QUORUMS -> enterJointConfiguration(call, newest);
         case SWITCHING -> {
           call.complete(0);
           call = null;
@@ -130,11 +134,7 @@ public final class MembershipChanger {
   }
 
   private void addJoiningMembers(AdminCall current, Configuration newest) {
-    if (!IntStream.range(0, StrongClasses.COUNT).allMatch(leases::areLeasesEnded)) {
-      return;
-    }
-    QuorumRecord majority =
-        QuorumRecord.newBuilder().setReason("membership change").setIndex(getNextIndex()).build();
+
     List<MemberRecord> joining =
         current.request().getChangeMembers().getMembersList().stream()
             .filter(member -> !newest.voters().contains(member.getId()))
@@ -142,26 +142,18 @@ public final class MembershipChanger {
     step = Step.CATCHING_UP;
     appender.accept(
         OperatorWrites.recordWrite(newest, current.request(), getNextIndex())
-            .clearQuorums()
-            .clearWeakPins()
-            .addAllQuorums(Collections.nCopies(StrongClasses.COUNT, majority))
             .addAllJoiningMembers(joining));
   }
 
-  private void enterJointConfiguration(AdminCall current, Configuration newest) {
+  /** This is the last step that can fail, so a refused change keeps the quorums. */
+  private void checkCatchUp(AdminCall current, Configuration newest) {
     List<MemberRecord> members = current.request().getChangeMembers().getMembersList();
     List<Integer> missingIds =
         members.stream().map(MemberRecord::getId).filter(id -> !readyReplica.test(id)).toList();
     if (missingIds.stream().allMatch(newest.voters()::contains)
         && members.size() - missingIds.size() >= QuorumRules.getMajority(members.size())) {
-      step = Step.SWITCHING;
-      appender.accept(
-          newest.stored().toBuilder()
-              .clearJoiningMembers()
-              .addAllOutgoingMembers(newest.stored().getMembersList())
-              .clearMembers()
-              .addAllMembers(members)
-              .setMembershipIndex(getNextIndex()));
+      step = Step.REVOKING_LEASES;
+      resetQuorums(newest);
     } else if (replica.getNanos() >= deadlineNanos) {
       current.fail(
           Reason.NO_QUORUM,
@@ -169,6 +161,31 @@ public final class MembershipChanger {
               .formatted(missingIds.stream().map(Member::formatId).toList()));
       call = null;
     }
+  }
+
+  private void resetQuorums(Configuration newest) {
+    if (!IntStream.range(0, StrongClasses.COUNT).allMatch(leases::areLeasesEnded)) {
+      return;
+    }
+    QuorumRecord majority =
+        QuorumRecord.newBuilder().setReason("membership change").setIndex(getNextIndex()).build();
+    step = Step.RESETTING_QUORUMS;
+    appender.accept(
+        newest.stored().toBuilder()
+            .clearQuorums()
+            .clearWeakPins()
+            .addAllQuorums(Collections.nCopies(StrongClasses.COUNT, majority)));
+  }
+
+  private void enterJointConfiguration(AdminCall current, Configuration newest) {
+    step = Step.SWITCHING;
+    appender.accept(
+        newest.stored().toBuilder()
+            .clearJoiningMembers()
+            .addAllOutgoingMembers(newest.stored().getMembersList())
+            .clearMembers()
+            .addAllMembers(current.request().getChangeMembers().getMembersList())
+            .setMembershipIndex(getNextIndex()));
   }
 
   private long getNextIndex() {

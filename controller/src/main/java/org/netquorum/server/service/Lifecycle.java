@@ -24,8 +24,8 @@ public final class Lifecycle {
   private final LogAdministration administration;
   private final PeerHealth health;
   private final OwnershipManager ownership;
+  private final DrainAnnouncer drains;
   private final LongSupplier clock;
-  private boolean isDraining;
 
   // When the last request of each kind was executed, or else when this process started.
   private long lastDrainNanos;
@@ -36,11 +36,13 @@ public final class Lifecycle {
       LogAdministration administration,
       PeerHealth health,
       OwnershipManager ownership,
+      DrainAnnouncer drains,
       LongSupplier clock) {
     this.log = log;
     this.administration = administration;
     this.health = health;
     this.ownership = ownership;
+    this.drains = drains;
     this.clock = clock;
     lastDrainNanos = clock.getAsLong();
     lastCancellationNanos = lastDrainNanos;
@@ -136,7 +138,8 @@ public final class Lifecycle {
             .setLeader(log.getLeaderId() == log.getLocalId())
             .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
             .build();
-    if (draining && (!isDraining || remaining.equals(DrainResponse.getDefaultInstance()))) {
+    if (draining
+        && (!ownership.isDraining() || remaining.equals(DrainResponse.getDefaultInstance()))) {
       requireMajorityWithout(log.getLocalId(), log.getVoterIds().size());
     }
     if (draining) {
@@ -144,8 +147,8 @@ public final class Lifecycle {
     } else {
       lastCancellationNanos = clock.getAsLong();
     }
-    isDraining = draining;
     ownership.setDraining(draining);
+    drains.announceState();
     return remaining;
   }
 
@@ -154,11 +157,14 @@ public final class Lifecycle {
     long liveCount =
         log.getVoterIds().stream()
             .filter(voterId ->
-                voterId != id && health.isAlive(voterId) && !stalledIds.contains(voterId))
+                voterId != id
+                    && health.isAlive(voterId)
+                    && !stalledIds.contains(voterId)
+                    && !drains.isDraining(voterId))
             .count();
     if (liveCount <= memberCount / 2) {
       throw Arguments.createError(
-          "without id %s, %d of %d controllers answer and store the log, which is no majority"
+          "without id %s, %d of %d controllers answer, store the log and are not drained, which is no majority"
               .formatted(Member.formatId(id), liveCount, memberCount));
     }
   }

@@ -76,6 +76,9 @@ class EarlierMembershipScenarioTest {
   void unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate() {
     Scenario scenario = createClusterOfNine();
     scenario.network.partition(List.of(8));
+    // An announcement that is still in flight would tell the restarted hosts of the change.
+    listIds(1, 4).forEach(id -> scenario.getController(id).crash());
+    scenario.runFor(200);
     scenario.restartControllers(
         listIds(1, 7),
         host -> {
