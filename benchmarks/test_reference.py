@@ -139,8 +139,7 @@ class ClusterTest(unittest.TestCase):
     def test_every_fault_is_injected_and_the_history_is_checked(self):
         directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         hosts = [Host("192.0.2.1", "seattle", 1, 1, 1), Host("192.0.2.2", "seattle", 1), Host("192.0.2.3", "los-angeles", 1, 1, 1)]
-        # The transfer is first, because a drain is refused while one of three controllers still recovers from a fault.
-        phases = [Phase("transfer", 7, 50, "transfer_leadership", 2, 4), Phase("partition", 10, 50, "partition"),
+        phases = [Phase("partition", 10, 50, "partition"), Phase("transfer", 7, 50, "transfer_leadership", 2, 4),
                   Phase("switch", 8, 50, "fail_switch"), Phase("kill", 5, 50, "kill_leader", 2, 4)]
         write_json(directory / "hosts.json", list(map(dataclasses.asdict, hosts)))
         write_json(directory / "phases.json", list(map(dataclasses.asdict, phases)))
@@ -159,7 +158,7 @@ class ClusterTest(unittest.TestCase):
         for phase in merged["phases"]:
             self.assertEqual({"seattle", "los-angeles"}, set(phase["regions"]))
             self.assertGreater(phase["processes"]["median_follower"]["peak_resident_mib"], 0)
-        self.assertIn("new_leader", [event["event"] for event in merged["phases"][1]["events"]], output)
+        self.assertIn("new_leader", [event["event"] for event in merged["phases"][0]["events"]], output)
         # The second load generator did not inject the switch failure.
         self.assertGreater(read_json(results / "192.0.2.3" / "g2.json")["restoration"]["restored_count"], 0)
 

@@ -18,8 +18,16 @@ import grpc
 from grpc_tools import protoc
 
 TIMEOUT_SECONDS = 10
-# The default of 4 MiB is less than the topology or inventory of a large network.
-CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 256 << 20)]
+CHANNEL_OPTIONS = [
+    # The default of 4 MiB is less than the topology or inventory of a large network.
+    ("grpc.max_receive_message_length", 256 << 20),
+    # By default, a channel stays with one address of its host name, even if that controller is paused.
+    ("grpc.lb_policy_name", "round_robin"),
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.keepalive_timeout_ms", 2000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
+]
 
 
 def compile_schema():

@@ -1,11 +1,17 @@
-# OUTAGE-23: java view reads hang
+# OUTAGE-23: view reads of the Java client ignored their timeout, blocked each other, or hung
 
 **Found by** an independent model tester of the clients.
 
-**How it shows.** The Java client's view reads ignore their timeout, block each other, or hang permanently.
+**How it showed.** Three reads of a dead switch delayed a read with a timeout of 1 s by 44 s. With 3,000 reads queued during a restart, 2,020 never completed.
 
-**Cause,** as reported; no patch has confirmed it. `ViewSession.readView` holds its one slot across all retries, and a queued call gets its deadline only with the slot. Each read starts inside the previous one's completion, so synchronous failures overflow the stack.
+**Cause.** `ViewSession` held its one slot across all retries of a call, and a queued call got its deadline only with the slot. Each read started inside the completion
+of the previous one, so synchronous failures overflowed the stack.
 
-**Fix.** Not reached.
+**Fix.** The session orders attempts instead of calls (`ReadSession`), and drains its queue in a loop. The deadline starts with the call, and also ends its wait.
 
-**Test.** `known-issues/run OUTAGE-23` is an expected failure. It covers one case.
+**Rejected.** Concurrent reads with merged tokens: replies could then complete out of order, which the manual rules out. Repeating each reply that the session has
+overtaken keeps the order, but takes quadratic time for reads of different switches.
+
+**Test.** `ClientProgressTest.viewReadPassesOneThatWaitsForItsRetry`, `timeoutOfAViewReadIncludesItsWaitForEarlierReads` and `closeEndsEveryQueuedViewRead`. Both reproductions pass.
+
+**Cost.** A queue of reads that takes longer than their timeout now fails with `OVERLOADED`; it used to succeed late.

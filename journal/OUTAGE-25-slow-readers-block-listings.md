@@ -1,11 +1,16 @@
-# OUTAGE-25: slow readers block listings
+# OUTAGE-25: slow readers blocked listings, or never completed
 
 **Found by** an independent model tester of the clients.
 
-**How it shows.** Two slow readers block all listings. A slow watch or `list` never completes.
+| How it showed | Cause | State |
+|---|---|---|
+| Two hosts that read at 150 KiB/s made all other listings fail | `LargeReplyLimiter` evicted only readers that had stopped | Fixed: an address that holds nothing takes memory from the one with the most slow replies. `ClientLimitsTest.slowReadersOfTwoHostsLeaveMemoryForAThirdHost` |
+| `list` never completed at 2 Mbit/s | An attempt ended after 6 s while its reply arrived, and probes behind the reply timed out | Fixed: received bytes count as progress. `ClientProgressTest.replyThatKeepsArrivingIsNotRequestedAgain` |
+| A watch that was read every 7 s was ended as unread | The controller sees progress only when half of the client's window of 1 MiB is consumed | **Open.** `known-issues/run OUTAGE-25` |
 
-**Cause,** as reported; no patch has confirmed it. `LargeReplyLimiter` does not evict slow readers. `StallTimeout` sees progress only at a `WINDOW_UPDATE`. `RetryingCall` ends an attempt after 6 s even while its reply arrives.
+**Rejected.** Evicting by age alone: more slow readers than fit would evict each other, and none would finish. So each address keeps its oldest reply. Clients behind one proxy share an address, and do not evict each other.
 
-**Fix.** Not reached.
+For the watch, a window of 64 KiB would limit it to 1 MB/s at a round trip of 60 ms, which is less than the rate of changes. The remaining options, a cursor within the full state or
+a copy of the full state in the client, were not tried.
 
-**Test.** `known-issues/run OUTAGE-25` is an expected failure. It covers one case.
+**Cost.** A slow reader with several connections can lose all but one of them. A large read has one more timer.

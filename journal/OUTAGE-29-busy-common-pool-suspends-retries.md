@@ -1,11 +1,13 @@
-# OUTAGE-29: busy common pool suspends retries
+# OUTAGE-29: a busy common pool suspended the retries of the Java client
 
 **Found by** an independent model tester of the clients.
 
-**How it shows.** A Java call neither retries nor times out while the common `ForkJoinPool` is busy.
+**How it showed.** While the application ran long tasks on the common `ForkJoinPool`, a call neither retried nor timed out.
 
-**Cause,** as reported; no patch has confirmed it. `RetryingCall.handleFailure` schedules retries on the common pool, and no timer enforces the deadline meanwhile.
+**Cause.** `RetryingCall` scheduled its retries on that pool.
 
-**Fix.** Not reached.
+**Fix.** `ConnectionPool.scheduleTask` runs them on the client's own event loops, and at once when the client closes.
 
-**Test.** `known-issues/run OUTAGE-29` is an expected failure. It covers one case.
+**Test.** `ClientProgressTest.retryDoesNotNeedTheCommonPool`. In the reproduction, the slowest call now takes 176 ms.
+
+**Cost.** None.

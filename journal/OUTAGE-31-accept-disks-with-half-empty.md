@@ -9,3 +9,5 @@
 **Test.** `TokenReplicationTest.clusterOfTwoRecoversFromAnEmptyDiskWithItsRevocations`.
 
 **Cost.** None.
+
+**Failed attempt.** The first version of the test left c1 running, and passed without the fix: a running leader confirms the empty member. Both now lose power.

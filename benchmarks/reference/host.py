@@ -153,10 +153,17 @@ class HostRun:
                          for direction in ("sport", "dport")]
         run_tool("nft", "--file", "-", input_text="\n".join(commands) + "\n")
 
+    def has_all_controllers(self) -> bool:
+        controllers = self.client.fetch_status().get("controllers", [])
+        return sum(bool(entry.get("alive") and entry.get("confirmed")) for entry in controllers) == len(self.plan.controllers)
+
     def inject_fault(self, start_seconds: int, phase: Phase) -> None:
         """Injects the fault of `phase` if it concerns this host's controller."""
         self.sleep_until(start_seconds + phase.fault_at_seconds - LEADER_LOOKUP_SECONDS)
         leader_id = self.client.fetch_status().get("leader")
+        while not leader_id and time.time() < self.origin + start_seconds + phase.fault_at_seconds:
+            time.sleep(0.05)
+            leader_id = self.client.fetch_status().get("leader")
         self.sleep_until(start_seconds + phase.fault_at_seconds)
         end_seconds = start_seconds + phase.fault_until_seconds
         if phase.fault == "kill_leader" and leader_id == self.controller_id:
@@ -168,6 +175,8 @@ class HostRun:
             self.wait_until("the restarted controller is ready", lambda: self.client.fetch_status().get("ready"))
             self.record_event(phase, "ready")
         elif phase.fault == "transfer_leadership" and leader_id == self.controller_id:
+            # A drain is refused while the majority depends on a controller that still recovers from an earlier fault.
+            self.wait_until("all controllers have rejoined", self.has_all_controllers)
             self.record_event(phase, "transfer_leadership")
             run_netquorum("drain", self.controller_id, "--directory", self.directory)
             self.record_event(phase, "drained")

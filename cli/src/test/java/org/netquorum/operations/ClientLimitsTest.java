@@ -27,6 +27,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -92,14 +93,24 @@ class ClientLimitsTest {
       assertTrue(requestCount < 50_000, "no reserve was refused");
       List<CompletableFuture<Integer>> createdCounts =
           IntStream.range(requestCount, requestCount + 500)
-              .mapToObj(index ->
-                  client
-                      .reserveAsync(TestCluster.createRequest("r" + index).build())
-                      .handle((_, failure) -> failure == null ? 1 : 0))
+              .mapToObj(index -> reserveUnlessFull(client, "r" + index))
               .toList();
       reservationCount += createdCounts.stream().mapToInt(CompletableFuture::join).sum();
     }
     assertTrue(reservationCount > 10_000, "reservationCount " + reservationCount);
+  }
+
+  /** Returns the number of created reservations. Only the state limit counts as a refusal. */
+  private static CompletableFuture<Integer> reserveUnlessFull(NetquorumClient client, String id) {
+    return client
+        .withTimeout(Duration.ofMinutes(2))
+        .reserveAsync(TestCluster.createRequest(id).build())
+        .thenApply(_ -> 1)
+        .exceptionally(failure -> {
+          String message = NetquorumException.fromThrowable(failure).getMessage();
+          assertTrue(message.contains("the smallest heap"), message);
+          return 0;
+        });
   }
 
   private static void startController(int heapMebibytes) throws Exception {
@@ -226,6 +237,34 @@ class ClientLimitsTest {
         sendWithoutReading(member.apiPort(), request.repeat(3));
       }
       assertEquals(reservationCount, TestCluster.listReservations(client).size());
+    }
+  }
+
+  @Test
+  void slowReadersOfTwoHostsLeaveMemoryForAThirdHost() throws Exception {
+    for (int count = 0; count < 20; count++) {
+      Socket socket = new Socket();
+      resources.add(socket);
+      socket.setReceiveBufferSize(32 << 10);
+      socket.bind(new InetSocketAddress("127.0.0." + (2 + count / 19), 0));
+      socket.connect(new InetSocketAddress(member.host(), member.apiPort()));
+      socket.getOutputStream().write("GET /v1/reservations?page_size=10000 HTTP/1.1\r\nHost: c1\r\n\r\n".getBytes(US_ASCII));
+      Thread.startVirtualThread(() -> {
+        try {
+          while (socket.getInputStream().readNBytes(20 << 10).length > 0) {
+            Thread.sleep(100);
+          }
+        } catch (IOException | InterruptedException _) {
+          // The connection was closed.
+        }
+      });
+      Thread.sleep(50);
+    }
+    NetquorumClient client = createClient().withSingleAttempt();
+    for (int round = 0; round < 3; round++) {
+      assertEquals(
+          10,
+          client.listReservations(ListReservationsRequest.newBuilder().setPageSize(10).build()).getReservationsCount());
     }
   }
 

@@ -55,6 +55,7 @@ final class CallMultiplexer {
   private boolean issuesFences;
   private long lastCallId;
   private boolean flushScheduled;
+  private boolean isRetired;
 
   CallMultiplexer(Channel channel, EventLoop eventLoop, LatestFence latestFence) {
     this.latestFence = latestFence;
@@ -97,8 +98,17 @@ final class CallMultiplexer {
     return pending;
   }
 
+  /** Closes the stream whenever it has no calls, so that its connection can end. */
+  void retire() {
+    eventLoop.execute(() -> {
+      isRetired = true;
+      scheduleFlush();
+    });
+  }
+
   private void abandonCall(PendingCall<?> pending, Status status) {
     if (queuedCalls.remove(pending)) {
+      scheduleFlush();
       pending.fail(status, new Metadata());
     } else if (transmittedCalls.remove(pending.callId, pending)) {
       cancelledIds.add(pending.callId);
@@ -116,6 +126,10 @@ final class CallMultiplexer {
 
   private void flush() {
     flushScheduled = false;
+    if (isRetired && stream != null && queuedCalls.isEmpty() && transmittedCalls.isEmpty()) {
+      stream.cancel("the connection was replaced", null);
+      return;
+    }
     if (stream == null && !queuedCalls.isEmpty()) {
       stream =
           channel.newCall(
@@ -198,6 +212,9 @@ final class CallMultiplexer {
         if (pending != null) {
           pending.complete(result);
         }
+      }
+      if (isRetired) {
+        scheduleFlush();
       }
     }
 

@@ -26,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +123,7 @@ final class ConnectionPool {
             .maxInboundMessageSize(MAX_RESPONSE_BYTES)
             .build();
     if (token == null) {
-      return new Endpoint(url, channel, channel, eventLoop, latestFence);
+      return new Endpoint(url, channel, channel, eventLoop, latestFence, this::requestProbes);
     }
     Metadata headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + token);
@@ -130,7 +132,31 @@ final class ConnectionPool {
         channel,
         ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers)),
         eventLoop,
-        latestFence);
+        latestFence,
+        this::requestProbes);
+  }
+
+  /** Controllers fail together, and a call cannot afford to detect each of them in turn. */
+  private void requestProbes() {
+    groups.values().forEach(group -> group.getEndpoints().forEach(Endpoint::requestProbe));
+  }
+
+  /**
+   * Runs {@code task} on an I/O thread after {@code delayNanos}, or earlier if the pool is closed.
+   * Cancelling the result prevents that. The application's executors may be busy for any time.
+   */
+  Future<?> scheduleTask(Runnable task, long delayNanos) {
+    CompletableFuture<Boolean> due = new CompletableFuture<>();
+    due.thenRun(task);
+    try {
+      var timer = eventLoops.schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS);
+      // The shutdown of an event loop cancels its timers.
+      timer.addListener(_ -> due.complete(true));
+      due.whenComplete((_, _) -> timer.cancel(false));
+    } catch (RejectedExecutionException _) {
+      due.complete(true);
+    }
+    return due;
   }
 
   EndpointGroup getGroup(URI url) {

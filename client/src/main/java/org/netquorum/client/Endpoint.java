@@ -3,9 +3,11 @@ package org.netquorum.client;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
@@ -25,7 +27,8 @@ import org.netquorum.api.GetStatusRequest;
  *
  * <p>A paused or partitioned controller closes no connection, so a controller that has calls in
  * flight and sends nothing is probed with a status request. It is suspended from a failure until a
- * probe finds it ready.
+ * probe finds it ready. A connection that leaves a probe unanswered gets no further calls, since a
+ * proxy may connect the next one to another controller.
  */
 final class Endpoint {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
@@ -44,9 +47,15 @@ final class Endpoint {
   private final ManagedChannel channel;
   private final Channel authenticatedChannel;
   private final Set<ActiveCall> activeCalls = ConcurrentHashMap.newKeySet();
-  private final CallMultiplexer multiplexer;
+  private final Supplier<CallMultiplexer> multiplexerFactory;
+  private final Runnable onUnresponsive;
   private final AtomicLong callCount = new AtomicLong();
   private volatile long lastActivityNanos = System.nanoTime();
+  private volatile long busySinceNanos = lastActivityNanos;
+  private volatile long lastProbeNanos = lastActivityNanos;
+  private volatile CallMultiplexer multiplexer;
+  private volatile boolean isProbeRequested;
+  private volatile boolean isUnresponsive;
   private volatile boolean suspended;
   private volatile boolean probing;
 
@@ -55,8 +64,11 @@ final class Endpoint {
       ManagedChannel channel,
       Channel authenticatedChannel,
       EventLoop eventLoop,
-      LatestFence latestFence) {
-    multiplexer = new CallMultiplexer(authenticatedChannel, eventLoop, latestFence);
+      LatestFence latestFence,
+      Runnable onUnresponsive) {
+    multiplexerFactory = () -> new CallMultiplexer(authenticatedChannel, eventLoop, latestFence);
+    multiplexer = multiplexerFactory.get();
+    this.onUnresponsive = onUnresponsive;
     this.url = url;
     this.channel = channel;
     this.authenticatedChannel = authenticatedChannel;
@@ -100,7 +112,8 @@ final class Endpoint {
   }
 
   boolean isSilent() {
-    return !activeCalls.isEmpty() && System.nanoTime() - lastActivityNanos > RESPONSE_TIMEOUT_NANOS;
+    long nowNanos = System.nanoTime();
+    return !activeCalls.isEmpty() && Math.min(nowNanos - lastActivityNanos, nowNanos - busySinceNanos) > RESPONSE_TIMEOUT_NANOS;
   }
 
   void suspend() {
@@ -109,7 +122,7 @@ final class Endpoint {
 
   void addCall(ActiveCall call) {
     if (activeCalls.isEmpty()) {
-      recordActivity();
+      busySinceNanos = System.nanoTime();
     }
     activeCalls.add(call);
   }
@@ -122,14 +135,21 @@ final class Endpoint {
     lastActivityNanos = System.nanoTime();
   }
 
-  /** Starts a probe if the controller is suspended or silent. Called periodically. */
+  /** Causes a probe even if the controller answers calls, but not more often than silence would. */
+  void requestProbe() {
+    isProbeRequested = true;
+  }
+
+  /** Starts a probe on request, or if the controller is suspended or silent. Called periodically. */
   void checkHealth() {
     long startNanos = System.nanoTime();
-
-    if (probing || !(suspended || isSilent())) {
+    boolean isProbeDue = isProbeRequested && startNanos - lastProbeNanos > RESPONSE_TIMEOUT_NANOS;
+    if (probing || !(suspended || isSilent() || isProbeDue)) {
       return;
     }
     probing = true;
+    isProbeRequested = false;
+    lastProbeNanos = startNanos;
     channel.resetConnectBackoff();
     ClientCall<GetStatusRequest, ClusterStatus> probe =
         authenticatedChannel.newCall(
@@ -142,6 +162,7 @@ final class Endpoint {
           @Override
           public void onNext(ClusterStatus status) {
             recordActivity();
+            isUnresponsive = false;
             setSuspended(!status.getReady());
           }
 
@@ -149,6 +170,9 @@ final class Endpoint {
           public void onError(Throwable failure) {
             // A response to another call during the probe shows a slow controller, not a dead one.
             if (lastActivityNanos - startNanos <= 0) {
+              if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                handleProbeTimeout();
+              }
               setSuspended(true);
             }
             probing = false;
@@ -159,6 +183,21 @@ final class Endpoint {
             probing = false;
           }
         });
+  }
+
+  private void handleProbeTimeout() {
+    if (isUnresponsive) {
+      return;
+    }
+    isUnresponsive = true;
+    onUnresponsive.run();
+    if (channel.getState(/* requestConnection= */ false) == ConnectivityState.READY) {
+      // Calls in flight continue on the old connection.
+      channel.enterIdle();
+      CallMultiplexer retired = multiplexer;
+      multiplexer = multiplexerFactory.get();
+      retired.retire();
+    }
   }
 
   private void setSuspended(boolean value) {

@@ -233,8 +233,7 @@ public final class NetquorumClient implements AutoCloseable {
 
   /** Reads link states, at least as new as those of the previous call. */
   public CompletableFuture<TopologyView> getTopologyAsync(ViewRequest request) {
-    return topologySession.readView(
-        request, next -> callForValue(ViewServiceGrpc.getGetTopologyMethod(), next));
+    return readView(topologySession, ViewServiceGrpc.getGetTopologyMethod(), request);
   }
 
   public TopologyView getTopology(ViewRequest request) {
@@ -243,8 +242,7 @@ public final class NetquorumClient implements AutoCloseable {
 
   /** Reads link loads, at least as new as those of the previous call. */
   public CompletableFuture<LoadView> getLoadAsync(ViewRequest request) {
-    return loadSession.readView(
-        request, next -> callForValue(ViewServiceGrpc.getGetLoadMethod(), next));
+    return readView(loadSession, ViewServiceGrpc.getGetLoadMethod(), request);
   }
 
   public LoadView getLoad(ViewRequest request) {
@@ -451,6 +449,18 @@ public final class NetquorumClient implements AutoCloseable {
 
   private <Q, R> CompletableFuture<R> callForValue(MethodDescriptor<Q, R> method, Q request) {
     return createCall(method, request).start(Reply::value);
+  }
+
+  /** A request with its own session_token is not part of {@code session}. */
+  private <V> CompletableFuture<V> readView(
+      ViewSession<V> session, MethodDescriptor<ViewRequest, V> method, ViewRequest request) {
+    return new RetryingCall<>(
+            settings,
+            method,
+            request,
+            RetryingCall.Kind.READ,
+            request.getSessionToken().isEmpty() ? session : null)
+        .start(Reply::value);
   }
 
   private static long getOrCreateRequestId(long requestId) {

@@ -8,8 +8,10 @@ import io.grpc.Context;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,7 @@ import org.netquorum.api.Reason;
  * was complete. So no attempt undoes a write that began after the caller gave up.
  */
 final class RetryingCall<Q, R> {
-  /** A controller answers within 5 s. */
+  /** A controller starts to answer within 5 s. */
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private static final long MAX_BACKOFF_MILLIS = 500;
@@ -56,6 +58,7 @@ final class RetryingCall<Q, R> {
   private final MethodDescriptor<Q, R> method;
   private final Q request;
   private final Kind kind;
+  private final @Nullable ReadSession<Q, R> session;
   private final long startNanos = System.nanoTime();
   private final long deadlineNanos;
   private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
@@ -75,6 +78,11 @@ final class RetryingCall<Q, R> {
   private @Nullable NetquorumException lastRefusal;
 
   RetryingCall(Settings settings, MethodDescriptor<Q, R> method, Q request, Kind kind) {
+    this(settings, method, request, kind, null);
+  }
+
+  RetryingCall(Settings settings, MethodDescriptor<Q, R> method, Q request, Kind kind, @Nullable ReadSession<Q, R> session) {
+    this.session = session;
     this.settings = settings;
     this.method = method;
     this.request = request;
@@ -105,7 +113,45 @@ final class RetryingCall<Q, R> {
   }
 
   private void startAttempt(@Nullable Endpoint previous) {
+    if (session == null) {
+      runAttempt(previous);
+      return;
+    }
+    AtomicBoolean isWaiting = new AtomicBoolean(true);
+    Future<?> timer =
+        settings.pool().scheduleTask(
+            () -> {
+              if (isWaiting.getAndSet(false)) {
+                result.completeExceptionally(getFinalFailure(createQueueTimeout()));
+              }
+            },
+            deadlineNanos - System.nanoTime());
+    session.enqueueAttempt(() -> {
+      timer.cancel(false);
+      if (isWaiting.getAndSet(false)) {
+        runAttempt(previous);
+      } else {
+        endAttempt();
+      }
+    });
+  }
+
+  private NetquorumException createQueueTimeout() {
+    return settings.pool().isClosed()
+        ? new NetquorumException(Reason.NO_QUORUM, "the client is closed")
+        : new NetquorumException(
+            Reason.OVERLOADED, "timeout while waiting for the earlier view reads of this client");
+  }
+
+  private void endAttempt() {
+    if (session != null) {
+      session.endAttempt();
+    }
+  }
+
+  private void runAttempt(@Nullable Endpoint previous) {
     if (callerResult.isDone()) {
+      endAttempt();
       return;
     }
     attemptCount++;
@@ -121,11 +167,8 @@ final class RetryingCall<Q, R> {
   }
 
   private void sendAttempt(Endpoint endpoint) {
-    long remainingNanos = deadlineNanos - System.nanoTime();
-    long timeoutNanos =
-        kind == Kind.WRITE ? remainingNanos : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS);
     // A retry must not inherit the cancellation of the call whose callback started it.
-    Context.ROOT.run(() -> new Attempt(endpoint).send(timeoutNanos));
+    Context.ROOT.run(() -> new Attempt(endpoint).send());
   }
 
   private void handleFailure(@Nullable Endpoint endpoint, NetquorumException failure) {
@@ -165,11 +208,11 @@ final class RetryingCall<Q, R> {
             // Only a retry can settle an unknown outcome, so the budget delays it instead.
             && (!exceedsBudget || outcomeUnknown);
     if (retry) {
-      CompletableFuture.delayedExecutor(backoffNanos, TimeUnit.NANOSECONDS)
-          .execute(() -> startAttempt(endpoint));
+      settings.pool().scheduleTask(() -> startAttempt(endpoint), backoffNanos);
     } else {
       result.completeExceptionally(getFinalFailure(failure));
     }
+    endAttempt();
   }
 
   /** Returns whether to repeat a write with a new fence at once, instead of after a backoff. */
@@ -239,25 +282,63 @@ final class RetryingCall<Q, R> {
   private final class Attempt implements Transmission.Listener<R>, Endpoint.ActiveCall {
     private final Endpoint endpoint;
     private volatile @Nullable Transmission transmission;
+    private volatile @Nullable Future<?> stallTimer;
+    private volatile long lastProgressNanos = System.nanoTime();
+    private volatile boolean isEnded;
 
     Attempt(Endpoint endpoint) {
       this.endpoint = endpoint;
     }
 
-    void send(long timeoutNanos) {
+    void send() {
       endpoint.addCall(this);
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      boolean canHaveLargeReply = !kind.isWrite() && !CallMultiplexer.canCarry(request);
+      Q sessionRequest = session == null ? request : session.startRead(request);
+      if (canHaveLargeReply) {
+        checkProgress();
+      }
       Supplier<Q> sent =
           outcomeUnknown
               ? () -> addRetryAge(request, System.nanoTime() - startNanos)
-              : () -> request;
+              : () -> sessionRequest;
       transmission =
           endpoint.startCall(
               method,
               sent,
               kind.isWrite() ? RetryingCall.this::encodeFence : null,
-              timeoutNanos,
+              kind == Kind.WRITE || canHaveLargeReply ? remainingNanos : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
               this);
       lastTransmission = transmission;
+    }
+
+    /** A reply that keeps arriving may use all the time of the call. */
+    private void checkProgress() {
+      long delayNanos = lastProgressNanos + ATTEMPT_TIMEOUT_NANOS - System.nanoTime();
+      Transmission started = transmission;
+      if (isEnded || settings.pool().isClosed()) {
+        return;
+      }
+      if (delayNanos > 0) {
+        stallTimer = settings.pool().scheduleTask(this::checkProgress, delayNanos);
+      } else if (started != null) {
+        started.cancel("timeout");
+      }
+    }
+
+    @Override
+    public void onProgress() {
+      lastProgressNanos = System.nanoTime();
+      endpoint.recordActivity();
+    }
+
+    private void unregisterCall() {
+      isEnded = true;
+      endpoint.removeCall(this);
+      Future<?> timer = stallTimer;
+      if (timer != null) {
+        timer.cancel(false);
+      }
     }
 
     @Override
@@ -273,15 +354,22 @@ final class RetryingCall<Q, R> {
 
     @Override
     public void onResponse(R response) {
-      endpoint.removeCall(this);
+      unregisterCall();
       endpoint.recordActivity();
       settings.pool().getRetryBudget().recordResponse();
+      if (session != null) {
+        session.recordReply(response);
+      }
       result.complete(new Reply<>(response, endpoint.getUrl()));
+      endAttempt();
     }
 
     @Override
     public void onRefusal(NetquorumException refusal) {
-      endpoint.removeCall(this);
+      unregisterCall();
+      if (session != null) {
+        session.recordRefusal(refusal);
+      }
       endpoint.recordActivity();
       lastRefusal = new NetquorumException(refusal, endpoint.getUrl());
       if (refusal.getReason() == Reason.NO_QUORUM) {
@@ -292,7 +380,7 @@ final class RetryingCall<Q, R> {
 
     @Override
     public void onFailure(Status status, boolean transmitted) {
-      endpoint.removeCall(this);
+      unregisterCall();
       endpoint.suspend();
       // A failed connection is not an attempt yet, since a host may listen on only one address.
       Endpoint sibling =

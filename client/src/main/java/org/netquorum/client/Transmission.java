@@ -18,9 +18,12 @@ interface Transmission {
     @Nullable String encodeFence(FenceToken received);
   }
 
-  /** Gets exactly one call. */
+  /** Gets exactly one call, apart from {@link #onProgress}. */
   interface Listener<R> {
     void onResponse(R response);
+
+    /** A part of the response has arrived. */
+    default void onProgress() {}
 
     /** The controller answered with a reason. */
     void onRefusal(NetquorumException refusal);

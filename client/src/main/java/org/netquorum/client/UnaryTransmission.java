@@ -64,7 +64,7 @@ final class UnaryTransmission<Q, R> extends ClientCall.Listener<R> implements Tr
     }
   }
 
-  private static final class Tracer extends ClientStreamTracer.Factory {
+  private final class Tracer extends ClientStreamTracer.Factory {
     volatile boolean transmitted;
 
     @Override
@@ -74,6 +74,11 @@ final class UnaryTransmission<Q, R> extends ClientCall.Listener<R> implements Tr
         @Override
         public void streamCreated(Attributes attributes, Metadata streamHeaders) {
           transmitted = true;
+        }
+
+        @Override
+        public void inboundWireSize(long bytes) {
+          listener.onProgress();
         }
       };
     }

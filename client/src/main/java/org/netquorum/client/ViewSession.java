@@ -1,22 +1,24 @@
 package org.netquorum.client;
 
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.api.ApiException;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.wire.SessionTokens;
 
 /**
- * Makes the reads of one weak class monotonic. The reads run one at a time, and each carries a
+ * Makes the reads of one weak class monotonic. Their attempts run one at a time, and each carries a
  * token that covers the previous reply, all watch messages delivered so far, and the inventory that
  * the other class has shown.
  */
-final class ViewSession<V> {
+final class ViewSession<V> implements ReadSession<ViewRequest, V> {
   private final Function<V, String> getToken;
-  private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(true);
+  private final Queue<Runnable> queuedAttempts = new ArrayDeque<>();
+  private boolean hasRunningAttempt;
+  private boolean isDraining;
   private volatile String token = "";
   private @Nullable ViewSession<?> otherSession;
 
@@ -33,32 +35,40 @@ final class ViewSession<V> {
     other.otherSession = this;
   }
 
-  /** Runs {@code read}. A request with its own session_token is not part of this session. */
-  CompletableFuture<V> readView(
-      ViewRequest request, Function<ViewRequest, CompletableFuture<V>> read) {
-    if (!request.getSessionToken().isEmpty()) {
-      return read.apply(request);
-    }
-    CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    CompletableFuture<?> previousRead;
+  @Override
+  public void enqueueAttempt(Runnable attempt) {
     synchronized (this) {
-      previousRead = lastRead;
-      lastRead = finished;
+      queuedAttempts.add(attempt);
     }
-    // The copy keeps a cancellation by the caller from skipping the steps below.
-    return previousRead
-        .thenCompose(_ -> read.apply(startRead(request)))
-        .thenApply(this::recordReply)
-        .whenComplete((_, failure) -> {
-          try {
-            if (failure != null) {
-              recordFailure(failure);
-            }
-          } finally {
-            finished.complete(true);
-          }
-        })
-        .copy();
+    drainAttempts();
+  }
+
+  @Override
+  public void endAttempt() {
+    synchronized (this) {
+      hasRunningAttempt = false;
+    }
+    drainAttempts();
+  }
+
+  /** An attempt may end before it returns, so starting the next one from there would recurse. */
+  private void drainAttempts() {
+    synchronized (this) {
+      if (isDraining) {
+        return;
+      }
+      isDraining = true;
+    }
+    for (Runnable attempt = pollAttempt(); attempt != null; attempt = pollAttempt()) {
+      attempt.run();
+    }
+  }
+
+  private synchronized @Nullable Runnable pollAttempt() {
+    Runnable attempt = hasRunningAttempt ? null : queuedAttempts.poll();
+    isDraining = attempt != null;
+    hasRunningAttempt |= isDraining;
+    return attempt;
   }
 
   /** Runs {@code watch}. A request with its own session_token is not part of this session. */
@@ -84,19 +94,21 @@ final class ViewSession<V> {
         .build();
   }
 
-  private synchronized ViewRequest startRead(ViewRequest request) {
+  @Override
+  public synchronized ViewRequest startRead(ViewRequest request) {
     watchToken = "";
     return addToken(request);
   }
 
-  private synchronized V recordReply(V view) {
+  @Override
+  public synchronized void recordReply(V view) {
     token = SessionTokens.merge(watchToken, getToken.apply(view));
-    return view;
   }
 
   /** NOT_FOUND can reveal a removal, so it has a token. */
-  private synchronized void recordFailure(Throwable failure) {
-    token = SessionTokens.merge(token, ApiException.fromThrowable(failure).getSessionToken());
+  @Override
+  public synchronized void recordRefusal(NetquorumException refusal) {
+    token = SessionTokens.merge(token, refusal.getSessionToken());
   }
 
   private synchronized void recordWatchMessage(V view) {

@@ -3,6 +3,7 @@ package org.netquorum.client;
 import io.grpc.CallOptions;
 import io.grpc.Context;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
@@ -121,6 +123,7 @@ public final class Watch implements AutoCloseable {
           };
       endpoint.addCall(activeCall);
       Context outer = attempt.attach();
+      boolean isConsuming = false;
       try {
         Iterator<R> messages =
             ClientCalls.blockingServerStreamingCall(
@@ -128,13 +131,26 @@ public final class Watch implements AutoCloseable {
         while (messages.hasNext() && !context.isCancelled()) {
           R message = messages.next();
           endpoint.recordActivity();
+          if (request instanceof ViewRequest scope && scope.getPartial()) {
+            // A controller without a quorum ends every other watch.
+            endpoint.requestProbe();
+          }
+          isConsuming = true;
           consumer.accept(message);
+          isConsuming = false;
           request = resume.apply(request, message);
         }
       } catch (StatusRuntimeException failure) {
+        if (isConsuming) {
+          throw failure;
+        }
         NetquorumException converted = NetquorumException.fromThrowable(failure);
         if (!RetryingCall.isTransient(converted.getReason())) {
           throw converted;
+        }
+        if (failure.getStatus().getCode() == Status.Code.UNAVAILABLE && converted.getReason() != Reason.STALE_VIEW) {
+          // Only the probes of a suspended endpoint reset the backoff of its connection.
+          endpoint.suspend();
         }
       } finally {
         attempt.detachAndCancel(outer, null);

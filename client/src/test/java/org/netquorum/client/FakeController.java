@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
@@ -32,6 +33,7 @@ final class FakeController implements AutoCloseable {
   private final io.grpc.Server server;
   final List<Object> requests = new CopyOnWriteArrayList<>();
   final URI url;
+  final Semaphore probes = new Semaphore(0);
   volatile boolean ready = true;
   volatile boolean paused;
   volatile boolean issuesFences = true;
@@ -51,6 +53,7 @@ final class FakeController implements AutoCloseable {
         new ClusterServiceGrpc.ClusterServiceImplBase() {
           @Override
           public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
+            probes.release();
             if (!paused) {
               sendResponse(observer, ClusterStatus.newBuilder().setReady(ready).build());
             }

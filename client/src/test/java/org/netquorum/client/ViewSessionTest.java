@@ -52,12 +52,10 @@ class ViewSessionTest {
 
   private CompletableFuture<String> startRead() {
     CompletableFuture<String> reply = new CompletableFuture<>();
-    session.readView(
-        ViewRequest.getDefaultInstance(),
-        request -> {
-          lastRequest = request;
-          return reply;
-        });
+    session.enqueueAttempt(() -> {
+      lastRequest = session.startRead(ViewRequest.getDefaultInstance());
+      reply.thenAccept(session::recordReply).whenComplete((_, _) -> session.endAttempt());
+    });
     return reply;
   }
 

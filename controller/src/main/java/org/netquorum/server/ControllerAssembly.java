@@ -70,7 +70,7 @@ public final class ControllerAssembly {
   private static final int VIEW_TOPIC = 5;
   private static final int POLICY_TOPIC = 6;
   private static final int HEAP_TOPIC = 7;
-  private static final int TOKEN_TOPIC = 8;
+  public static final int TOKEN_TOPIC = 8;
   private static final int FENCE_TOPIC = 9;
   private static final int DRAIN_TOPIC = 10;
 

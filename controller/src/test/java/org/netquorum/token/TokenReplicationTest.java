@@ -1,5 +1,6 @@
 package org.netquorum.token;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.token.wire.TokenMessage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.AcceptDisksRequest;
@@ -204,7 +206,9 @@ class TokenReplicationTest {
   @Test
   void briefContactsWithTheLeaderDoNotKeepARevokedTokenValid() {
     startCluster();
-    withholdEntriesFromThird();
+    // A report of a peer could also deliver the revocation, which c3 would then confirm.
+    deployment.setDropFilter((_, receiverId, topic, message) ->
+        receiverId == 3 && (PeerMessages.carriesEntries(topic, message) || carriesTokenTable(topic, message)));
     var revocation = revokeToken(1, "b");
     revocation.addCallback(() -> forbidSecret("b", true, 3));
     for (int step = 0; step < 20; step++) {
@@ -403,12 +407,14 @@ class TokenReplicationTest {
         .awaitResponse();
     deployment.getHost(3).killProcess();
     awaitOutcome(revokeToken(1, "b"));
+    deployment.getHost(1).cutPower();
     deployment.getHost(2).cutPower();
     getDisk(2).table = null;
     deployment.getHost(2).wipeDisk();
     forbidSecret("b", false, 1, 2);
-    restartControllers(2);
+    restartControllers(1, 2);
     advanceMillis(5_000);
+    assertTrue(deployment.findLeader().isEmpty());
     assertTrue(deployment.getHost(1).getAssembly().getTokenSource().hasAllChanges());
     deployment.startCall(
         1, ClusterServiceGrpc.getAcceptDisksMethod(), AcceptDisksRequest.getDefaultInstance());
@@ -538,6 +544,11 @@ class TokenReplicationTest {
   private void withholdEntriesFromThird() {
     deployment.setDropFilter((_, receiverId, topic, message) ->
         receiverId == 3 && PeerMessages.carriesEntries(topic, message));
+  }
+
+  private static boolean carriesTokenTable(int topic, byte[] message) {
+    return topic == ControllerAssembly.TOKEN_TOPIC
+        && assertDoesNotThrow(() -> TokenMessage.parseFrom(message)).getReport().hasState();
   }
 
   private ClientCall<?, ?> createToken(int id, String name) {

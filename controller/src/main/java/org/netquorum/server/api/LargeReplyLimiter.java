@@ -1,6 +1,12 @@
 package org.netquorum.server.api;
 
 import com.linecorp.armeria.common.logging.RequestLogProperty;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +20,8 @@ import org.netquorum.runtime.FairQueue;
 /**
  * Bounds the memory of large replies, from before they are built until they are written. A reply
  * that does not fit waits in a fair queue. While any waits and stalled replies hold a quarter of
- * the memory, their clients lose their connections. Thread-safe.
+ * the memory, their clients lose their connections. A source that holds nothing also takes memory
+ * from the slow replies of a source that has several. Thread-safe.
  */
 final class LargeReplyLimiter {
   private static final int CONNECTION_FACTOR = 4;
@@ -32,6 +39,7 @@ final class LargeReplyLimiter {
   private final ClientQuota memory = new ClientQuota(CONNECTION_FACTOR);
   private final ClientQuota waitingCounts = new ClientQuota(CONNECTION_FACTOR);
   private final FairQueue<Reply> waitingReplies = new FairQueue<>();
+  private final SequencedSet<Reply> admittedReplies = new LinkedHashSet<>();
   private final AtomicLong stalledBytes = new AtomicLong();
 
   LargeReplyLimiter(int limitBytes) {
@@ -95,6 +103,7 @@ final class LargeReplyLimiter {
   }
 
   private synchronized void releaseMemory(Reply finished) {
+    admittedReplies.remove(finished);
     memory.addAmount(finished.call.getClient(), -finished.sizeBytes);
     while (true) {
       // The connections that queued right after a stalled one probably do not read either.
@@ -110,12 +119,33 @@ final class LargeReplyLimiter {
     }
   }
 
+  /** Each source keeps its oldest reply, so slow readers cannot keep evicting each other. */
+  private synchronized void evictSlowReply(Reply waiting) {
+    if (admittedReplies.stream()
+        .anyMatch(reply -> reply.evicted || reply.getSourceHash() == waiting.getSourceHash())) {
+      return;
+    }
+    Map<Integer, List<Reply>> slowRepliesBySource =
+        admittedReplies.stream()
+            .filter(reply -> reply.isSlow)
+            .collect(Collectors.groupingBy(Reply::getSourceHash));
+    slowRepliesBySource.values().stream()
+        .filter(replies -> !replies.getLast().call.connection.equals(replies.getFirst().call.connection))
+        .max(Comparator.comparingInt(List::size))
+        .ifPresent(replies -> replies.getLast().evict());
+  }
+
   private final class Reply {
     final ApiCall call;
     final int sizeBytes;
     final CompletableFuture<Boolean> admission = new CompletableFuture<>();
     private final long arrivalNanos = System.nanoTime();
     volatile boolean evicted;
+
+    /** Whether the reply has been on its way to the client for STALL_CHECK_COUNT checks. */
+    volatile boolean isSlow;
+
+    private int sendingCheckCount;
     private long lastSentBytes;
     private int stalledCheckCount;
 
@@ -124,8 +154,17 @@ final class LargeReplyLimiter {
       this.sizeBytes = sizeBytes;
     }
 
+    int getSourceHash() {
+      return call.getClient().sourceHash();
+    }
+
     boolean tryAcquireMemory() {
-      return memory.tryAcquire(call.getClient(), sizeBytes, limitBytes);
+      return memory.tryAcquire(call.getClient(), sizeBytes, limitBytes) && admittedReplies.add(this);
+    }
+
+    void evict() {
+      evicted = true;
+      call.connection.abort();
     }
 
     /** Runs on the event loop of the call. */
@@ -135,12 +174,15 @@ final class LargeReplyLimiter {
             && waitingReplies.poll(this::equals) != null) {
           waitingCounts.addAmount(call.getClient(), -1);
           admission.completeExceptionally(refusal);
+        } else {
+          evictSlowReply(this);
         }
         return;
       }
       long sentBytes = call.connection.getSentBytes();
-      if (!call.context.log().isAvailable(RequestLogProperty.RESPONSE_HEADERS)
-          || sentBytes - lastSentBytes >= MIN_PROGRESS_BYTES) {
+      boolean isSending = call.context.log().isAvailable(RequestLogProperty.RESPONSE_HEADERS);
+      isSlow = isSending && ++sendingCheckCount >= STALL_CHECK_COUNT;
+      if (!isSending || sentBytes - lastSentBytes >= MIN_PROGRESS_BYTES) {
         lastSentBytes = sentBytes;
         clearStall();
         return;
@@ -151,8 +193,7 @@ final class LargeReplyLimiter {
       if (stalledCheckCount >= STALL_CHECK_COUNT
           && waitingCounts.getTotal() > 0
           && stalledBytes.get() >= limitBytes / 4) {
-        evicted = true;
-        call.connection.abort();
+        evict();
       }
     }
 
