@@ -248,7 +248,11 @@ class ClientLimitsTest {
       socket.setReceiveBufferSize(32 << 10);
       socket.bind(new InetSocketAddress("127.0.0." + (2 + count / 19), 0));
       socket.connect(new InetSocketAddress(member.host(), member.apiPort()));
-      socket.getOutputStream().write("GET /v1/reservations?page_size=10000 HTTP/1.1\r\nHost: c1\r\n\r\n".getBytes(US_ASCII));
+      socket
+          .getOutputStream()
+          .write(
+              "GET /v1/reservations?page_size=10000 HTTP/1.1\r\nHost: c1\r\n\r\n"
+                  .getBytes(US_ASCII));
       Thread.startVirtualThread(() -> {
         try {
           while (socket.getInputStream().readNBytes(20 << 10).length > 0) {
@@ -264,7 +268,9 @@ class ClientLimitsTest {
     for (int round = 0; round < 3; round++) {
       assertEquals(
           10,
-          client.listReservations(ListReservationsRequest.newBuilder().setPageSize(10).build()).getReservationsCount());
+          client
+              .listReservations(ListReservationsRequest.newBuilder().setPageSize(10).build())
+              .getReservationsCount());
     }
   }
 

@@ -113,7 +113,9 @@ final class Endpoint {
 
   boolean isSilent() {
     long nowNanos = System.nanoTime();
-    return !activeCalls.isEmpty() && Math.min(nowNanos - lastActivityNanos, nowNanos - busySinceNanos) > RESPONSE_TIMEOUT_NANOS;
+    return !activeCalls.isEmpty()
+        && Math.min(nowNanos - lastActivityNanos, nowNanos - busySinceNanos)
+            > RESPONSE_TIMEOUT_NANOS;
   }
 
   void suspend() {
@@ -140,7 +142,9 @@ final class Endpoint {
     isProbeRequested = true;
   }
 
-  /** Starts a probe on request, or if the controller is suspended or silent. Called periodically. */
+  /**
+   * Starts a probe on request, or if the controller is suspended or silent. Called periodically.
+   */
   void checkHealth() {
     long startNanos = System.nanoTime();
     boolean isProbeDue = isProbeRequested && startNanos - lastProbeNanos > RESPONSE_TIMEOUT_NANOS;

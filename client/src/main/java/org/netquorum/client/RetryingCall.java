@@ -81,7 +81,12 @@ final class RetryingCall<Q, R> {
     this(settings, method, request, kind, null);
   }
 
-  RetryingCall(Settings settings, MethodDescriptor<Q, R> method, Q request, Kind kind, @Nullable ReadSession<Q, R> session) {
+  RetryingCall(
+      Settings settings,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Kind kind,
+      @Nullable ReadSession<Q, R> session) {
     this.session = session;
     this.settings = settings;
     this.method = method;
@@ -119,13 +124,15 @@ final class RetryingCall<Q, R> {
     }
     AtomicBoolean isWaiting = new AtomicBoolean(true);
     Future<?> timer =
-        settings.pool().scheduleTask(
-            () -> {
-              if (isWaiting.getAndSet(false)) {
-                result.completeExceptionally(getFinalFailure(createQueueTimeout()));
-              }
-            },
-            deadlineNanos - System.nanoTime());
+        settings
+            .pool()
+            .scheduleTask(
+                () -> {
+                  if (isWaiting.getAndSet(false)) {
+                    result.completeExceptionally(getFinalFailure(createQueueTimeout()));
+                  }
+                },
+                deadlineNanos - System.nanoTime());
     session.enqueueAttempt(() -> {
       timer.cancel(false);
       if (isWaiting.getAndSet(false)) {
@@ -307,7 +314,9 @@ final class RetryingCall<Q, R> {
               method,
               sent,
               kind.isWrite() ? RetryingCall.this::encodeFence : null,
-              kind == Kind.WRITE || canHaveLargeReply ? remainingNanos : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
+              kind == Kind.WRITE || canHaveLargeReply
+                  ? remainingNanos
+                  : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
               this);
       lastTransmission = transmission;
     }

@@ -148,7 +148,8 @@ public final class Watch implements AutoCloseable {
         if (!RetryingCall.isTransient(converted.getReason())) {
           throw converted;
         }
-        if (failure.getStatus().getCode() == Status.Code.UNAVAILABLE && converted.getReason() != Reason.STALE_VIEW) {
+        if (failure.getStatus().getCode() == Status.Code.UNAVAILABLE
+            && converted.getReason() != Reason.STALE_VIEW) {
           // Only the probes of a suspended endpoint reset the backoff of its connection.
           endpoint.suspend();
         }

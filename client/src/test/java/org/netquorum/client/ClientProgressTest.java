@@ -118,10 +118,11 @@ class ClientProgressTest {
     Semaphore permits = new Semaphore(0);
     int threadCount = ForkJoinPool.getCommonPoolParallelism();
     for (int index = 0; index < threadCount; index++) {
-      ForkJoinPool.commonPool().execute(() -> {
-        started.release();
-        permits.acquireUninterruptibly();
-      });
+      ForkJoinPool.commonPool()
+          .execute(() -> {
+            started.release();
+            permits.acquireUninterruptibly();
+          });
     }
     try {
       started.acquire(threadCount);
@@ -157,7 +158,11 @@ class ClientProgressTest {
     // The first keepalive ping, after 10 s, would also end the connection.
     for (int count = 0; second.probes.availablePermits() == 0; count++) {
       assertTrue(count < 16, "the client has not reconnected");
-      client.withTimeout(Duration.ofMillis(500)).listReservationsAsync(LISTING).exceptionally(_ -> null).join();
+      client
+          .withTimeout(Duration.ofMillis(500))
+          .listReservationsAsync(LISTING)
+          .exceptionally(_ -> null)
+          .join();
     }
     assertEquals(second.url.toString(), client.listReservations(LISTING).getNextPageToken());
   }

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.netquorum.token.wire.TokenMessage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.AcceptDisksRequest;
@@ -50,6 +49,7 @@ import org.netquorum.simulation.ControllerHost;
 import org.netquorum.simulation.DeploymentSettings;
 import org.netquorum.simulation.PeerMessages;
 import org.netquorum.simulation.SimulatedDeployment;
+import org.netquorum.token.wire.TokenMessage;
 import org.netquorum.token.wire.TokenRecord;
 
 /** The tokens of three whole controllers, in simulated time. */
@@ -208,7 +208,8 @@ class TokenReplicationTest {
     startCluster();
     // A report of a peer could also deliver the revocation, which c3 would then confirm.
     deployment.setDropFilter((_, receiverId, topic, message) ->
-        receiverId == 3 && (PeerMessages.carriesEntries(topic, message) || carriesTokenTable(topic, message)));
+        receiverId == 3
+            && (PeerMessages.carriesEntries(topic, message) || carriesTokenTable(topic, message)));
     var revocation = revokeToken(1, "b");
     revocation.addCallback(() -> forbidSecret("b", true, 3));
     for (int step = 0; step < 20; step++) {

@@ -6,12 +6,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.runtime.ClientQuota;
@@ -130,7 +130,8 @@ final class LargeReplyLimiter {
             .filter(reply -> reply.isSlow)
             .collect(Collectors.groupingBy(Reply::getSourceHash));
     slowRepliesBySource.values().stream()
-        .filter(replies -> !replies.getLast().call.connection.equals(replies.getFirst().call.connection))
+        .filter(replies ->
+            !replies.getLast().call.connection.equals(replies.getFirst().call.connection))
         .max(Comparator.comparingInt(List::size))
         .ifPresent(replies -> replies.getLast().evict());
   }
@@ -159,7 +160,8 @@ final class LargeReplyLimiter {
     }
 
     boolean tryAcquireMemory() {
-      return memory.tryAcquire(call.getClient(), sizeBytes, limitBytes) && admittedReplies.add(this);
+      return memory.tryAcquire(call.getClient(), sizeBytes, limitBytes)
+          && admittedReplies.add(this);
     }
 
     void evict() {
