@@ -38,6 +38,7 @@ public final class ReservationLog {
   private final Supplier<Heap> smallestHeap;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private final HeldReplies heldReplies;
+  private final HeldReplies heldRemovals;
   private long lastReadyNanos;
   private int heldReplyCount;
 
@@ -50,6 +51,7 @@ public final class ReservationLog {
     this.proposals = proposals;
     this.log = log;
     heldReplies = new HeldReplies(log, StateClass.RESERVATION);
+    heldRemovals = new HeldReplies(log, StateClass.OWNERSHIP);
     this.scheduler = scheduler;
     tracker = new ProposalTracker(scheduler);
     proposals.setShedListener(tracker::onProposalShed);
@@ -155,18 +157,6 @@ public final class ReservationLog {
     }
   }
 
-  /** Runs {@code action} once the write quorum holds {@code index}. */
-  public void runWhenVisible(long index, Runnable action) {
-    heldReplyCount++;
-    log.runWhenVisible(
-        StateClass.RESERVATION,
-        index,
-        () -> {
-          heldReplyCount--;
-          action.run();
-        });
-  }
-
   /**
    * Discards {@code action} if {@code reply} completes before the write quorum holds {@code index}.
    */
@@ -175,7 +165,7 @@ public final class ReservationLog {
   }
 
   /** For removals, which decide which switch an ownership read finds for an id. */
-  public void runWhenVisibleInBothClasses(long index, Runnable action) {
-    runWhenVisible(index, () -> log.runWhenVisible(StateClass.OWNERSHIP, index, action));
+  public void runWhenVisibleInBothClasses(long index, CompletableFuture<?> reply, Runnable action) {
+    runWhenVisible(index, reply, () -> heldRemovals.runWhenVisible(index, reply, action));
   }
 }

@@ -71,4 +71,12 @@ class AbandonedInventoryWriteTest {
     cluster.await(repeated);
     assertNull(cluster.getState().findRecord("r"));
   }
+
+  @Test
+  void proposalNamesTheTokenThatTheLeaderMustCheck() {
+    cluster.replicas.getLast().withholdsProposals = true;
+    loader.removeLink("b", 1, oldFence.withTokenId(77), reply);
+    cluster.advanceMillis(10);
+    assertEquals(77, cluster.withheldProposals.getFirst().proposal().getTokenId());
+  }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.fail;
+import java.util.concurrent.Future;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -117,6 +119,55 @@ class AbandonedWriteTest {
     assertTrue(attemptCount <= 4, attemptCount + " attempts");
     // All but the writes of the last 70 ms have succeeded.
     fasterWrites.subList(0, fasterWrites.size() - 10).forEach(CompletableFuture::resultNow);
+  }
+
+  @Test
+  void repetitionWithANewFenceAndANewRequestIdSucceeds() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.delayNextWrite(1);
+    cluster.await(cluster.resize("r", 200));
+    cluster.assertRefused(
+        Reason.STALE_FENCE, cluster.submit(1, Request.Kind.RELEASE, "r", 0, 0, null));
+
+    cluster.delayNextWrite(1);
+    cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 0, 0, null));
+    assertNull(cluster.getState().findRecord("r"));
+  }
+
+  @Test
+  void streamOfFasterWritesDoesNotStarveADistantWriteWithoutARequestId() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.scheduler.repeat(7_000_000, () -> cluster.resize("r", 900));
+    ScriptedCluster.Replica origin = cluster.replicas.getFirst();
+    origin.withholdsProposals = true;
+    origin.writer.omitsRequestId = true;
+    for (int attemptCount = 1; attemptCount <= 3; attemptCount++) {
+      cluster.delayNextWrite(1);
+      var reply = cluster.submit(1, Request.Kind.RESIZE, "r", 0, 10, null);
+      cluster.advanceMillis(150);
+      commitWithheldProposal();
+      cluster.advanceMillis(150);
+      if (reply.state() == Future.State.SUCCESS) {
+        return;
+      }
+      cluster.assertRefused(Reason.STALE_FENCE, reply);
+    }
+    fail("three attempts with new fences were superseded");
+  }
+
+  @Test
+  void writeThatTakesTheTurnOfAnEqualOneStillSupersedesAnAbandonedWrite() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.replicas.getFirst().writer.omitsRequestId = true;
+    cluster.delayNextWrite(1);
+    cluster.await(cluster.resize("r", 200));
+    cluster.assertRefused(
+        Reason.STALE_FENCE, cluster.submit(1, Request.Kind.RESIZE, "r", 0, 900, null));
+    cluster.delayNextWrite(3);
+    cluster.await(cluster.submit(1, Request.Kind.RESIZE, "r", 0, 900, null));
+
+    cluster.assertRefused(
+        Reason.STALE_FENCE, cluster.submit(3, Request.Kind.RESIZE, "r", 0, 10, null));
   }
 
   private void commitWithheldProposal() {

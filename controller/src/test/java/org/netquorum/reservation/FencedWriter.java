@@ -23,6 +23,9 @@ final class FencedWriter {
   /** If set, the next write was sent with this fence, and its caller has gone. */
   WriteFence delayedFence;
 
+  /** Whether the request ids stand for those that the server gives to calls without one. */
+  boolean omitsRequestId;
+
   FencedWriter(ReservationManager manager, ReservationStateMachine state, Scheduler scheduler) {
     this.manager = manager;
     this.state = state;
@@ -61,7 +64,7 @@ final class FencedWriter {
     manager.submitWrite(
         ClientId.LOCAL,
         request,
-        new WriteStart(fence, sequenceBeforeRequest, scheduler.getNanos()),
+        new WriteStart(fence, sequenceBeforeRequest, scheduler.getNanos(), !omitsRequestId),
         attempt);
   }
 }

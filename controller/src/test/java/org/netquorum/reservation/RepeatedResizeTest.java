@@ -1,5 +1,9 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.netquorum.reservation.wire.Revisions;
+import org.netquorum.reservation.wire.Proposal;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -33,6 +37,43 @@ class RepeatedResizeTest {
     cluster.setLinkState(0, LinkState.DOWN);
     resizeAheadOfAllProposals();
     assertEquals(ReservationRecord.Phase.DOWN, getRecord().phase());
+  }
+
+  @Test
+  void confirmationFreesWhatNoLaterRevisionNeeds() {
+    cluster.confirmsIngress = false;
+    List<Long> revisions = new ArrayList<>();
+    for (long bandwidthMbps : new long[] {950, 100, 500, 300, 101, 200, 150}) {
+      commitResize(bandwidthMbps);
+      revisions.add(getRecord().revision());
+    }
+    List<Long> bookedMbps = new ArrayList<>();
+    for (long revision : revisions) {
+      confirmRevision(revision);
+      bookedMbps.add(cluster.getBookedMbps(0));
+    }
+    assertEquals(List.of(950L, 500L, 500L, 300L, 200L, 200L, 150L), bookedMbps);
+  }
+
+  @Test
+  void bookingCoversEveryUnconfirmedRevisionOfALongSeriesOfShrinks() {
+    cluster.confirmsIngress = false;
+    List<Long> revisions = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      commitResize(800 - count);
+      revisions.add(getRecord().revision());
+    }
+    for (int count = 0; count < 100; count++) {
+      confirmRevision(revisions.get(count));
+      assertTrue(cluster.getBookedMbps(0) >= 800 - count && cluster.getBookedMbps(0) <= 800);
+    }
+  }
+
+  private void confirmRevision(long revision) {
+    cluster.commit(
+        Proposal.newBuilder()
+            .setConfirmations(
+                Revisions.newBuilder().addSlots(getRecord().slot()).addRevisions(revision)));
   }
 
   private void resizeAheadOfAllProposals() {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -109,11 +110,60 @@ class RetryScenariosTest {
     assertEquals(300, cluster.getState().findRecord("r").bandwidthMbps());
   }
 
+  /** Fills the history with applied resizes of "r" that change nothing. */
   private void evictRequestHistory() {
-    Request.Builder release = Request.newBuilder().setKind(Request.Kind.RELEASE).setId("absent");
-    for (int requestId = 1; requestId <= 1 << 19; requestId++) {
-      cluster.commit(Proposal.newBuilder().setRequest(release.setRequestId(requestId)));
+    commitFullHistory(
+        Request.newBuilder()
+            .setKind(Request.Kind.RESIZE)
+            .setId("r")
+            .setBandwidthMbps(cluster.getState().findRecord("r").bandwidthMbps()));
+  }
+
+  private void commitFullHistory(Request.Builder request) {
+    for (int count = 0; count < 1 << 19; count++) {
+      cluster.commit(request.setCheckedSequence(cluster.getState().getLastSequence()));
     }
+  }
+
+  @Test
+  void refusalsDoNotEvictAppliedRequests() throws IOException {
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+    cluster.await(cluster.submit(1, Request.Kind.RELEASE, "r", 12, 0, null));
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.await(cluster.submit(1, Request.Kind.RESIZE, "r", 13, 200, null));
+    cluster.await(cluster.resize("r", 300));
+    commitFullHistory(Request.newBuilder().setKind(Request.Kind.RELEASE).setId("absent"));
+    cluster.reloadSnapshots();
+
+    cluster.await(cluster.submit(2, Request.Kind.RESIZE, "r", 13, 200, null));
+    cluster.await(cluster.submit(2, Request.Kind.RELEASE, "r", 12, 0, null));
+    assertEquals(300, cluster.getBookedMbps(0));
+    cluster.assertRefused(
+        Reason.NOT_FOUND, cluster.submit(2, Request.Kind.RESERVE, "r", 11, 100, A_TO_B));
+  }
+
+  @Test
+  void requestsOfDifferentIdsWithEqualHistoryKeysAllTakeEffect() {
+    List<String> ids = List.of("1", "2", "3");
+    ids.forEach(id -> cluster.await(cluster.reserve(1, id, "a", "b", 100)));
+    // A request_id that equals the code point of a one-character id cancels it in the key.
+    cluster.await(cluster.submit(1, Request.Kind.RELEASE, "1", '1', 0, null));
+    var second = cluster.submit(1, Request.Kind.RELEASE, "2", '2', 0, null);
+    var third = cluster.submit(1, Request.Kind.RELEASE, "3", '3', 0, null);
+    cluster.await(second);
+    cluster.await(third);
+    assertEquals(0, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void equalReserveThatRacesAReleaseReturnsTheReservation() {
+    cluster.confirmsIngress = false;
+    cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(20);
+    var second = cluster.reserve(3, "r", "a", "b", 100);
+    cluster.advanceMillis(20);
+    cluster.release("r");
+    assertEquals(100, cluster.await(second).orElseThrow().record().bandwidthMbps());
   }
 
   @Test

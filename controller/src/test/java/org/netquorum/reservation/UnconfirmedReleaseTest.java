@@ -155,6 +155,27 @@ class UnconfirmedReleaseTest {
   }
 
   @Test
+  void inventoryChangeWaitsForTheConfirmation() {
+    startShrink(0);
+    var reply = cluster.loadTopology(ScriptedCluster.createTopology("a b 500 10"));
+    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+
+    cluster.confirmsIngress = true;
+    cluster.await(reply);
+    assertEquals(500, cluster.getState().getInventory().getCapacityMbps(0));
+  }
+
+  @Test
+  void inventoryChangeIsRefusedDefinitelyOnlyIfNoConfirmationWouldHelp() {
+    startShrink(400);
+
+    assertRefusedWithoutWaiting(
+        Reason.NO_CAPACITY, cluster.loadTopology(ScriptedCluster.createTopology("a b 399 10")));
+    cluster.assertRefused(
+        Reason.OVERLOADED, cluster.loadTopology(ScriptedCluster.createTopology("a b 400 10")));
+  }
+
+  @Test
   void inventoryChangeCanUseTheBandwidthOfAConfirmedRelease() {
     confirmShrink(startShrink(0));
 

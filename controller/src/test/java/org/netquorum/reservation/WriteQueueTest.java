@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import org.netquorum.model.SwitchCondition;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -169,6 +171,24 @@ class WriteQueueTest {
         cluster.getState().getInventory().findSwitch(switchId));
     cluster.advanceMillis(400);
     assertReserveStartsAtOnce("a", "b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c, REFUSED_RULE", "c, REFUSED_METER", "d, UNANSWERED_BARRIER", "e, DUPLICATE_DPID"})
+  void writesForASwitchThatInstallsNoRulesLeaveTheWindowAndHaveTheirOwnLimit(
+      String switchId, SwitchCondition condition) {
+    cluster.confirmsIngress = false;
+    submitBurst("c", "e");
+    int switchIndex = cluster.getState().getInventory().findSwitch(switchId);
+    cluster.linkStates.setCondition(switchIndex, condition);
+    cluster.advanceMillis(400);
+    assertReserveStartsAtOnce("a", "b");
+    cluster.assertRefused(Reason.OVERLOADED, submitReserve(switchId, "a"));
+
+    cluster.linkStates.setCondition(switchIndex, null);
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(200);
+    assertReserveStartsAtOnce("c", "e");
   }
 
   @Test

@@ -21,6 +21,7 @@ final class ProposalDecider {
   private final DecisionLog log;
   private final ReplicaState state;
   private final RemovalHolds removalHolds;
+  private final UnconfirmedResizes unconfirmedResizes = new UnconfirmedResizes();
   private final RequestRules requestRules;
   private final RestorationRules restorationRules;
 
@@ -36,6 +37,7 @@ final class ProposalDecider {
             new SupersededRetries(scheduler),
             removalHolds,
             new RefusalDeferrals(state, scheduler),
+            unconfirmedResizes,
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches);
   }
@@ -92,6 +94,10 @@ final class ProposalDecider {
       if (record != null && record.canConfirm(revision)) {
         addKeyIfActive(record);
         log.getWriter().addConfirm(record.getSlot(), revision);
+        long neededMbps = unconfirmedResizes.confirmRevision(record, revision);
+        if (neededMbps > 0 && neededMbps < record.getBookedMbps(record.getLastPath())) {
+          log.getWriter().addLowerBooking(record.getSlot(), neededMbps);
+        }
         log.endDecision();
       }
     }

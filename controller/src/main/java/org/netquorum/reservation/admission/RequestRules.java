@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.TrafficMatch;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class RequestRules {
   private final SupersededRetries supersededRetries;
   private final RemovalHolds removalHolds;
   private final RefusalDeferrals refusalDeferrals;
+  private final UnconfirmedResizes unconfirmedResizes;
   private final SwitchStateTable switchStates;
 
   RequestRules(
@@ -42,7 +45,9 @@ final class RequestRules {
       SupersededRetries supersededRetries,
       RemovalHolds removalHolds,
       RefusalDeferrals refusalDeferrals,
+      UnconfirmedResizes unconfirmedResizes,
       SwitchStateTable switchStates) {
+    this.unconfirmedResizes = unconfirmedResizes;
     this.log = log;
     this.searches = searches;
     this.removalHolds = removalHolds;
@@ -60,11 +65,11 @@ final class RequestRules {
    */
   void decideRequest(PendingProposal pending, Request request) {
     long idKey = ReservationKeys.hashId(request.getId());
-    Outcome outcome = findEarlierOutcome(request);
+    Outcome outcome = findEarlierOutcome(request, idKey);
     if (outcome == null) {
       boolean isBehindOthers = supersededRetries.isBehindOthers(request);
       if (isBehindOthers
-          && supersededRetries.tryDefer(request, () -> restartRequest(pending, request))) {
+          && supersededRetries.tryDefer(request, state.getLastSequence() + 1, () -> restartRequest(pending, request))) {
         return;
       }
       ReservationRecord record = state.findRecord(request.getId());
@@ -100,7 +105,7 @@ final class RequestRules {
     log.getWriter()
         .addRequestResult(
             pending.origin.id(),
-            request.getRequestId(),
+            ReservationKeys.qualifyKey(request.getRequestId(), idKey),
             request.getAttempt(),
             request.getCheckedSequence(),
             outcome);
@@ -114,8 +119,8 @@ final class RequestRules {
   }
 
   /** Returns the outcome that the request history dictates, or null. */
-  private @Nullable Outcome findEarlierOutcome(Request request) {
-    Outcome outcome = state.findOutcome(request.getRequestId());
+  private @Nullable Outcome findEarlierOutcome(Request request, long idKey) {
+    Outcome outcome = state.findOutcome(request.getRequestId(), idKey);
     if (outcome != null) {
       return outcome;
     }
@@ -142,7 +147,7 @@ final class RequestRules {
     // the final attempt would let only one of many concurrent writes pass per commit.
     long firstSequence =
         Math.min(
-            supersededRetries.getRejectionSequence(request),
+            supersededRetries.getTurnSequence(request),
             request.getFirstAttemptSequence() == 0
                 ? writer.getSequence()
                 : request.getFirstAttemptSequence());
@@ -192,8 +197,7 @@ final class RequestRules {
     if (state.findIdWithSameMatch(demand) != null) {
       return Outcome.MATCH_IN_USE;
     }
-
-    if (!hasCurrentInventory(request)) {
+    if (!isSearchUsable(request) || hasEgressOnLink(demand)) {
       return Outcome.CONFLICT;
     }
     if (request.hasRefusal()) {
@@ -217,6 +221,7 @@ final class RequestRules {
     }
     // Of two writes with one expected_revision, only the first may succeed.
     if (bandwidthMbps != record.bandwidthMbps() || request.getExpectedRevision() != 0) {
+      unconfirmedResizes.addResize(record, log.getWriter().getSequence(), bandwidthMbps);
       log.getWriter().addResize(record.slot(), bandwidthMbps, isAwaited);
     }
     return Outcome.APPLIED;
@@ -225,7 +230,7 @@ final class RequestRules {
   private Outcome moveRecord(
       PendingProposal pending, Request request, ReservationRecord record, boolean isAwaited) {
     // A search is valid only for the endpoints and delay bound for which it was made.
-    if (!hasCurrentInventory(request) || !hasSameDemand(request, record)) {
+    if (!isSearchUsable(request) || !hasSameDemand(request, record)) {
       return Outcome.CONFLICT;
     }
     long bandwidthMbps = request.getBandwidthMbps();
@@ -292,6 +297,24 @@ final class RequestRules {
 
   private static boolean hasSameDemand(Request request, ReservationRecord record) {
     return record.demand().equals(WireValues.decodeDemand(request.getDemand()));
+  }
+
+  /**
+   * After a rejected attempt, the origin's inventory is as new as the request, and later changes
+   * are concurrent with it. {@link PathRules} checks each candidate against those. Links that are
+   * full now prove no refusal in another inventory.
+   */
+  private boolean isSearchUsable(Request request) {
+    return hasCurrentInventory(request)
+        || (request.getFirstAttemptSequence() > 0 && request.getRefusal().getFullLinksCount() == 0);
+  }
+
+  private boolean hasEgressOnLink(Demand demand) {
+    TrafficMatch match = demand.match();
+    Inventory inventory = state.getInventory();
+    return match != null
+        && Integer.compareUnsigned(demand.destination(), inventory.getSwitchCount()) < 0
+        && inventory.findLink(demand.destination(), match.egressPort()) >= 0;
   }
 
   private boolean hasCurrentInventory(Request request) {

@@ -15,7 +15,8 @@ import org.netquorum.runtime.Scheduler;
 /**
  * Orders the superseded writes of each id by their rejections, so that a stream of writes near the
  * leader cannot supersede every attempt from a distant controller. A write returns with a fence
- * that covers its own rejection, and so those of all writes ahead of it. Its timeout affects only
+ * that covers its own rejection, and so those of all writes ahead of it. A turn that is not used
+ * delays other writes, but never makes their callers repeat them. Its timeout affects only
  * progress (journal/LOSS-4-abandoned-writes.md).
  */
 final class SupersededRetries {
@@ -27,11 +28,20 @@ final class SupersededRetries {
 
   private static final int MAX_DEFERRED_COUNT = 1 << 16;
 
-  private record Turn(long rejectionSequence, List<Runnable> deferredTasks) {}
+  /**
+   * @param requestId that of the write that took the turn
+   * @param sequence follows every decision from before that write began
+   */
+  private record Turn(
+      long requestId, long sequence, int rejectionCount, List<Runnable> deferredTasks) {
+    Turn(Request attempt, long sequence, int rejectionCount) {
+      this(attempt.getRequestId(), sequence, rejectionCount, new ArrayList<>());
+    }
+  }
 
   private final Scheduler scheduler;
 
-  /** The keys of each queue are request ids. No queue is empty. */
+  /** The keys of each queue are from {@link #getTurnKey}. No queue is empty. */
   private final Map<String, SequencedMap<Long, Turn>> queuesById = new HashMap<>();
 
   private int deferredCount;
@@ -43,53 +53,89 @@ final class SupersededRetries {
   /** Returns whether another write of the id must end first. */
   boolean isBehindOthers(Request attempt) {
     SequencedMap<Long, Turn> queue = queuesById.isEmpty() ? null : queuesById.get(attempt.getId());
-    return queue != null && queue.firstEntry().getKey() != attempt.getRequestId();
+    return queue != null && queue.firstEntry().getKey() != getTurnKey(attempt);
   }
 
-  /** Runs {@code task} in the turn of {@code attempt}, or returns false if it has none. */
-  boolean tryDefer(Request attempt, Runnable task) {
+  /**
+   * Runs {@code task} in the turn of {@code attempt}, or returns false. An attempt without a fence
+   * from its caller gets its turn only by a rejection, since its origin can renew that fence only
+   * soon after the arrival.
+   */
+  boolean tryDefer(Request attempt, long nextSequence, Runnable task) {
     Turn turn = findTurn(attempt);
-    if (turn == null || deferredCount >= MAX_DEFERRED_COUNT) {
+    if ((turn == null && !attempt.getHasCallerFence()) || deferredCount >= MAX_DEFERRED_COUNT) {
       return false;
+    }
+    if (turn == null) {
+      turn = new Turn(attempt, nextSequence, 0);
+      addTurn(attempt, turn, /* isFirst= */ false);
     }
     turn.deferredTasks().add(task);
     deferredCount++;
     return true;
   }
 
-  /** Returns the sequence number of the write's rejection, or {@link Long#MAX_VALUE}. */
-  long getRejectionSequence(Request attempt) {
+  /**
+   * Returns the sequence number at which the write took its turn, or {@link Long#MAX_VALUE}. A write
+   * that only has the same body as the turn's may have begun later.
+   */
+  long getTurnSequence(Request attempt) {
     Turn turn = findTurn(attempt);
-    return turn == null ? Long.MAX_VALUE : turn.rejectionSequence();
+    return turn == null || turn.requestId() != attempt.getRequestId()
+        ? Long.MAX_VALUE
+        : turn.sequence();
   }
 
   void recordOutcome(Request attempt, Outcome outcome, long sequence) {
-    String id = attempt.getId();
-    long requestId = attempt.getRequestId();
-    Turn turn = findTurn(attempt);
-    if (turn != null && outcome != Outcome.CONFLICT) {
-      endTurn(id, requestId, turn);
-      scheduler.execute(() -> resumeQueue(id));
-    } else if (turn == null && outcome == Outcome.SUPERSEDED) {
-      Turn added = new Turn(sequence, new ArrayList<>());
-      queuesById.computeIfAbsent(id, _ -> new LinkedHashMap<>()).put(requestId, added);
-      scheduler.schedule(
-          NEXT_ATTEMPT_TIMEOUT_NANOS,
-          () -> {
-            endTurn(id, requestId, added);
-            resumeQueue(id);
-          });
+    if (outcome == Outcome.CONFLICT) {
+      return;
     }
+    Turn turn = findTurn(attempt);
+    long firstSequence = Math.min(sequence, getTurnSequence(attempt));
+    if (turn != null) {
+      endTurn(attempt.getId(), getTurnKey(attempt), turn);
+      scheduler.execute(() -> resumeQueue(attempt.getId()));
+    }
+    if (outcome != Outcome.SUPERSEDED) {
+      return;
+    }
+    if (turn == null || turn.rejectionCount() == 0) {
+      addTurn(attempt, new Turn(attempt, sequence, 1), /* isFirst= */ false);
+    } else if (turn.rejectionCount() == 1 && attempt.getHasCallerFence()) {
+      // A write ahead of it had no turn sequence. No write can pass it while it stays first.
+      addTurn(attempt, new Turn(attempt, firstSequence, 2), /* isFirst= */ true);
+    }
+  }
+
+  private static long getTurnKey(Request attempt) {
+    return attempt.hasBodyKey() ? attempt.getBodyKey() : attempt.getRequestId();
   }
 
   private @Nullable Turn findTurn(Request attempt) {
     SequencedMap<Long, Turn> queue = queuesById.isEmpty() ? null : queuesById.get(attempt.getId());
-    return queue == null ? null : queue.get(attempt.getRequestId());
+    return queue == null ? null : queue.get(getTurnKey(attempt));
   }
 
-  private void endTurn(String id, long requestId, Turn turn) {
+  private void addTurn(Request attempt, Turn turn, boolean isFirst) {
+    String id = attempt.getId();
+    long key = getTurnKey(attempt);
+    SequencedMap<Long, Turn> queue = queuesById.computeIfAbsent(id, _ -> new LinkedHashMap<>());
+    if (isFirst) {
+      queue.putFirst(key, turn);
+    } else {
+      queue.putLast(key, turn);
+    }
+    scheduler.schedule(
+        NEXT_ATTEMPT_TIMEOUT_NANOS,
+        () -> {
+          endTurn(id, key, turn);
+          resumeQueue(id);
+        });
+  }
+
+  private void endTurn(String id, long key, Turn turn) {
     SequencedMap<Long, Turn> queue = queuesById.get(id);
-    if (queue != null && queue.remove(requestId, turn)) {
+    if (queue != null && queue.remove(key, turn)) {
       if (queue.isEmpty()) {
         queuesById.remove(id);
       }

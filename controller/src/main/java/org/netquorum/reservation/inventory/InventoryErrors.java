@@ -28,6 +28,11 @@ final class InventoryErrors {
                       TopologyMerger.describeLink(inventory, link),
                       state.getBookings().getBookedMbps(link),
                       formatIds(state.findRecords(_ -> false, other -> other == link))));
+      case InventoryRefusal.ReleaseUnconfirmed(int link, long capacityMbps) ->
+          new ApiException(
+              Reason.OVERLOADED,
+              "capacity_mbps %d of the link %s may suffice once a source switch has confirmed a release; retry later"
+                  .formatted(capacityMbps, TopologyMerger.describeLink(inventory, link)));
       case InventoryRefusal.EgressPortInUse(ReservationRecord record) ->
           Arguments.createError(
               "a new link uses port %s of switch \"%s\", the match.egress_port of reservation \"%s\""

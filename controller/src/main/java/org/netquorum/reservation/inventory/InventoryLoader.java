@@ -46,6 +46,9 @@ public final class InventoryLoader implements DecisionListener {
   /** Ends a load whose write quorum does not answer, within the timeout of an HTTP call. */
   private static final long LOAD_TIMEOUT_NANOS = 55_000_000_000L;
 
+  private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long CONFIRMATION_POLL_NANOS = 20_000_000L;
+
   private static final class Load {
     final WriteFence fence;
     final Function<Inventory, BitSet> collectBuckets;
@@ -232,13 +235,13 @@ public final class InventoryLoader implements DecisionListener {
                 // A refusal reveals the inventory that it was computed on.
                 log.runWhenVisible(
                     base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
-                    () -> load.fail(cause));
+ load.reply, () -> load.fail(cause));
                 return;
               }
               load.base = base.resultNow();
               ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
               if (excess != null) {
-                log.runWhenVisible(log.getAppliedIndex(), () -> load.fail(excess));
+                log.runWhenVisible(log.getAppliedIndex(), load.reply, () -> load.fail(excess));
                 return;
               }
               load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
@@ -295,7 +298,7 @@ public final class InventoryLoader implements DecisionListener {
 
     void sendChunk() {
       load.unresolvedCount += chunk.getLast() ? 1 : 0;
-      log.propose(WorkClass.REQUEST, Proposal.newBuilder().setInventoryChunk(chunk), this);
+      log.propose(WorkClass.REQUEST, Proposal.newBuilder().setTokenId(load.fence.tokenId()).setInventoryChunk(chunk), this);
     }
 
     @Override
@@ -337,7 +340,7 @@ public final class InventoryLoader implements DecisionListener {
       ApiException absence = load.absence;
       log.runWhenVisible(
           state.getLastIndex(),
-          () -> {
+ load.reply, () -> {
             if (absence == null) {
               complete(load, load.base);
             } else {
@@ -354,21 +357,41 @@ public final class InventoryLoader implements DecisionListener {
   private void handleRefusal(Load load, InventoryRefusal refusal, long index) {
     if (refusal instanceof InventoryRefusal.Conflict) {
       scheduler.execute(() -> startAttempt(load));
+    } else if (refusal instanceof InventoryRefusal.ReleaseUnconfirmed unconfirmed) {
+      awaitConfirmation(load, unconfirmed, scheduler.getNanos() + CONFIRMATION_TIMEOUT_NANOS);
     } else {
       ApiException error =
           refusal instanceof InventoryRefusal.Superseded
               ? load.fence.createRefusal("a switch, link or reservation that the request affects")
               : InventoryErrors.createError(refusal, state);
-      log.runWhenVisible(index, () -> load.fail(error));
+      log.runWhenVisible(index, load.reply, () -> load.fail(error));
     }
+  }
+
+  private void awaitConfirmation(
+      Load load, InventoryRefusal.ReleaseUnconfirmed refusal, long deadlineNanos) {
+    scheduler.schedule(
+        CONFIRMATION_POLL_NANOS,
+        () -> {
+          if (load.reply.isDone()) {
+            return;
+          }
+          if (state.getBookings().getBookedMbps(refusal.directedLink()) <= refusal.capacityMbps()) {
+            startAttempt(load);
+          } else if (scheduler.getNanos() < deadlineNanos) {
+            awaitConfirmation(load, refusal, deadlineNanos);
+          } else {
+            load.fail(InventoryErrors.createError(refusal, state));
+          }
+        });
   }
 
   private void complete(Load load, Inventory inventory) {
     Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
     if (load.isRemoval) {
-      log.runWhenVisibleInBothClasses(inventory.getLogIndex(), reply);
+      log.runWhenVisibleInBothClasses(inventory.getLogIndex(), load.reply, reply);
     } else {
-      log.runWhenVisible(inventory.getLogIndex(), reply);
+      log.runWhenVisible(inventory.getLogIndex(), load.reply, reply);
     }
   }
 }

@@ -1,5 +1,9 @@
 package org.netquorum.reservation.request;
 
+import java.util.function.IntPredicate;
+import java.util.Map;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.reservation.state.ReservationKeys;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +87,7 @@ final class Write implements ProposalTracker.Proposer {
   private final CompletableFuture<Optional<ReservationView>> reply;
   private final WorkClass workClass;
   private final long historyKey;
+  private final long idKey;
   private final long arrivalNanos;
 
   private Phase phase = Phase.QUEUED;
@@ -112,6 +117,9 @@ final class Write implements ProposalTracker.Proposer {
   /** The record whose installation the write waits for. */
   private @Nullable ReservationRecord appliedRecord;
 
+  /** The switch in whose limit the write counts instead of the window, or -1. */
+  private int refusingSwitch = -1;
+
   Write(
       WriteContext context,
       WriteDispatcher dispatcher,
@@ -129,11 +137,13 @@ final class Write implements ProposalTracker.Proposer {
     state = context.state();
     workClass = request.kind() == Request.Kind.RELEASE ? WorkClass.RELEASE : WorkClass.REQUEST;
     historyKey = request.computeHistoryKey();
+    idKey = ReservationKeys.hashId(request.id());
     arrivalNanos = start.nanos();
   }
 
-  long getHistoryKey() {
-    return historyKey;
+  /** Returns the key by which a decision names the request. */
+  long getQualifiedKey() {
+    return ReservationKeys.qualifyKey(historyKey, idKey);
   }
 
   boolean isAnswered() {
@@ -141,7 +151,7 @@ final class Write implements ProposalTracker.Proposer {
   }
 
   boolean hasEnded() {
-    return isAnswered() && !occupiesWindow;
+    return isAnswered() && !occupiesWindow && refusingSwitch < 0;
   }
 
   /** Throws {@code OVERLOADED} if the client has filled its share of the queue. */
@@ -209,7 +219,7 @@ final class Write implements ProposalTracker.Proposer {
   private void startWrite(SearchJob firstJob) {
     occupiesWindow = true;
     windowEntryNanos = context.stateThread().getNanos();
-    Write earlier = dispatcher.findWrite(historyKey);
+    Write earlier = dispatcher.findWrite(getQualifiedKey());
     if (earlier != null && !earlier.reply.isDone()) {
       failWrite(WriteErrors.createInProgressError(request));
       return;
@@ -285,6 +295,11 @@ final class Write implements ProposalTracker.Proposer {
         refuseEndpoints(error);
         return;
       }
+      int blockedSwitch = record == null ? dispatcher.findBlockedEndpoint(demand) : -1;
+      if (blockedSwitch >= 0) {
+        failWrite(WriteErrors.createBlockedError(inventory.getSwitch(blockedSwitch).id()));
+        return;
+      }
     }
     if (demand == null || !needsSearch(record)) {
       proposeAttempt(createAttempt());
@@ -319,13 +334,13 @@ final class Write implements ProposalTracker.Proposer {
   }
 
   private void refuseEndpoints(ApiException error) {
-    if (state.wasApplied(historyKey)) {
+    if (state.wasApplied(historyKey, idKey)) {
       // An earlier attempt took effect, and its reservation ended before the inventory changed.
       phase = Phase.DECIDED;
       sendErrorWhenVisible(log.getAppliedIndex(), WriteErrors.createReleasedError(request));
     } else {
       phase = Phase.WAITING;
-      log.runWhenVisible(state.getInventory().getLogIndex(), () -> failWrite(error));
+      log.runWhenVisible(state.getInventory().getLogIndex(), reply, () -> failWrite(error));
     }
   }
 
@@ -413,7 +428,11 @@ final class Write implements ProposalTracker.Proposer {
             .setExpectedRevision(request.expectedRevision())
             .setCancelRequestId(request.cancelRequestId())
             .setBandwidthMbps(request.bandwidthMbps())
-            .setWaitsForInstall(request.waitsForInstall());
+            .setWaitsForInstall(request.waitsForInstall())
+            .setHasCallerFence(start.fence().isFromCaller());
+    if (start.fence().isFromCaller() && !start.hasRequestId()) {
+      attempt.setBodyKey(request.hashBody(0));
+    }
     if (request.retryAgeMillis() > 0) {
       attempt.setSequenceBeforeRequest(start.sequenceBeforeRequest());
     }
@@ -578,7 +597,7 @@ final class Write implements ProposalTracker.Proposer {
       return;
     }
     // In a retry, the outcome is that of an earlier decision.
-    long outcomeSequence = state.getOutcomeSequence(historyKey);
+    long outcomeSequence = state.getOutcomeSequence(historyKey, idKey);
     ReservationRecord record =
         request.kind() == Request.Kind.RELEASE
             ? state.findReleasedRecord(outcomeSequence)
@@ -616,6 +635,7 @@ final class Write implements ProposalTracker.Proposer {
     }
     log.runWhenVisible(
         index,
+        reply,
         () -> {
           markAnswered();
           reply.complete(Optional.ofNullable(view));
@@ -625,6 +645,7 @@ final class Write implements ProposalTracker.Proposer {
   private void sendErrorWhenVisible(long index, ApiException error) {
     log.runWhenVisible(
         index,
+        reply,
         () -> {
           markAnswered();
           reply.completeExceptionally(error);
@@ -646,6 +667,7 @@ final class Write implements ProposalTracker.Proposer {
 
   private void endInstallation() {
     appliedRecord = null;
+    leaveSwitchLimit();
     if (phase == Phase.ANSWERED) {
       leaveWindow(/* isCompleted= */ getAgeNanos() < INSTALL_TIMEOUT_NANOS);
     }
@@ -657,6 +679,7 @@ final class Write implements ProposalTracker.Proposer {
       boolean mayHaveEffect = unresolvedCount > 0 || phase == Phase.DECIDED;
       phase = Phase.ANSWERED;
       leaveWindow(/* isCompleted= */ false);
+      leaveSwitchLimit();
       reply.completeExceptionally(
           mayHaveEffect ? WriteErrors.createUnknownOutcomeError(request, error) : error);
     }
@@ -667,24 +690,50 @@ final class Write implements ProposalTracker.Proposer {
     long ageNanos = nowNanos - arrivalNanos;
     if (ageNanos > TIMEOUT_NANOS) {
       failWrite(WriteErrors.createTimeoutError());
-    } else if (occupiesWindow
-        && ageNanos > InFlightWindow.TARGET_LATENCY_NANOS / 2
-        && waitsForUnreachableSwitch()) {
-      leaveWindow(/* isCompleted= */ false);
+    } else if (occupiesWindow && ageNanos > InFlightWindow.TARGET_LATENCY_NANOS / 2) {
+      if (findAwaitedSwitch(this::isUnreachable) >= 0) {
+        leaveWindow(/* isCompleted= */ false);
+      } else if (request.kind() != Request.Kind.RELEASE) {
+        refusingSwitch = findAwaitedSwitch(this::installsNoRules);
+        if (refusingSwitch >= 0) {
+          dispatcher.addBlockedWrites(refusingSwitch, 1);
+          leaveWindow(/* isCompleted= */ false);
+        }
+      }
     }
   }
 
-  private boolean waitsForUnreachableSwitch() {
+  /** Returns a switch of the path that the write waits for, or -1. */
+  private int findAwaitedSwitch(IntPredicate condition) {
     if (appliedRecord == null) {
-      return false;
+      return -1;
     }
     PathVersion path = appliedRecord.getCurrentPath();
     for (int link : path == null ? new int[0] : path.links()) {
-      if (isUnreachable(state.getInventory().getTarget(link))) {
-        return true;
+      int target = state.getInventory().getTarget(link);
+      if (condition.test(target)) {
+        return target;
       }
     }
-    return isUnreachable(appliedRecord.demand().source());
+    int source = appliedRecord.demand().source();
+    return condition.test(source) ? source : -1;
+  }
+
+  private boolean installsNoRules(int switchIndex) {
+    Map<SwitchCondition, String> conditions =
+        context.planner().getSwitchStates().getConditions(switchIndex);
+    return conditions.containsKey(SwitchCondition.REFUSED_RULE)
+        || conditions.containsKey(SwitchCondition.UNANSWERED_BARRIER)
+        || conditions.containsKey(SwitchCondition.DUPLICATE_DPID)
+        || (conditions.containsKey(SwitchCondition.REFUSED_METER)
+            && switchIndex == Objects.requireNonNull(appliedRecord).demand().source());
+  }
+
+  private void leaveSwitchLimit() {
+    if (refusingSwitch >= 0) {
+      dispatcher.addBlockedWrites(refusingSwitch, -1);
+      refusingSwitch = -1;
+    }
   }
 
   private void leaveWindow(boolean isCompleted) {

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.model.Demand;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,9 @@ public final class WriteDispatcher implements DecisionListener {
 
   /** Also holds the writes that are answered, but not yet installed. */
   private final List<Write> startedWrites = new ArrayList<>();
+
+  /** By switch: the writes that have left their window because it installs no rules. */
+  private final Int2IntOpenHashMap blockedCounts = new Int2IntOpenHashMap();
 
   private volatile int windowSize = MIN_WINDOW_SIZE;
   private int lastAttemptId;
@@ -73,8 +78,8 @@ public final class WriteDispatcher implements DecisionListener {
   }
 
   /** Returns the latest write of a request, which may have ended a moment ago. */
-  @Nullable Write findWrite(long historyKey) {
-    return writesByKey.get(historyKey);
+  @Nullable Write findWrite(long qualifiedKey) {
+    return writesByKey.get(qualifiedKey);
   }
 
   /** The ids begin at a random number, which tells them from those of an earlier process. */
@@ -83,8 +88,21 @@ public final class WriteDispatcher implements DecisionListener {
   }
 
   void addWrite(Write write) {
-    writesByKey.put(write.getHistoryKey(), write);
+    writesByKey.put(write.getQualifiedKey(), write);
     startedWrites.add(write);
+  }
+
+  void addBlockedWrites(int switchIndex, int count) {
+    blockedCounts.addTo(switchIndex, count);
+    blockedCounts.remove(switchIndex, 0);
+  }
+
+  /** Returns an endpoint for which a whole base window of writes waits, or -1. */
+  int findBlockedEndpoint(Demand demand) {
+    if (blockedCounts.get(demand.source()) >= windowSize) {
+      return demand.source();
+    }
+    return blockedCounts.get(demand.destination()) >= windowSize ? demand.destination() : -1;
   }
 
   private void checkWrites() {
@@ -92,7 +110,7 @@ public final class WriteDispatcher implements DecisionListener {
     for (Write write : startedWrites) {
       write.checkProgress(nowNanos);
       if (write.isAnswered()) {
-        writesByKey.remove(write.getHistoryKey(), write);
+        writesByKey.remove(write.getQualifiedKey(), write);
       }
     }
     startedWrites.removeIf(Write::hasEnded);

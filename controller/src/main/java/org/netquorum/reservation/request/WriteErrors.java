@@ -125,6 +125,11 @@ final class WriteErrors {
     return createOverloadError("the write waited too long in the queue for " + resource);
   }
 
+  static ApiException createBlockedError(String switchId) {
+    return createOverloadError(
+        "too many writes wait for switch \"%s\", which cannot install rules".formatted(switchId));
+  }
+
   static ApiException createSearchTimeoutError() {
     return createOverloadError(
         "the path search ran for over " + WorkScheduler.MAX_DELAY_NANOS / 1_000_000 + " ms");

@@ -40,9 +40,13 @@ public record WriteRequest(
    * a {@code requestId} by accident stay distinct. It is stored in the log and must never change.
    */
   public long computeHistoryKey() {
+    return hashBody(requestId);
+  }
+
+  long hashBody(long seed) {
     long key =
         ReservationKeys.hashValues(
-            requestId, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
+            seed, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
     if (endpoints == null) {
       return expectedRevision == 0 && cancelRequestId == 0
           ? key

@@ -8,5 +8,6 @@ import org.netquorum.runtime.WriteFence;
  * @param sequenceBeforeRequest for a retry: a sequence number that precedes all attempts, on any
  *     controller
  * @param nanos the time from which the timeout counts
+ * @param hasRequestId false if the server chose the request id, which a repetition will not have
  */
-public record WriteStart(WriteFence fence, long sequenceBeforeRequest, long nanos) {}
+public record WriteStart(WriteFence fence, long sequenceBeforeRequest, long nanos, boolean hasRequestId) {}

@@ -119,6 +119,10 @@ public final class BlockReader {
         slot = readInt();
         revision = readSequence();
       }
+      case LOWER_BOOKING -> {
+        slot = readInt();
+        bandwidthMbps = readLong();
+      }
       case HISTORY_ENTRY -> {
         key = readHash();
         idKey = readHash();

@@ -111,6 +111,13 @@ public final class BlockWriter {
     writeSequence(revision);
   }
 
+  /** Books only {@code bookedMbps} on the current path of an active record. */
+  public void addLowerBooking(int slot, long bookedMbps) {
+    writeTag(Operation.LOWER_BOOKING);
+    writeInt(slot);
+    writeLong(bookedMbps);
+  }
+
   /**
    * Stores {@code outcome} under {@code key} in the request history. Unless {@code idKey} is 0, it
    * also sets the fence of that id.

@@ -61,6 +61,7 @@ final class DecisionApplier {
         case MARK_DOWN -> deactivateRecord(reader.getSlot(), Phase.DOWN, /* isAwaited= */ false);
         case SUPERSEDE -> supersedeRange(reader.getSlot(), reader.getEndSlot());
         case CONFIRM -> confirmRevision(reader.getSlot(), reader.getRevision());
+        case LOWER_BOOKING -> lowerBooking(reader.getSlot(), reader.getBandwidthMbps());
         case HISTORY_ENTRY ->
             state.history.add(
                 reader.getKey(),
@@ -165,6 +166,15 @@ final class DecisionApplier {
     }
     after.setRetiredRevision(revision);
     after.setModifiedIndex(logIndex);
+    publishChange(slot, before, after);
+  }
+
+  private void lowerBooking(int slot, long bookedMbps) {
+    loadRecord(slot);
+    if (before.getPhase() != Phase.ACTIVE || bookedMbps < before.getBandwidthMbps()) {
+      throw new IllegalStateException("slot " + slot + " cannot book " + bookedMbps + " Mbit/s");
+    }
+    after.setBookedMbps(after.getLastPath(), bookedMbps);
     publishChange(slot, before, after);
   }
 

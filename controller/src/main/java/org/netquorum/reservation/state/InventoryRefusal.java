@@ -16,6 +16,9 @@ public sealed interface InventoryRefusal {
 
   record Overbooked(int directedLink) implements InventoryRefusal {}
 
+  /** The bookings would fit {@code capacityMbps} after confirmations that writes are awaiting. */
+  record ReleaseUnconfirmed(int directedLink, long capacityMbps) implements InventoryRefusal {}
+
   /** An added link would use the egress port of {@code record}. */
   record EgressPortInUse(ReservationRecord record) implements InventoryRefusal {}
 

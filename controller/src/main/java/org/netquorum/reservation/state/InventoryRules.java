@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +52,14 @@ final class InventoryRules {
 
   private @Nullable InventoryRefusal checkLinks(LinkBookings bookings) {
     boolean addsLinks = false;
+    InventoryRefusal unconfirmed = null;
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
       if (bookings.getFreeMbps(link) < 0) {
-        return new InventoryRefusal.Overbooked(link);
+        if (!bookings.fitsAfterConfirmations(link, 0, List.of()) || !hasAwaitedRelease(link)) {
+          return new InventoryRefusal.Overbooked(link);
+        }
+        unconfirmed =
+            new InventoryRefusal.ReleaseUnconfirmed(link, inventory.getCapacityMbps(link));
       }
       if (isAdded(link)) {
         addsLinks = true;
@@ -64,8 +71,8 @@ final class InventoryRules {
         }
       }
     }
-    if (!addsLinks) {
-      return null;
+    if (unconfirmed != null || !addsLinks) {
+      return unconfirmed;
     }
     try (Stream<ReservationRecord> records = state.store.copyRecords()) {
       return records
@@ -74,6 +81,12 @@ final class InventoryRules {
           .map(InventoryRefusal.EgressPortInUse::new)
           .orElse(null);
     }
+  }
+
+  private boolean hasAwaitedRelease(int link) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    state.forEachRetiringRecord(IntSet.of(link), _ -> isFound.set(true));
+    return isFound.get();
   }
 
   private boolean hasEgressOnAddedLink(ReservationRecord record) {

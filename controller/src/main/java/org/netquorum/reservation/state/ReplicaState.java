@@ -225,9 +225,14 @@ public final class ReplicaState {
     return labels;
   }
 
-  /** Returns the outcome that the request history holds under {@code key}. */
+  /** Returns the outcome that the request history holds under {@code key}, for any id. */
   public @Nullable Outcome findOutcome(long key) {
     return history.findOutcome(key);
+  }
+
+  /** Returns the outcome of the request of {@code idKey} that has the history key {@code key}. */
+  public @Nullable Outcome findOutcome(long key, long idKey) {
+    return history.findOutcome(key, idKey);
   }
 
   /** Returns whether the request history has evicted an outcome after {@code sequence}. */

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
@@ -9,12 +11,16 @@ import org.netquorum.reservation.wire.StoredHistory;
 /**
  * The most recent completed requests, in a ring. Their outcomes make retries idempotent. Each also
  * raises the fence of its id, which stops a delayed attempt of an earlier write from undoing it.
+ * A request is identified by its key and its id key, where {@link #NO_ID} matches every id.
  */
 final class RequestHistory {
   /**
    * Covers the client's 15 s of retries at up to 30,000 writes/s; a later retry is {@code EXPIRED}.
    */
   static final int CAPACITY = 1 << 19;
+
+  /** The number of applied requests that are kept however many refusals follow them. */
+  static final int MIN_APPLIED_COUNT = 1 << 17;
 
   static final long NO_ID = 0;
 
@@ -33,6 +39,10 @@ final class RequestHistory {
   private final HashIndex entriesByKey;
   private final HashIndex lastEntriesByIdKey;
 
+  /** The sequence numbers of applied requests that have left the ring, by their qualified keys. */
+  private final Long2LongLinkedOpenHashMap evictedApplied;
+
+  private int appliedEntryCount;
   private long addedCount;
   private long lastLogIndex;
 
@@ -44,21 +54,33 @@ final class RequestHistory {
     entries = new PagedLongArray(ENTRY_LENGTH * CAPACITY);
     entriesByKey = new HashIndex();
     lastEntriesByIdKey = new HashIndex();
+    evictedApplied = new Long2LongLinkedOpenHashMap();
   }
 
   RequestHistory(RequestHistory original) {
     entries = original.entries.copy();
     entriesByKey = original.entriesByKey.copy();
     lastEntriesByIdKey = original.lastEntriesByIdKey.copy();
+    evictedApplied = original.evictedApplied.clone();
+    appliedEntryCount = original.appliedEntryCount;
     addedCount = original.addedCount;
     lastLogIndex = original.lastLogIndex;
     horizonSequence = original.horizonSequence;
     horizonLogIndex = original.horizonLogIndex;
   }
 
+  /** Searches only the ring, and ignores ids. */
   @Nullable Outcome findOutcome(long key) {
-    int entry = findEntry(entriesByKey, KEY, key);
-    return entry < 0 ? null : OUTCOMES[(byte) entries.get(entry + SEQUENCE_AND_OUTCOME)];
+    int entry = findRequest(key, NO_ID);
+    return entry < 0 ? null : getOutcome(entry);
+  }
+
+  @Nullable Outcome findOutcome(long key, long idKey) {
+    int entry = findRequest(key, idKey);
+    if (entry >= 0) {
+      return getOutcome(entry);
+    }
+    return findEvictedSequence(key, idKey) == 0 ? null : Outcome.APPLIED;
   }
 
   /** Returns the sequence number of the newest entry, or 0. */
@@ -72,14 +94,15 @@ final class RequestHistory {
   }
 
   /** Returns the sequence number of the outcome, or an upper bound if it has been evicted. */
-  long getOutcomeSequence(long key) {
-    int entry = findEntry(entriesByKey, KEY, key);
-    return entry < 0 ? horizonSequence : getSequence(entry);
+  long getOutcomeSequence(long key, long idKey) {
+    int entry = findRequest(key, idKey);
+    long sequence = entry < 0 ? findEvictedSequence(key, idKey) : getSequence(entry);
+    return sequence == 0 ? horizonSequence : sequence;
   }
 
   /** Returns an upper bound on the log index of the last completed write of {@code idKey}. */
   long getLastWriteIndex(long idKey) {
-    int entry = findEntry(lastEntriesByIdKey, ID_KEY, idKey);
+    int entry = findLastEntry(idKey);
     return entry < 0 ? horizonLogIndex : getLogIndex(entry);
   }
 
@@ -88,7 +111,7 @@ final class RequestHistory {
    * {@code idKey}.
    */
   long getFenceSequence(long idKey) {
-    int entry = findEntry(lastEntriesByIdKey, ID_KEY, idKey);
+    int entry = findLastEntry(idKey);
     return entry < 0
         ? horizonSequence
         : Math.max(
@@ -96,7 +119,7 @@ final class RequestHistory {
             getSequence(entry) - getFenceOffset(entries.get(entry + FENCE_OFFSET_AND_LOG_INDEX)));
   }
 
-  /** Requires that {@code key} has no outcome. */
+  /** Requires that the request has no outcome. */
   void add(
       long key, long idKey, long logIndex, long sequence, long fenceSequence, Outcome outcome) {
     int entry = ENTRY_LENGTH * (int) (addedCount % CAPACITY);
@@ -105,6 +128,18 @@ final class RequestHistory {
       horizonLogIndex = getLogIndex(entry);
       entriesByKey.remove(entries.get(entry + KEY), entry);
       lastEntriesByIdKey.remove(entries.get(entry + ID_KEY), entry);
+      if (getOutcome(entry) == Outcome.APPLIED && --appliedEntryCount < MIN_APPLIED_COUNT) {
+        evictedApplied.putAndMoveToLast(
+            ReservationKeys.qualifyKey(entries.get(entry + KEY), entries.get(entry + ID_KEY)),
+            horizonSequence);
+      }
+    }
+    if (outcome == Outcome.APPLIED) {
+      appliedEntryCount++;
+      if (!evictedApplied.isEmpty()
+          && appliedEntryCount + evictedApplied.size() > MIN_APPLIED_COUNT) {
+        evictedApplied.removeFirstLong();
+      }
     }
     lastLogIndex = logIndex;
     long fenceOffset = Math.clamp(sequence - fenceSequence, 0, Integer.MAX_VALUE);
@@ -116,7 +151,7 @@ final class RequestHistory {
         fenceOffset << Integer.SIZE | Integer.toUnsignedLong((int) logIndex));
     entriesByKey.add(key, entry);
     if (idKey != NO_ID) {
-      int bucket = findBucket(lastEntriesByIdKey, ID_KEY, idKey);
+      int bucket = findIdBucket(idKey);
       if (bucket == HashIndex.NONE) {
         lastEntriesByIdKey.add(idKey, entry);
       } else {
@@ -153,6 +188,8 @@ final class RequestHistory {
     long first = addedCount - size;
     long[] captured = entries.toArray(ENTRY_LENGTH * size);
     long capturedLogIndex = lastLogIndex;
+    long[] evictedKeys = evictedApplied.keySet().toLongArray();
+    long[] evictedSequences = evictedApplied.values().toLongArray();
     StoredHistory.Builder stored =
         StoredHistory.newBuilder()
             .setHorizonSequence(horizonSequence)
@@ -171,6 +208,9 @@ final class RequestHistory {
             .addIndexOffsets(sequence - expandLogIndex(packed, capturedLogIndex));
         outcomes[position] = (byte) captured[entry + SEQUENCE_AND_OUTCOME];
       }
+      stored
+          .addAllEvictedAppliedKeys(LongList.of(evictedKeys))
+          .addAllEvictedAppliedSequences(LongList.of(evictedSequences));
       return stored.setOutcomes(ByteString.copyFrom(outcomes)).build();
     };
   }
@@ -188,19 +228,49 @@ final class RequestHistory {
           sequence - (stored.getFenceOffsetsCount() == 0 ? 0 : stored.getFenceOffsets(position)),
           OUTCOMES[stored.getOutcomes().byteAt(position)]);
     }
+    for (int position = 0; position < stored.getEvictedAppliedKeysCount(); position++) {
+      evictedApplied.put(
+          stored.getEvictedAppliedKeys(position), stored.getEvictedAppliedSequences(position));
+    }
   }
 
-  private int findEntry(HashIndex index, int field, long key) {
-    int bucket = findBucket(index, field, key);
-    return bucket == HashIndex.NONE ? -1 : index.getValue(bucket);
+  private int findRequest(long key, long idKey) {
+    for (int bucket = entriesByKey.findFirst(key);
+        bucket != HashIndex.NONE;
+        bucket = entriesByKey.findNext(key, bucket)) {
+      int entry = entriesByKey.getValue(bucket);
+      long entryIdKey = entries.get(entry + ID_KEY);
+      if (entries.get(entry + KEY) == key
+          && (entryIdKey == idKey || entryIdKey == NO_ID || idKey == NO_ID)) {
+        return entry;
+      }
+    }
+    return -1;
   }
 
-  private int findBucket(HashIndex index, int field, long key) {
-    int bucket = index.findFirst(key);
-    while (bucket != HashIndex.NONE && entries.get(index.getValue(bucket) + field) != key) {
-      bucket = index.findNext(key, bucket);
+  /** Returns 0 if there is none. Release 0.1.0 stored applied requests without their ids. */
+  private long findEvictedSequence(long key, long idKey) {
+    return Math.max(
+        evictedApplied.get(ReservationKeys.qualifyKey(key, idKey)),
+        evictedApplied.get(ReservationKeys.qualifyKey(key, NO_ID)));
+  }
+
+  private int findLastEntry(long idKey) {
+    int bucket = findIdBucket(idKey);
+    return bucket == HashIndex.NONE ? -1 : lastEntriesByIdKey.getValue(bucket);
+  }
+
+  private int findIdBucket(long idKey) {
+    int bucket = lastEntriesByIdKey.findFirst(idKey);
+    while (bucket != HashIndex.NONE
+        && entries.get(lastEntriesByIdKey.getValue(bucket) + ID_KEY) != idKey) {
+      bucket = lastEntriesByIdKey.findNext(idKey, bucket);
     }
     return bucket;
+  }
+
+  private Outcome getOutcome(int entry) {
+    return OUTCOMES[(byte) entries.get(entry + SEQUENCE_AND_OUTCOME)];
   }
 
   private long getSequence(int entry) {

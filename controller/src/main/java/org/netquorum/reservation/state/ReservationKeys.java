@@ -22,6 +22,14 @@ public final class ReservationKeys {
     return hash;
   }
 
+  /**
+   * Returns the identity of a request. Its {@code historyKey} alone can equal that of a request of
+   * another id, if the request ids are small.
+   */
+  public static long qualifyKey(long historyKey, long idKey) {
+    return hashValues(historyKey, idKey);
+  }
+
   private static long mixValue(long hash, long value) {
     long product = (hash ^ value) * 0x9E3779B97F4A7C15L;
     return product ^ (product >>> 29);

@@ -187,16 +187,16 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   /** Returns whether the request history holds {@link Outcome#APPLIED} for the request. */
-  public boolean wasApplied(long requestId) {
-    return state.history.findOutcome(requestId) == Outcome.APPLIED;
+  public boolean wasApplied(long requestId, long idKey) {
+    return state.history.findOutcome(requestId, idKey) == Outcome.APPLIED;
   }
 
   /**
    * Returns the sequence number at which a request that has just been applied first got its
    * outcome.
    */
-  public long getOutcomeSequence(long requestId) {
-    return state.history.getOutcomeSequence(requestId);
+  public long getOutcomeSequence(long requestId, long idKey) {
+    return state.history.getOutcomeSequence(requestId, idKey);
   }
 
   @Override

@@ -141,7 +141,8 @@ public final class ReservationGrpcService
         new WriteStart(
             attempt.fence(),
             attempt.getSequenceBeforeRequest(write.retryAgeMillis()),
-            attempt.startNanos()),
+            attempt.startNanos(),
+ write.requestId() != attempt.callId()),
         reply);
     return handedReply;
   }

@@ -129,7 +129,7 @@ class DecisionApplierTest {
     assertEquals(1000, loaded.getInventory().getRevision());
     assertEquals(1, loaded.getInventory().getLogIndex());
     assertEquals(2, loaded.getLastWriteIndex("a"));
-    assertEquals(created, loaded.getOutcomeSequence(7));
+    assertEquals(created, loaded.getOutcomeSequence(7, ReservationKeys.hashId("a")));
     assertEquals(990, loaded.getState().getFenceSequence(ReservationKeys.hashId("a")));
     ReservationRecord record = loaded.findRecord("a");
     assertEquals(created, record.supersededRevision());

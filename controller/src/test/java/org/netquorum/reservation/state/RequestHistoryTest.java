@@ -39,4 +39,23 @@ class RequestHistoryTest {
     assertEquals(boundary - 1, history.getLastWriteIndex(77));
     assertEquals(boundary + 1, history.getLastWriteIndex(78));
   }
+
+  @Test
+  void lastAppliedRequestsOutlastAnyNumberOfRefusalsInACopyAndASnapshot() {
+    RequestHistory history = new RequestHistory();
+    int appliedCount = RequestHistory.MIN_APPLIED_COUNT + 10;
+    for (long key = 1; key <= appliedCount + RequestHistory.CAPACITY; key++) {
+      history.add(key, 77, key, key, key, key <= appliedCount ? Outcome.APPLIED : Outcome.NOT_FOUND);
+    }
+    RequestHistory loaded = new RequestHistory();
+    loaded.load(new RequestHistory(history).capture().get());
+    assertNull(loaded.findOutcome(10, 77));
+    assertNull(loaded.findOutcome(11, 78));
+    assertEquals(Outcome.APPLIED, loaded.findOutcome(11, 77));
+    assertEquals(11, loaded.getOutcomeSequence(11, 77));
+
+    loaded.add(-1, 77, 1 << 20, 1 << 20, 1 << 20, Outcome.APPLIED);
+    assertNull(loaded.findOutcome(11, 77));
+    assertEquals(Outcome.APPLIED, loaded.findOutcome(12, 77));
+  }
 }

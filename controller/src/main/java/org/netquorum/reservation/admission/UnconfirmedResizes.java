@@ -1,0 +1,66 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord;
+
+/**
+ * The bandwidths that an ingress switch may still apply, for each record that was resized on its
+ * path before its previous revision was confirmed. Only this leader knows them; a confirmation of
+ * an older revision frees no bandwidth on the current path.
+ */
+final class UnconfirmedResizes {
+  private static final int MAX_PEAK_COUNT = 16;
+
+  /** No revision after the previous peak has more than {@code bandwidthMbps}. */
+  private record Peak(long revision, long bandwidthMbps) {}
+
+  /** The revisions of {@code peaks} ascend to the record's, and their bandwidths descend. */
+  private record Series(long firstRevision, List<Peak> peaks) {
+    boolean endsAt(long revision) {
+      return peaks.getLast().revision() == revision;
+    }
+  }
+
+  private final Int2ObjectOpenHashMap<Series> seriesBySlot = new Int2ObjectOpenHashMap<>();
+
+  /** {@code record} is the state before the resize that creates {@code revision}. */
+  void addResize(ReservationRecord record, long revision, long bandwidthMbps) {
+    if (record.isSettled() || record.phase() != ReservationRecord.Phase.ACTIVE) {
+      return;
+    }
+    Series series = seriesBySlot.get(record.slot());
+    if (series == null || !series.endsAt(record.revision())) {
+      series = new Series(record.revision(), new ArrayList<>(2));
+      series.peaks().add(new Peak(record.revision(), record.bandwidthMbps()));
+      seriesBySlot.put(record.slot(), series);
+    }
+    List<Peak> peaks = series.peaks();
+    peaks.removeIf(peak -> peak.bandwidthMbps() <= bandwidthMbps);
+    if (peaks.size() == MAX_PEAK_COUNT) {
+      // Merging the newest two leaves the older revisions in place, which confirmations reach next.
+      long mergedRevision = peaks.removeLast().revision();
+      peaks.add(new Peak(mergedRevision, peaks.removeLast().bandwidthMbps()));
+    }
+    peaks.add(new Peak(revision, bandwidthMbps));
+  }
+
+  /**
+   * Returns an upper bound on the bandwidths of {@code revision} and all later ones, or 0 if it is
+   * unknown or {@code revision} is the newest.
+   */
+  long confirmRevision(EncodedRecord record, long revision) {
+    Series series = seriesBySlot.get(record.getSlot());
+    if (series == null || revision < series.firstRevision()) {
+      return 0;
+    }
+    if (revision == record.getRevision() || !series.endsAt(record.getRevision())) {
+      seriesBySlot.remove(record.getSlot());
+      return 0;
+    }
+    series.peaks().removeIf(peak -> peak.revision() < revision);
+    return series.peaks().getFirst().bandwidthMbps();
+  }
+}

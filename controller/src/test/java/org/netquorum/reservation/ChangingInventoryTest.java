@@ -1,0 +1,79 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.netquorum.reservation.ScriptedCluster.createTopology;
+
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reason;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.wire.Request;
+
+/** Writes from an origin whose every attempt is one inventory revision behind the leader. */
+class ChangingInventoryTest {
+  // Directed link 0 is the direct path from a to b; 2 and 4 are a detour.
+  private final ScriptedCluster cluster =
+      new ScriptedCluster("a b 1000 10", "a c 2000 20", "c b 2000 20");
+  private long directCapacityMbps = 1000;
+
+  ChangingInventoryTest() {
+    cluster.replicas.getLast().withholdsProposals = true;
+  }
+
+  @Test
+  void reserveSucceedsInItsSecondAttempt() {
+    var reply = cluster.reserve(3, "r", "a", "b", 100);
+    commitAttemptAfterUnrelatedChange();
+    commitAttemptAfterUnrelatedChange();
+    cluster.replicas.getLast().withholdsProposals = false;
+    assertArrayEquals(new int[] {0}, cluster.getState().findRecord("r").getCurrentPath().links());
+    cluster.await(reply);
+  }
+
+  @Test
+  void resizeMovesInItsSecondAttempt() {
+    cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(5);
+    cluster.submit(3, Request.Kind.RESIZE, "r", 0, 1500, null);
+    commitAttemptAfterUnrelatedChange();
+    commitAttemptAfterUnrelatedChange();
+    assertArrayEquals(
+        new int[] {2, 4}, cluster.getState().findRecord("r").getCurrentPath().links());
+  }
+
+  @Test
+  void refusalIsDecidedInItsSecondAttempt() {
+    var reply = cluster.reserve(3, "r", "a", "b", 5000);
+    commitAttemptAfterUnrelatedChange();
+    commitAttemptAfterUnrelatedChange();
+    cluster.assertRefused(Reason.NO_CAPACITY, reply);
+  }
+
+  @Test
+  void secondAttemptCannotUseAnEgressPortThatHasJustGotALink() {
+    var endpoints =
+        new WriteRequest.Endpoints("a", "b", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 4));
+    var reply = cluster.submit(3, Request.Kind.RESERVE, "r", 0, 100, endpoints);
+    commitAttemptAfterUnrelatedChange();
+    commitAttemptAfterLoad("a b 1000 10", "a c 2000 20", "c b 2000 20", "b d 1000 10");
+    cluster.assertRefused(Reason.INVALID_ARGUMENT, reply);
+    assertNull(cluster.getState().findRecord("r"));
+  }
+
+  private void commitAttemptAfterUnrelatedChange() {
+    commitAttemptAfterLoad("a b " + ++directCapacityMbps + " 10");
+  }
+
+  private void commitAttemptAfterLoad(String... links) {
+    cluster.await(cluster.loadTopology(createTopology(links)));
+    var attempt =
+        cluster.withheldProposals.stream()
+            .filter(sent -> sent.proposal().hasRequest())
+            .findFirst()
+            .orElseThrow();
+    cluster.withheldProposals.remove(attempt);
+    cluster.commit(attempt);
+    cluster.advanceMillis(10);
+  }
+}
