@@ -2,10 +2,12 @@
 
 **Found by** an independent model tester of earlier bug reports.
 
-**How it shows.** The JDK's HTTP client loses some responses after the cleartext upgrade to HTTP/2.
+**How it showed.** The JDK's HTTP client lost some responses after the cleartext upgrade to HTTP/2.
 
-**Cause,** as reported; no patch has confirmed it. Packet captures show complete responses, so the JDK client loses them. The server could ignore `Upgrade: h2c`.
+**Cause.** Packet captures show complete responses, so the JDK client loses them.
 
-**Fix.** Not reached.
+**Fix.** `UpgradeFilter` removes the `Upgrade` header, so the connection stays on HTTP/1.1. HTTP/2 with prior knowledge, which gRPC uses, and with TLS is unchanged.
 
-**Test.** `known-issues/run MINOR-7` is an expected failure. It covers one case.
+**Test.** `ApiServerTest.cleartextUpgradeIsDeclined`.
+
+**Cost.** Without TLS, `curl --http2` and the JDK client use HTTP/1.1.

@@ -3,6 +3,7 @@ package org.netquorum.api;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 public class ApiException extends RuntimeException {
   /** The name of the gRPC trailer that carries the reason. */
   public static final String REASON_TRAILER = "netquorum-reason";
+
+  /** gRPC percent-encodes the message in trailers, which clients limit to 8 KiB in total. */
+  private static final int MAX_ENCODED_MESSAGE_LENGTH = 6 << 10;
+
+  /** At each end of an abbreviated message. One code point is encoded in up to 12 bytes. */
+  private static final int RETAINED_CODE_POINTS = 250;
 
   private static final long serialVersionUID = 1;
   private static final Metadata.Key<String> REASON_KEY =
@@ -29,9 +36,22 @@ public class ApiException extends RuntimeException {
   }
 
   public ApiException(Reason reason, @Nullable String message, String sessionToken) {
-    super(message, null, false, false);
+    super(message == null ? null : abbreviateMessage(message), null, false, false);
     this.reason = reason;
     this.sessionToken = sessionToken;
+  }
+
+  /** Omits the middle of a long message, which is usually a quoted value of the request. */
+  private static String abbreviateMessage(String message) {
+    int encodedLength = 0;
+    for (byte value : message.getBytes(StandardCharsets.UTF_8)) {
+      encodedLength += value <= ' ' || value >= '~' || value == '%' ? 3 : 1;
+    }
+    return encodedLength <= MAX_ENCODED_MESSAGE_LENGTH
+        ? message
+        : message.substring(0, message.offsetByCodePoints(0, RETAINED_CODE_POINTS))
+            + "..."
+            + message.substring(message.offsetByCodePoints(message.length(), -RETAINED_CODE_POINTS));
   }
 
   /** Returns the {@code session_token} of a topology or load read that got NOT_FOUND, or "". */

@@ -27,7 +27,7 @@ public final class ReservationKeys {
    * another id, if the request ids are small.
    */
   public static long qualifyKey(long historyKey, long idKey) {
-    return hashValues(historyKey, idKey);
+    return mixValue(mixValue(0, historyKey), idKey);
   }
 
   private static long mixValue(long hash, long value) {

@@ -12,6 +12,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.transport.ConnectionLimiter;
@@ -34,6 +35,7 @@ final class ApiConnection extends IdleStateHandler {
   private final Channel channel;
   private final ConnectionLimiter.Connection limitedConnection;
   private @Nullable HttpRequest lastUpload;
+  private CompletableFuture<?> lastCallEnd = CompletableFuture.completedFuture(true);
   private int callCount;
   private int idleIntervalCount;
   private long submittedBytes;
@@ -55,6 +57,16 @@ final class ApiConnection extends IdleStateHandler {
   void addCalls(int count) {
     callCount += count;
     limitedConnection.recordUse(callCount > 0);
+  }
+
+  /**
+   * Appends a call of this HTTP/1 connection, which {@code end} ends. The result completes when all
+   * calls before it have ended.
+   */
+  CompletableFuture<?> enqueueCall(CompletableFuture<?> end) {
+    CompletableFuture<?> previousEnd = lastCallEnd;
+    lastCallEnd = CompletableFuture.allOf(previousEnd, end);
+    return previousEnd;
   }
 
   /** Registers the request whose body is arriving on this HTTP/1 connection. */

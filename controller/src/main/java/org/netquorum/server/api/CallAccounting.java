@@ -48,6 +48,7 @@ final class CallAccounting extends SimpleDecoratingHttpService {
               memory.openAccount(new ApiConnection(channel, ConnectionLimiter.PROCESS));
           ProtocolAccounting protocol = new ProtocolAccounting(account);
           pipeline.addAfter(pipeline.context(account.connection).name(), null, protocol);
+          pipeline.addAfter(pipeline.context(protocol).name(), null, new UpgradeFilter());
           channel.attr(ACCOUNT).set(protocol);
           channel.closeFuture().addListener(_ -> account.close());
         })

@@ -140,9 +140,15 @@ final class HttpGateway implements HttpService {
     Q prototype =
         ((MethodDescriptor.PrototypeMarshaller<Q>) descriptor.getRequestMarshaller())
             .getMessagePrototype();
+    // Pipelined requests take effect in their order (RFC 9112, section 9.3.2).
+    CompletableFuture<?> earlierCalls =
+        context.sessionProtocol().isMultiplex()
+            ? CompletableFuture.completedFuture(true)
+            : ApiCall.getCurrent().connection.enqueueCall(context.log().whenComplete());
     return HttpResponse.of(
         request
             .aggregate()
+            .thenCombine(earlierCalls, (body, _) -> body)
             .thenCompose(body ->
                 convertMessage(
                     context,
@@ -163,14 +169,17 @@ final class HttpGateway implements HttpService {
   /** The call is cancelled if the connection closes first. */
   private static <Q, R> CompletableFuture<R> startCall(
       ServiceRequestContext context, ServerMethodDefinition<Q, R> method, Q request) {
+    // Armeria completes an HTTP/1 request only 1 s after its connection has closed.
+    ChannelFuture closed = Objects.requireNonNull(context.log().partial().channel()).closeFuture();
+    if (closed.isDone() || context.isCancelled()) {
+      throw new ApiException(Reason.OVERLOADED, "the request was cancelled before it started");
+    }
     LocalCall<Q, R> call =
         LocalCall.start(
             context.eventLoop().withoutContext(),
             method,
             request,
             context.request().headers().get(FenceToken.HEADER.name()));
-    // Armeria completes an HTTP/1 request only 1 s after its connection has closed.
-    ChannelFuture closed = Objects.requireNonNull(context.log().partial().channel()).closeFuture();
     ChannelFutureListener canceller = _ -> call.cancel();
     closed.addListener(canceller);
     context

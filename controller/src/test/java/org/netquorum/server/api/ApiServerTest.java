@@ -2,6 +2,7 @@ package org.netquorum.server.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.server.api.EchoServices.awaitCancellation;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,6 +92,45 @@ class ApiServerTest {
     assertEquals(status, response.statusCode(), response.body());
     assertEquals(reason.name(), parseBody(response).get("reason").asText());
     assertTrue(parseBody(response).get("message").asText().contains(text), response.body());
+  }
+
+  @Test
+  void cleartextUpgradeIsDeclined() throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (int count = 0; count < 2; count++) {
+        HttpResponse<String> response =
+            http.send(
+                HttpRequest.newBuilder(createUrl("/healthz")).build(),
+                HttpResponse.BodyHandlers.ofString());
+        assertEquals(HttpClient.Version.HTTP_1_1, response.version());
+        assertEquals("ok\n", response.body());
+      }
+    }
+  }
+
+  @Test
+  void pipelinedRequestStartsOnlyAfterTheResponseToTheOneBeforeIt() throws Exception {
+    String release = "DELETE /v1/reservations/r HTTP/1.1\r\nHost: a\r\n\r\n";
+    try (Socket socket = new Socket("127.0.0.1", server.getPort())) {
+      socket.getOutputStream().write(release.repeat(3).getBytes(StandardCharsets.US_ASCII));
+      for (int count = 0; count < 3; count++) {
+        var observer = SERVICES.releases.take();
+        assertNull(SERVICES.releases.poll(100, TimeUnit.MILLISECONDS));
+        observer.onError(new ApiException(Reason.NOT_FOUND, "absent").toStatusException());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x,9000", "%,3000", "\ud83d\ude00,700", "\ud83d\ude00,9000"})
+  void refusalThatQuotesALongValueKeepsItsReason(String character, int count) {
+    String id = "quote-" + character.repeat(count);
+    ApiException error =
+        assertThrows(
+            ApiException.class,
+            () -> client.getReservation(GetReservationRequest.newBuilder().setId(id).build()));
+    assertEquals(Reason.INVALID_ARGUMENT, error.getReason());
+    assertTrue(error.getMessage().matches("id \"quote-.*\\.{3}.*\" is too long"));
   }
 
   @Test

@@ -13,6 +13,8 @@ import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
@@ -24,6 +26,9 @@ import org.netquorum.api.WatchReservationsRequest;
 final class EchoServices {
   /** Receives the context of each call for the id "hang", which is never answered. */
   final BlockingQueue<Context> hangingCalls = new LinkedBlockingQueue<>();
+
+  /** Receives the observer of each release, which the test answers. */
+  final BlockingQueue<StreamObserver<ReleaseResponse>> releases = new LinkedBlockingQueue<>();
 
   List<BindableService> createServices() {
     return List.of(new Reservations(), new Inventories());
@@ -51,6 +56,11 @@ final class EchoServices {
     }
 
     @Override
+    public void release(ReleaseRequest request, StreamObserver<ReleaseResponse> observer) {
+      releases.add(observer);
+    }
+
+    @Override
     public void getReservation(
         GetReservationRequest request, StreamObserver<Reservation> observer) {
       String id = request.getId();
@@ -58,6 +68,8 @@ final class EchoServices {
         hangingCalls.add(Context.current());
       } else if (id.equals("throw")) {
         throw new ApiException(Reason.NOT_FOUND, "thrown");
+      } else if (id.startsWith("quote-")) {
+        throw new ApiException(Reason.INVALID_ARGUMENT, "id \"" + id + "\" is too long");
       } else if (id.startsWith("fail-")) {
         observer.onError(
             new ApiException(Reason.valueOf(id.substring(5)), "caf\u00e9").toStatusException());

@@ -1,0 +1,15 @@
+# WRONG-8: small request ids collide across reservations
+
+**Found by** independent model testers of admission and of the clients.
+
+**How it showed.** A release said `confirmed: true` and did nothing.
+
+**Cause.** The history key hashes `request_id`, then the hash of the reservation id. Both begin with the same step, so a small `request_id` could cancel
+the difference between two short ids, and the second request got the outcome of the first.
+
+**Fix.** A request is identified by its key and the hash of its id, which the history already stored. For one id and body, the key is a bijection of `request_id`.
+New hash seeds were rejected, since retries must find the keys of older releases across an upgrade.
+
+**Test.** `RetryScenariosTest.requestsOfDifferentIdsWithEqualHistoryKeysAllTakeEffect`.
+
+**Cost.** One more hash per write. Entries that release 0.1.0 stored have no id, and match any until they are evicted.
