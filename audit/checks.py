@@ -15,12 +15,13 @@ RELEASE_TIMEOUT_SECONDS = 1
 HTTP_STATUSES = {
     "INVALID_ARGUMENT": (400, 405, 413), "NOT_FOUND": (404,), "ALREADY_EXISTS": (409,),
     "NO_PATH": (409,), "NO_CAPACITY": (409,), "OVERLOADED": (429,), "NO_QUORUM": (503,),
-    "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,), "REVISION_MISMATCH": (409,), "UNAUTHENTICATED": (401,)}
+    "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,), "REVISION_MISMATCH": (409,), "UNAUTHENTICATED": (401,),
+    "STALE_FENCE": (409,)}
 GRPC_STATUSES = {
     "INVALID_ARGUMENT": "INVALID_ARGUMENT", "NOT_FOUND": "NOT_FOUND", "ALREADY_EXISTS": "ALREADY_EXISTS",
     "NO_PATH": "FAILED_PRECONDITION", "NO_CAPACITY": "FAILED_PRECONDITION", "OVERLOADED": "RESOURCE_EXHAUSTED",
     "NO_QUORUM": "UNAVAILABLE", "STALE_VIEW": "UNAVAILABLE", "OUTCOME_UNKNOWN": "DEADLINE_EXCEEDED",
-    "REVISION_MISMATCH": "FAILED_PRECONDITION", "UNAUTHENTICATED": "UNAUTHENTICATED"}
+    "REVISION_MISMATCH": "FAILED_PRECONDITION", "UNAUTHENTICATED": "UNAUTHENTICATED", "STALE_FENCE": "ABORTED"}
 OWNER_OBSERVATIONS = ("owner", "owner_change", "master")
 CHECKS = {}
 
@@ -318,7 +319,7 @@ def check_definite_errors(events):
     observed_ids |= {each["id"] for page in select_events(events, "page") for each in page["reply"]["reservations"]}
     observed_ids |= {each["id"] for message in select_events(events, "watch") for each in message["reply"]["changed"]}
     for reserves in group_events([event for event in events if event["op"] == "reserve"], lambda event: event["id"]):
-        if all(each["outcome"] in ("OVERLOADED", "NO_QUORUM", "STALE_VIEW") for each in reserves):
+        if all(each["outcome"] in ("OVERLOADED", "NO_QUORUM", "STALE_VIEW", "STALE_FENCE") for each in reserves):
             yield reserves[0]["id"] not in observed_ids, reserves
 
 

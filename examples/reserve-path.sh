@@ -8,6 +8,7 @@
 set -euo pipefail
 [[ $# == 3 ]] || { echo "usage: $0 URL SOURCE DESTINATION" >&2; exit 2; }
 url=$1/v1/reservations/curl-example
+fence_url=$1/v1/fence
 
 send_request() {
   if [[ -n ${NETQUORUM_AUTHORITY:-} ]]; then
@@ -19,12 +20,19 @@ send_request() {
   fi
 }
 
+# The fence keeps a delayed write from undoing a later one. On STALE_FENCE, call this again.
+send_write() {
+  local fence
+  fence=$(send_request "$fence_url") || { echo "$fence"; return 1; }
+  send_request -H "netquorum-fence: $(cut -d '"' -f 4 <<<"$fence")" "$@"
+}
+
 quote_json() {
   local text=${1//\\/\\\\}
   echo "\"${text//\"/\\\"}\""
 }
 
-send_request -X PUT "$url" -d "{\"source\": $(quote_json "$2"), \"destination\": $(quote_json "$3"),
+send_write -X PUT "$url" -d "{\"source\": $(quote_json "$2"), \"destination\": $(quote_json "$3"),
   \"bandwidth_mbps\": 100, \"max_delay_us\": 100000}"
-send_request -X PATCH "$url" -d '{"bandwidth_mbps": 200}'
-send_request -X DELETE "$url"
+send_write -X PATCH "$url" -d '{"bandwidth_mbps": 200}'
+send_write -X DELETE "$url"

@@ -31,15 +31,15 @@ CHANNEL_OPTIONS = [
 
 
 def compile_schema():
-    """Returns the message and stub modules. An application would generate them at build time."""
+    """Returns the message and stub modules of reservations and of fences. An application would generate them at build time."""
     home = Path(__file__).resolve().parent.parent
     schema = home / ("api/src/main/protobuf" if (home / "pom.xml").exists() else "protobuf")
     with tempfile.TemporaryDirectory() as output_directory:
         protoc.main(["protoc", f"-I{schema}", f"--python_out={output_directory}",
-                     f"--grpc_python_out={output_directory}", "netquorum/v1/reservation.proto"])
+                     f"--grpc_python_out={output_directory}", *map(str, schema.glob("netquorum/v1/*.proto"))])
         sys.path.insert(0, output_directory)
-        return (importlib.import_module("netquorum.v1.reservation_pb2"),
-                importlib.import_module("netquorum.v1.reservation_pb2_grpc"))
+        return [importlib.import_module(f"netquorum.v1.{name}")
+                for name in ("reservation_pb2", "reservation_pb2_grpc", "call_pb2", "call_pb2_grpc")]
 
 
 def open_channel(url):
@@ -53,21 +53,26 @@ def open_channel(url):
 
 
 def main(url, source, destination):
-    messages, stubs = compile_schema()
+    messages, stubs, call_messages, call_stubs = compile_schema()
     reservation_id = "python-example"
     with open_channel(url) as channel:
         service = stubs.ReservationServiceStub(channel)
-        reservation = service.Reserve(
-            messages.ReserveRequest(id=reservation_id, source=source, destination=destination,
-                                    bandwidth_mbps=100, max_delay_us=100_000), TIMEOUT_SECONDS)
+        fence_service = call_stubs.CallServiceStub(channel)
+
+        def send_write(method, request):
+            """The fence keeps a delayed write from undoing a later one. On STALE_FENCE, call this again."""
+            fence = fence_service.GetFence(call_messages.GetFenceRequest(), TIMEOUT_SECONDS).fence
+            return method(request, TIMEOUT_SECONDS, metadata=[("netquorum-fence", fence)])
+
+        reservation = send_write(service.Reserve, messages.ReserveRequest(
+            id=reservation_id, source=source, destination=destination, bandwidth_mbps=100, max_delay_us=100_000))
         switches = " -> ".join(hop.switch for hop in reservation.path)
         print(f"{messages.ReservationState.Name(reservation.state)}: {switches}")
 
-        reservation = service.Resize(
-            messages.ResizeRequest(id=reservation_id, bandwidth_mbps=200), TIMEOUT_SECONDS)
+        reservation = send_write(service.Resize, messages.ResizeRequest(id=reservation_id, bandwidth_mbps=200))
         print(f"resized to {reservation.bandwidth_mbps} Mbit/s")
 
-        service.Release(messages.ReleaseRequest(id=reservation_id), TIMEOUT_SECONDS)
+        send_write(service.Release, messages.ReleaseRequest(id=reservation_id))
         print(f"released {reservation_id}")
 
 

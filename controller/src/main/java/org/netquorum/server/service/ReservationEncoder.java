@@ -54,14 +54,7 @@ public final class ReservationEncoder {
     if (match == null) {
       reservation.setBindingLabel(record.bindingLabel());
     } else {
-      reservation.setMatch(
-          Match.newBuilder()
-              .setInPort(match.inPort())
-              .setVlan(match.vlan())
-              .setEgressPort(match.egressPort())
-              .setIpv4Source(formatPrefix(match.sourceAddress(), match.sourcePrefixLength()))
-              .setIpv4Destination(
-                  formatPrefix(match.destinationAddress(), match.destinationPrefixLength())));
+      reservation.setMatch(encodeMatch(match));
     }
     PathVersion path = record.getCurrentPath();
     if (path == null) {
@@ -84,6 +77,25 @@ public final class ReservationEncoder {
                 .setOutPort(match == null ? 0 : match.egressPort()))
         .setDelayUs(inventory.getPathDelayMicros(path.links()))
         .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
+        .build();
+  }
+
+  /** A request must name a selector, so a match of all traffic has an explicit prefix. */
+  static Match encodeMatch(TrafficMatch match) {
+    boolean matchesAll =
+        match.inPort() == 0
+            && match.vlan() == 0
+            && match.sourcePrefixLength() == 0
+            && match.destinationPrefixLength() == 0;
+    return Match.newBuilder()
+        .setInPort(match.inPort())
+        .setVlan(match.vlan())
+        .setEgressPort(match.egressPort())
+        .setIpv4Source(formatPrefix(match.sourceAddress(), match.sourcePrefixLength()))
+        .setIpv4Destination(
+            matchesAll
+                ? "0.0.0.0/0"
+                : formatPrefix(match.destinationAddress(), match.destinationPrefixLength()))
         .build();
   }
 

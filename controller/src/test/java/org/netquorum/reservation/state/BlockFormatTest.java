@@ -37,7 +37,8 @@ class BlockFormatTest {
       09 da2ddc48a5ccdf75
       0a 02 01 021801
       0b 02 0100000000000000 03 0b 00
-      0c 02 07 01 07 00
+      0c 02 07 01 07
+      0d 07 0b 00
       """;
 
   @Test
@@ -57,6 +58,7 @@ class BlockFormatTest {
     writer.addInventoryChunk(2, InventoryChunk.newBuilder().setLast(true).build(), true);
     writer.addRequestResult(2, 1, 3, 90, Outcome.APPLIED);
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
+    writer.addLowerBooking(7, 11);
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision();
     // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.

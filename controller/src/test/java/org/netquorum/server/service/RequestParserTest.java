@@ -35,6 +35,13 @@ class RequestParserTest {
     assertEquals(new TrafficMatch(0, 0, 0, 0, 0, 0, 0), parseDestination("0.0.0.0/0"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0.0.0/0", "10.0.0.0/8"})
+  void destinationReadsBackAsItWasSent(String prefix) {
+    assertEquals(
+        prefix, ReservationEncoder.encodeMatch(parseDestination(prefix)).getIpv4Destination());
+  }
+
   @Test
   void matchWithoutAFieldIsRefusedWithTheExplicitForm() {
     String message = assertThrows(ApiException.class, () -> parseDestination("")).getMessage();
