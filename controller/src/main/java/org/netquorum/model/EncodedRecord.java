@@ -158,6 +158,16 @@ public sealed class EncodedRecord permits RecordBuffer {
     return (data[offset + FLAGS] & HAS_MATCH) != 0;
   }
 
+  /** Requires a match. */
+  public final int getInPort() {
+    return data[offset + getMatchOffset()];
+  }
+
+  /** Requires a match. */
+  public final int getEgressPort() {
+    return data[offset + getMatchOffset() + TrafficMatch.SELECTOR_FIELD_COUNT];
+  }
+
   /** Returns a hash of the id for in-memory indexes. */
   public final long hashId() {
     return hashRange(getIdByteCount(), HEADER_LENGTH, getMatchOffset());

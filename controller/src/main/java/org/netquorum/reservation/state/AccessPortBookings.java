@@ -3,7 +3,6 @@ package org.netquorum.reservation.state;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.TrafficMatch;
 
 /**
  * The bandwidth of the active reservations whose match names an access port, per direction.
@@ -32,11 +31,10 @@ public final class AccessPortBookings {
 
   /** Adds the record's bandwidth if {@code sign} is 1, and removes it if it is -1. */
   void addRecord(EncodedRecord record, int sign) {
-    TrafficMatch match = record.hasMatch() ? record.decodeDemand().match() : null;
-    if (match != null && record.getPhase() == ReservationRecord.Phase.ACTIVE) {
+    if (record.hasMatch() && record.getPhase() == ReservationRecord.Phase.ACTIVE) {
       long changeMbps = (long) sign * record.getBandwidthMbps();
-      addBandwidth(inboundMbps, record.getSource(), match.inPort(), changeMbps);
-      addBandwidth(outboundMbps, record.getDestination(), match.egressPort(), changeMbps);
+      addBandwidth(inboundMbps, record.getSource(), record.getInPort(), changeMbps);
+      addBandwidth(outboundMbps, record.getDestination(), record.getEgressPort(), changeMbps);
     }
   }
 
