@@ -13,6 +13,7 @@ import io.grpc.Context;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -111,7 +112,7 @@ class ApiServerTest {
   @Test
   void pipelinedRequestStartsOnlyAfterTheResponseToTheOneBeforeIt() throws Exception {
     String release = "DELETE /v1/reservations/r HTTP/1.1\r\nHost: a\r\n\r\n";
-    try (Socket socket = new Socket("127.0.0.1", server.getPort())) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.getOutputStream().write(release.repeat(3).getBytes(StandardCharsets.US_ASCII));
       for (int count = 0; count < 3; count++) {
         var observer = SERVICES.releases.take();
