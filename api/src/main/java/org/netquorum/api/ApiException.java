@@ -51,7 +51,8 @@ public class ApiException extends RuntimeException {
         ? message
         : message.substring(0, message.offsetByCodePoints(0, RETAINED_CODE_POINTS))
             + "..."
-            + message.substring(message.offsetByCodePoints(message.length(), -RETAINED_CODE_POINTS));
+            + message.substring(
+                message.offsetByCodePoints(message.length(), -RETAINED_CODE_POINTS));
   }
 
   /** Returns the {@code session_token} of a topology or load read that got NOT_FOUND, or "". */

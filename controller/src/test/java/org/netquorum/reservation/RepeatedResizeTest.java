@@ -1,17 +1,17 @@
 package org.netquorum.reservation;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.netquorum.reservation.wire.Revisions;
-import org.netquorum.reservation.wire.Proposal;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Revisions;
 
 /** Resizes that overtake every restoration and confirmation prevent neither. */
 class RepeatedResizeTest {

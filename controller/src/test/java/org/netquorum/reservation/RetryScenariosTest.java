@@ -1,12 +1,12 @@
 package org.netquorum.reservation;
 
-import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ApiException;
@@ -15,7 +15,6 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
-import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 
 /** Writes whose attempts are delayed, repeated, or cannot succeed for a long time. */

@@ -1,7 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.model.SwitchCondition;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -14,10 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 

@@ -1,14 +1,14 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.inventory.Inventory;
-import org.netquorum.model.TrafficMatch;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
@@ -69,7 +69,8 @@ final class RequestRules {
     if (outcome == null) {
       boolean isBehindOthers = supersededRetries.isBehindOthers(request);
       if (isBehindOthers
-          && supersededRetries.tryDefer(request, state.getLastSequence() + 1, () -> restartRequest(pending, request))) {
+          && supersededRetries.tryDefer(
+              request, state.getLastSequence() + 1, () -> restartRequest(pending, request))) {
         return;
       }
       ReservationRecord record = state.findRecord(request.getId());

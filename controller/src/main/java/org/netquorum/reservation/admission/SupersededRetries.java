@@ -16,8 +16,8 @@ import org.netquorum.runtime.Scheduler;
  * Orders the superseded writes of each id by their rejections, so that a stream of writes near the
  * leader cannot supersede every attempt from a distant controller. A write returns with a fence
  * that covers its own rejection, and so those of all writes ahead of it. A turn that is not used
- * delays other writes, but never makes their callers repeat them. Its timeout affects only
- * progress (journal/LOSS-4-abandoned-writes.md).
+ * delays other writes, but never makes their callers repeat them. Its timeout affects only progress
+ * (journal/LOSS-4-abandoned-writes.md).
  */
 final class SupersededRetries {
   /**
@@ -76,8 +76,8 @@ final class SupersededRetries {
   }
 
   /**
-   * Returns the sequence number at which the write took its turn, or {@link Long#MAX_VALUE}. A write
-   * that only has the same body as the turn's may have begun later.
+   * Returns the sequence number at which the write took its turn, or {@link Long#MAX_VALUE}. A
+   * write that only has the same body as the turn's may have begun later.
    */
   long getTurnSequence(Request attempt) {
     Turn turn = findTurn(attempt);

@@ -235,7 +235,8 @@ public final class InventoryLoader implements DecisionListener {
                 // A refusal reveals the inventory that it was computed on.
                 log.runWhenVisible(
                     base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
- load.reply, () -> load.fail(cause));
+                    load.reply,
+                    () -> load.fail(cause));
                 return;
               }
               load.base = base.resultNow();
@@ -298,7 +299,10 @@ public final class InventoryLoader implements DecisionListener {
 
     void sendChunk() {
       load.unresolvedCount += chunk.getLast() ? 1 : 0;
-      log.propose(WorkClass.REQUEST, Proposal.newBuilder().setTokenId(load.fence.tokenId()).setInventoryChunk(chunk), this);
+      log.propose(
+          WorkClass.REQUEST,
+          Proposal.newBuilder().setTokenId(load.fence.tokenId()).setInventoryChunk(chunk),
+          this);
     }
 
     @Override
@@ -340,7 +344,8 @@ public final class InventoryLoader implements DecisionListener {
       ApiException absence = load.absence;
       log.runWhenVisible(
           state.getLastIndex(),
- load.reply, () -> {
+          load.reply,
+          () -> {
             if (absence == null) {
               complete(load, load.base);
             } else {

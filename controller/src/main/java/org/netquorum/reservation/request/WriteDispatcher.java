@@ -1,6 +1,5 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.model.Demand;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.Outcome;

@@ -10,4 +10,5 @@ import org.netquorum.runtime.WriteFence;
  * @param nanos the time from which the timeout counts
  * @param hasRequestId false if the server chose the request id, which a repetition will not have
  */
-public record WriteStart(WriteFence fence, long sequenceBeforeRequest, long nanos, boolean hasRequestId) {}
+public record WriteStart(
+    WriteFence fence, long sequenceBeforeRequest, long nanos, boolean hasRequestId) {}

@@ -1,8 +1,8 @@
 package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;

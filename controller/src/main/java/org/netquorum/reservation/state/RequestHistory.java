@@ -1,17 +1,17 @@
 package org.netquorum.reservation.state;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.wire.StoredHistory;
 
 /**
  * The most recent completed requests, in a ring. Their outcomes make retries idempotent. Each also
- * raises the fence of its id, which stops a delayed attempt of an earlier write from undoing it.
- * A request is identified by its key and its id key, where {@link #NO_ID} matches every id.
+ * raises the fence of its id, which stops a delayed attempt of an earlier write from undoing it. A
+ * request is identified by its key and its id key, where {@link #NO_ID} matches every id.
  */
 final class RequestHistory {
   /**

@@ -45,7 +45,8 @@ class RequestHistoryTest {
     RequestHistory history = new RequestHistory();
     int appliedCount = RequestHistory.MIN_APPLIED_COUNT + 10;
     for (long key = 1; key <= appliedCount + RequestHistory.CAPACITY; key++) {
-      history.add(key, 77, key, key, key, key <= appliedCount ? Outcome.APPLIED : Outcome.NOT_FOUND);
+      history.add(
+          key, 77, key, key, key, key <= appliedCount ? Outcome.APPLIED : Outcome.NOT_FOUND);
     }
     RequestHistory loaded = new RequestHistory();
     loaded.load(new RequestHistory(history).capture().get());
