@@ -58,7 +58,7 @@ final class FaultFinder {
     if (path == null) {
       checkSwitch(demand.destination());
     } else {
-      if (view.inventory().getPathDelayMicros(path.links()) > demand.maxDelayMicros()) {
+      if (view.delayMicros() > demand.maxDelayMicros()) {
         addFault(Reason.DELAY_EXCEEDED, demand.source(), 0);
       }
       for (int link : path.links()) {

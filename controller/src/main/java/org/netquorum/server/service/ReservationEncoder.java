@@ -75,7 +75,7 @@ public final class ReservationEncoder {
                 .setSwitch(reservation.getDestination())
                 .setInPort(inPort)
                 .setOutPort(match == null ? 0 : match.egressPort()))
-        .setDelayUs(inventory.getPathDelayMicros(path.links()))
+        .setDelayUs(view.delayMicros())
         .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
         .build();
   }

@@ -3,7 +3,10 @@ package org.netquorum.server.watch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,12 @@ final class ChangeBuffer<T> {
    * continue beyond that index, and end within an entry.
    */
   record Batch<T>(List<T> changes, long throughIndex, boolean isPartial) {}
+
+  /**
+   * The last change of each key after {@code afterIndex} and through {@code throughIndex}. {@code
+   * offsets} holds their sequence numbers minus {@code startSequence}.
+   */
+  record Backlog(long afterIndex, long throughIndex, long startSequence, BitSet offsets) {}
 
   private final long[] indexes;
   private final int[][] cells;
@@ -88,11 +97,7 @@ final class ChangeBuffer<T> {
     if (afterIndex < completeAfterIndex) {
       return null;
     }
-    long sequence = nextSequence;
-    while (sequence > firstSequence && indexes[toPosition(sequence - 1)] > afterIndex) {
-      sequence--;
-    }
-    sequence += skipCount;
+    long sequence = findSequenceAfter(afterIndex) + skipCount;
     List<T> batch = new ArrayList<>();
     long lastIndex = afterIndex;
     int weight = 0;
@@ -111,6 +116,44 @@ final class ChangeBuffer<T> {
     return skipCount > 0 && batch.isEmpty()
         ? null
         : new Batch<>(batch, Math.max(afterIndex, visibleIndex), false);
+  }
+
+  /** {@code keyDecoder} gets an array that begins with an encoded change. */
+  Backlog findBacklog(long afterIndex, long throughIndex, Function<int[], Object> keyDecoder) {
+    long startSequence = findSequenceAfter(afterIndex);
+    Set<Object> keys = new HashSet<>();
+    BitSet offsets = new BitSet();
+    for (int offset = (int) (findSequenceAfter(throughIndex) - startSequence) - 1;
+        offset >= 0;
+        offset--) {
+      offsets.set(offset, keys.add(keyDecoder.apply(cells[toPosition(startSequence + offset)])));
+    }
+    return new Backlog(afterIndex, Math.max(afterIndex, throughIndex), startSequence, offsets);
+  }
+
+  /** Like {@link #readChanges}, but only the last batch of a backlog is not partial. */
+  @Nullable Batch<T> readBacklog(Backlog backlog, int skipCount, int targetWeight) {
+    if (backlog.afterIndex() < completeAfterIndex) {
+      return null;
+    }
+    List<T> batch = new ArrayList<>();
+    int weight = 0;
+    for (int offset : backlog.offsets().stream().skip(skipCount).toArray()) {
+      if (weight >= 2 * targetWeight) {
+        return new Batch<>(batch, backlog.afterIndex(), true);
+      }
+      batch.add(decoder.apply(cells[toPosition(backlog.startSequence() + offset)]));
+      weight += weigher.applyAsInt(batch.getLast());
+    }
+    return new Batch<>(batch, backlog.throughIndex(), false);
+  }
+
+  private long findSequenceAfter(long index) {
+    long sequence = nextSequence;
+    while (sequence > firstSequence && indexes[toPosition(sequence - 1)] > index) {
+      sequence--;
+    }
+    return sequence;
   }
 
   private int toPosition(long sequence) {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.HeldReplies;
@@ -24,6 +25,9 @@ import org.netquorum.server.api.ApiCall;
 /**
  * Streams the visible changes of one class. Each watcher has a virtual thread that waits for the
  * transport's flow control; a watcher that falls behind the buffer gets the full state again.
+ *
+ * <p>A stream starts with a linearizable read, and skips the changes that were superseded by then.
+ * It therefore shows nothing older than a reply that preceded its start.
  *
  * @param <T> an immutable change
  * @param <M> a message of the stream
@@ -67,6 +71,9 @@ public abstract class ChangeFeed<T, M> {
 
   /** Captures the full state on the state thread; the watcher's thread reads and closes it. */
   abstract Stream<T> captureState();
+
+  /** Returns a key that is equal for the changes that supersede each other. */
+  abstract Object decodeKey(int[] encodedChange);
 
   /** Returns the memory that the result of {@link #captureState} holds per element. */
   int getCapturedElementBytes() {
@@ -132,16 +139,14 @@ public abstract class ChangeFeed<T, M> {
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
   private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
       throws InterruptedException {
-    long position = resumeIndex;
-    int partialCount = 0;
+    Cursor cursor = new Cursor(resumeIndex, 0, false, null);
     long progressNanos = stateThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
     while (!stream.isCancelled() && stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS) {
-      long afterPosition = position;
-      int skipCount = partialCount;
+      Cursor current = cursor;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
-      stateThread.execute(() -> readUpdate(afterPosition, skipCount, mayWait, pending));
+      stateThread.execute(() -> readUpdate(current, mayWait, pending));
       Update<T> update =
           pending
               .completeOnTimeout(new Unavailable<>(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
@@ -149,10 +154,14 @@ public abstract class ChangeFeed<T, M> {
       boolean hasBacklog = false;
       switch (update) {
         case Unavailable<T> _ -> {}
+        case Resumption<T>(ChangeBuffer.Backlog backlog) -> {
+          cursor = new Cursor(cursor.position(), 0, true, backlog);
+          hasBacklog = true;
+          progressNanos = stateThread.getNanos();
+        }
         case FullState<T> state -> {
           sendFullState(state, stream, call);
-          position = state.position();
-          partialCount = 0;
+          cursor = new Cursor(state.position(), 0, true, null);
           sendNanos = stateThread.getNanos();
           progressNanos = sendNanos;
         }
@@ -163,8 +172,14 @@ public abstract class ChangeFeed<T, M> {
                 encodeMessage(batch.changes(), false, batch.isPartial() ? 0 : batchPosition));
             sendNanos = stateThread.getNanos();
           }
-          position = batchPosition;
-          partialCount = batch.isPartial() ? partialCount + batch.changes().size() : 0;
+          cursor =
+              batch.isPartial()
+                  ? new Cursor(
+                      batchPosition,
+                      cursor.partialCount() + batch.changes().size(),
+                      true,
+                      cursor.backlog())
+                  : new Cursor(batchPosition, 0, true, null);
           hasBacklog = batch.changes().stream().mapToInt(this::getWeight).sum() >= MESSAGE_WEIGHT;
           progressNanos = stateThread.getNanos();
         }
@@ -199,38 +214,57 @@ public abstract class ChangeFeed<T, M> {
   }
 
   /**
-   * An {@code afterPosition} ahead of the log is awaited while {@code mayWait}, since this
+   * A position ahead of the log is awaited while {@code mayWait}, since this
    * controller may lag. After that it is taken for an index of another cluster, which gets the full
    * state.
    */
-  private void readUpdate(
-      long afterPosition, int skipCount, boolean mayWait, CompletableFuture<Update<T>> result) {
-    long afterIndex = afterPosition <= 0 ? 0 : afterPosition - getPositionOffset();
+  private void readUpdate(Cursor cursor, boolean mayWait, CompletableFuture<Update<T>> result) {
+    long afterIndex = cursor.position() <= 0 ? 0 : cursor.position() - getPositionOffset();
     boolean isAhead = afterIndex > log.getAppliedIndex();
     if (!log.isReady() || hasGap || (isAhead && mayWait)) {
       result.complete(new Unavailable<>());
       return;
     }
-    ChangeBuffer.Batch<T> batch =
-        afterIndex <= 0 || isAhead
-            ? null
-            : buffer.readChanges(
-                afterIndex, skipCount, log.getVisibleIndex(stateClass), MESSAGE_WEIGHT);
-    if (batch != null) {
-      result.complete(new Changes<>(batch, batch.throughIndex() + getPositionOffset()));
-      return;
+    if (afterIndex <= 0 || isAhead) {
+      runAfterRead(result, () -> readFullState(result));
+    } else if (!cursor.isStarted()) {
+      runAfterRead(result, () -> readBacklog(afterIndex, result));
+    } else {
+      ChangeBuffer.Backlog backlog = cursor.backlog();
+      ChangeBuffer.Batch<T> batch =
+          backlog != null
+              ? buffer.readBacklog(backlog, cursor.partialCount(), MESSAGE_WEIGHT)
+              : buffer.readChanges(
+                  afterIndex,
+                  cursor.partialCount(),
+                  log.getVisibleIndex(stateClass),
+                  MESSAGE_WEIGHT);
+      if (batch == null) {
+        runAfterRead(result, () -> readFullState(result));
+      } else {
+        result.complete(new Changes<>(batch, batch.throughIndex() + getPositionOffset()));
+      }
     }
-    // The read keeps a watcher that comes from another controller from going back in time.
+  }
+
+  /** The read keeps a watcher that comes from another controller from going back in time. */
+  private void runAfterRead(CompletableFuture<Update<T>> result, Runnable action) {
     log.read(
         stateClass,
         ReplicatedLog.ALL_KEYS,
         confirmed -> {
           if (confirmed) {
-            readFullState(result);
+            action.run();
           } else {
             result.complete(new Unavailable<>());
           }
         });
+  }
+
+  private void readBacklog(long afterIndex, CompletableFuture<Update<T>> result) {
+    Resumption<T> resumption =
+        new Resumption<>(buffer.findBacklog(afterIndex, log.getAppliedIndex(), this::decodeKey));
+    heldUpdates.runWhenVisible(log.getAppliedIndex(), result, () -> result.complete(resumption));
   }
 
   private void readFullState(CompletableFuture<Update<T>> result) {
@@ -251,11 +285,21 @@ public abstract class ChangeFeed<T, M> {
     heldUpdates.runWhenVisible(log.getAppliedIndex(), result, () -> result.complete(state));
   }
 
+  /**
+   * @param partialCount the number of changes after {@code position} that were sent
+   * @param isStarted whether the stream has had its linearizable read
+   * @param backlog what a resumed stream has yet to send through the index of that read
+   */
+  private record Cursor(
+      long position, int partialCount, boolean isStarted, ChangeBuffer.@Nullable Backlog backlog) {}
+
   /** What a watcher sends next. */
   private sealed interface Update<T> {}
 
   /** The controller has no quorum, or has not yet reached the watcher's index. */
   private record Unavailable<T>() implements Update<T> {}
+
+  private record Resumption<T>(ChangeBuffer.Backlog backlog) implements Update<T> {}
 
   private record Changes<T>(ChangeBuffer.Batch<T> batch, long position) implements Update<T> {}
 

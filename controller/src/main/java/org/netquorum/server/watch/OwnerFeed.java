@@ -92,6 +92,11 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
+  Object decodeKey(int[] encodedChange) {
+    return Change.decode(encodedChange).switchIndex();
+  }
+
+  @Override
   int getCapturedElementBytes() {
     return CHANGE_BYTES;
   }

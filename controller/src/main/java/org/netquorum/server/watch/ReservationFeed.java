@@ -23,7 +23,23 @@ import org.netquorum.reservation.ReservationView;
 import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of reservations. Construct it on the state thread. */
-public final class ReservationFeed extends ChangeFeed<ReservationRecord, ReservationEvents> {
+public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, ReservationEvents> {
+  /**
+   * The inventory may change before an event is sent, so it has the path's delay at its own log
+   * index. It is encoded as the delay, followed by the record.
+   */
+  record Change(ReservationRecord record, long delayMicros) {
+    private static final int RECORD_OFFSET = 2;
+
+    static Change decode(int[] data) {
+      return new Change(wrapRecord(data).decode(), RecordCodec.readLong(data, 0));
+    }
+
+    static EncodedRecord wrapRecord(int[] data) {
+      return new EncodedRecord().wrap(data, RECORD_OFFSET);
+    }
+  }
+
   /**
    * If an inventory change affects more reservations, watchers get the full state instead, which
    * their own threads decode.
@@ -42,11 +58,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
       ReplicatedLog log,
       ReservationTable table,
       Function<ReservationView, Reservation> encoder) {
-    super(
-        stateThread,
-        log,
-        StateClass.RESERVATION,
-        data -> new EncodedRecord().wrap(data, 0).decode());
+    super(stateThread, log, StateClass.RESERVATION, Change::decode);
     this.table = table;
     this.encoder = encoder;
     lastInventory = table.getInventory();
@@ -60,7 +72,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
                 && (before == null
                     || after.getRevision() != before.getRevision()
                     || (after.getPhase() == Phase.ACTIVE && after.isSettled()))) {
-              after.copyTo(allocateChange(after.getModifiedIndex(), after.getLength()), 0);
+              addRecord(after.getModifiedIndex(), after, table.getInventory());
             }
           }
 
@@ -75,6 +87,19 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
             resetWatchers();
           }
         });
+  }
+
+  private void addRecord(long index, EncodedRecord record, Inventory inventory) {
+    long delayMicros = 0;
+    if (record.getPhase() == Phase.ACTIVE) {
+      int path = record.getLastPath();
+      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+        delayMicros += inventory.getDelayMicros(record.getLink(path, hop));
+      }
+    }
+    int[] data = allocateChange(index, Change.RECORD_OFFSET + record.getLength());
+    RecordCodec.writeLong(data, 0, delayMicros);
+    record.copyTo(data, Change.RECORD_OFFSET);
   }
 
   /** Adds the reservations on links whose delay changed, since their delay_us changes with it. */
@@ -100,7 +125,9 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
     if (records.size() > MAX_DELAY_CHANGES) {
       resetWatchers();
     } else {
-      records.forEach(record -> addChange(after.getLogIndex(), RecordCodec.encode(record)));
+      for (ReservationRecord record : records) {
+        addRecord(after.getLogIndex(), new EncodedRecord().wrap(RecordCodec.encode(record), 0), after);
+      }
     }
   }
 
@@ -110,37 +137,45 @@ public final class ReservationFeed extends ChangeFeed<ReservationRecord, Reserva
   }
 
   @Override
-  Stream<ReservationRecord> captureState() {
-    return table.copyRecords().filter(record -> record.phase() != Phase.RELEASED);
+  Object decodeKey(int[] encodedChange) {
+    return Change.wrapRecord(encodedChange).decodeId();
   }
 
   @Override
-  int getWeight(ReservationRecord record) {
+  Stream<Change> captureState() {
+    Inventory inventory = table.getInventory();
+    return table.copyRecords().filter(record -> record.phase() != Phase.RELEASED)
+        .map(record -> new Change(record, ReservationView.computeDelayMicros(record, inventory)));
+  }
+
+  @Override
+  int getWeight(Change change) {
     return 1
-        + record.paths().stream().mapToInt(path -> path.links().length).sum() / HOPS_PER_WEIGHT;
+        + change.record().paths().stream().mapToInt(path -> path.links().length).sum() / HOPS_PER_WEIGHT;
   }
 
   @Override
   ReservationEvents encodeMessage(
-      List<ReservationRecord> changes, boolean reset, long resumeIndex) {
+      List<Change> changes, boolean reset, long resumeIndex) {
     ReservationEvents.Builder events =
         ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     // A message has the newest state of each id; watchers apply its releases first.
-    Map<String, ReservationRecord> latest = new LinkedHashMap<>();
-    for (ReservationRecord record : changes) {
+    Map<String, Change> latest = new LinkedHashMap<>();
+    for (Change change : changes) {
+ReservationRecord record = change.record();
       if (record.phase() == Phase.RELEASED) {
         latest.remove(record.id());
         events.addReleasedIds(record.id());
       } else {
-        latest.put(record.id(), record);
+        latest.put(record.id(), change);
       }
     }
     latest
         .values()
-        .forEach(record ->
+        .forEach(change ->
             events.addChanged(
                 encoder.apply(
-                    new ReservationView(record, table.getInventory(), record.isSettled()))));
+                    new ReservationView(change.record(), table.getInventory(), change.record().isSettled(), change.delayMicros()))));
     return events.build();
   }
 }

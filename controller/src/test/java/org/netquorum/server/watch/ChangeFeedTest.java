@@ -5,6 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.google.common.reflect.Reflection;
 import io.grpc.ManagedChannel;
+import io.grpc.BindableService;
+import java.util.function.Consumer;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.WatchReservationsRequest;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.reservation.state.InventoryChanges;
+
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -29,6 +42,7 @@ import org.netquorum.server.api.ApiServer;
 @Timeout(120)
 class ChangeFeedTest {
   private static final long ENTRY_INDEX = 2;
+  private static final int SWITCH_COUNT = 16_384;
 
   /** Makes a change about as large as a reservation with a long id. */
   private static final String SWITCH_ID = "s".repeat(300);
@@ -46,13 +60,27 @@ class ChangeFeedTest {
                 default -> throw new UnsupportedOperationException(method.getName());
               });
 
+  /** The index that the controller has applied, and that is visible. */
+  private volatile long localIndex = ENTRY_INDEX;
+
+  /** The index that a linearizable read reaches. */
+  private volatile long clusterIndex = ENTRY_INDEX;
+
+  private ReservationTable.Listener listener;
+  private Inventory inventory = createInventory(10, 1);
+
   private final ReplicatedLog log =
       Reflection.newProxy(
           ReplicatedLog.class,
-          (_, method, _) ->
+          (_, method, arguments) ->
               switch (method.getName()) {
                 case "isReady" -> true;
-                case "getAppliedIndex", "getVisibleIndex" -> ENTRY_INDEX;
+                case "getAppliedIndex", "getVisibleIndex" -> localIndex;
+                case "read" -> {
+                  localIndex = clusterIndex;
+                  ((ReplicatedLog.ReadCallback) arguments[2]).onComplete(true);
+                  yield null;
+                }
                 default -> throw new UnsupportedOperationException(method.getName());
               });
 
@@ -61,6 +89,11 @@ class ChangeFeedTest {
         @Override
         long getPositionOffset() {
           return 0;
+        }
+
+        @Override
+        Object decodeKey(int[] encodedChange) {
+          return encodedChange[0] % SWITCH_COUNT;
         }
 
         @Override
@@ -81,9 +114,90 @@ class ChangeFeedTest {
 
   @Test
   void largeEntryIsSplitAndOnlyItsLastMessageHasTheResumeIndex() throws Exception {
-    List<Integer> expectedEpochs = IntStream.range(0, 16_384).boxed().toList();
+    List<Integer> expectedEpochs = IntStream.range(0, SWITCH_COUNT).boxed().toList();
     expectedEpochs.forEach(epoch -> feed.addChange(ENTRY_INDEX, new int[] {epoch}));
+    localIndex = ENTRY_INDEX - 1;
+    clusterIndex = localIndex;
+    callServer(createOwnerService(), channel -> {
+      Iterator<OwnerEvents> watch = watchOwners(channel);
+      assertEquals(List.of(), readEpochsThrough(watch, ENTRY_INDEX - 1));
+      localIndex = ENTRY_INDEX;
+      assertEquals(expectedEpochs, readEpochsThrough(watch, ENTRY_INDEX));
+    });
+  }
+
+  @Test
+  void watchThatResumesAtALaggingControllerGetsOnlyTheNewestStates() throws Exception {
+    for (int epoch = 0; epoch < 3 * SWITCH_COUNT; epoch++) {
+      feed.addChange(ENTRY_INDEX + epoch / SWITCH_COUNT, new int[] {epoch});
+    }
+    clusterIndex = ENTRY_INDEX + 2;
+    callServer(createOwnerService(), channel ->
+        assertEquals(
+            IntStream.range(2 * SWITCH_COUNT, 3 * SWITCH_COUNT).boxed().toList(),
+            readEpochsThrough(watchOwners(channel), clusterIndex)));
+  }
+
+  @Test
+  void eventHasTheDelayAtItsResumeIndex() throws Exception {
+    ReservationFeed reservationFeed =
+        new ReservationFeed(scheduler, log, createTable(),
+            view -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
+    for (int step = 0; step < 2; step++) {
+      inventory = createInventory(20 + 10 * step, ENTRY_INDEX + step);
+      listener.onInventoryChanged(inventory);
+    }
     var service =
+        new ReservationServiceGrpc.ReservationServiceImplBase() {
+          @Override
+          public void watchReservations(
+              WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
+            reservationFeed.startWatch(ENTRY_INDEX - 1, observer);
+          }
+        };
+    callServer(service, channel -> {
+      Iterator<ReservationEvents> watch = ReservationServiceGrpc.newBlockingStub(channel)
+          .watchReservations(WatchReservationsRequest.getDefaultInstance());
+      for (int step = 0; step < 2; step++) {
+        ReservationEvents events = watch.next();
+        assertEquals(ENTRY_INDEX + step, events.getResumeIndex());
+        assertEquals(20 + 10 * step, events.getChanged(0).getDelayUs());
+        localIndex = ENTRY_INDEX + 1;
+      }
+    });
+  }
+
+  /** Returns a table with one reservation, on link 0. */
+  private ReservationTable createTable() {
+    ReservationRecord record =
+        new ReservationRecord("r", 0, 1, new Demand(0, 1, 1000, null), 16, ReservationRecord.Phase.ACTIVE, 1, 1, 0, 1,
+            List.of(new PathVersion(1, new int[] {0}, new int[] {17}, 1)), 0, 0, 1);
+    return Reflection.newProxy(
+        ReservationTable.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "getInventory" -> inventory;
+              case "getWatchPositionOffset" -> 0L;
+              case "getSlotLimit" -> 1;
+              case "usesAny" -> true;
+              case "getRecord" -> record;
+              case "addListener" -> listener = (ReservationTable.Listener) arguments[0];
+              default -> throw new UnsupportedOperationException(method.getName());
+            });
+  }
+
+  private static Inventory createInventory(int delayMicros, long logIndex) {
+    Inventory target =
+        new Inventory(
+            logIndex,
+            List.of(new Inventory.Switch("a", 1, "east"), new Inventory.Switch("b", 2, "east")),
+            new int[] {0, 1}, new int[] {1, 1}, new long[] {1000}, new int[] {delayMicros});
+    return InventoryChanges.applyChange(
+        Inventory.EMPTY, InventoryChanges.computeChange(Inventory.EMPTY, target), logIndex, logIndex);
+  }
+
+  private BindableService createOwnerService() {
+    return
         new OwnershipServiceGrpc.OwnershipServiceImplBase() {
           @Override
           public void watchOwners(
@@ -91,6 +205,9 @@ class ChangeFeedTest {
             feed.startWatch(ENTRY_INDEX - 1, observer);
           }
         };
+  }
+
+  private static void callServer(BindableService service, Consumer<ManagedChannel> caller) throws Exception {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try (ApiServer server =
         new ApiServer("127.0.0.1", 0, null, null, List.of(service), registry, () -> true)) {
@@ -98,17 +215,19 @@ class ChangeFeedTest {
       ManagedChannel channel =
           NettyChannelBuilder.forAddress("127.0.0.1", server.getPort()).usePlaintext().build();
       try {
-        assertEquals(expectedEpochs, readEpochsThroughResumeIndex(channel));
+        caller.accept(channel);
       } finally {
         channel.shutdownNow();
       }
     }
   }
 
-  private static List<Integer> readEpochsThroughResumeIndex(ManagedChannel channel) {
-    Iterator<OwnerEvents> watch =
-        OwnershipServiceGrpc.newBlockingStub(channel)
-            .watchOwners(WatchOwnersRequest.getDefaultInstance());
+  private static Iterator<OwnerEvents> watchOwners(ManagedChannel channel) {
+    return OwnershipServiceGrpc.newBlockingStub(channel).watchOwners(WatchOwnersRequest.getDefaultInstance());
+  }
+
+  /** Reads through the next message with a resume index, which must be {@code expectedIndex}. */
+  private static List<Integer> readEpochsThrough(Iterator<OwnerEvents> watch, long expectedIndex) {
     List<Integer> epochs = new ArrayList<>();
     OwnerEvents events;
     do {
@@ -116,7 +235,7 @@ class ChangeFeedTest {
       assertFalse(events.getReset());
       events.getChangedList().forEach(owner -> epochs.add((int) owner.getEpoch()));
     } while (events.getResumeIndex() == 0);
-    assertEquals(ENTRY_INDEX, events.getResumeIndex());
+    assertEquals(expectedIndex, events.getResumeIndex());
     return epochs;
   }
 }

@@ -77,6 +77,11 @@ class StallTimeoutTest {
   private final ChangeFeed<Integer, OwnerEvents> feed =
       new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
+        Object decodeKey(int[] encodedChange) {
+          return encodedChange[0];
+        }
+
+        @Override
         long getPositionOffset() {
           return 0;
         }
