@@ -181,7 +181,10 @@ class ChangeFeedTest {
               case "getSlotLimit" -> 1;
               case "usesAny" -> true;
               case "getRecord" -> record;
-              case "addListener" -> listener = (ReservationTable.Listener) arguments[0];
+              case "addListener" -> {
+listener = (ReservationTable.Listener) arguments[0];
+yield null;
+}
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }
