@@ -214,9 +214,8 @@ public abstract class ChangeFeed<T, M> {
   }
 
   /**
-   * A position ahead of the log is awaited while {@code mayWait}, since this
-   * controller may lag. After that it is taken for an index of another cluster, which gets the full
-   * state.
+   * A position ahead of the log is awaited while {@code mayWait}, since this controller may lag.
+   * After that it is taken for an index of another cluster, which gets the full state.
    */
   private void readUpdate(Cursor cursor, boolean mayWait, CompletableFuture<Update<T>> result) {
     long afterIndex = cursor.position() <= 0 ? 0 : cursor.position() - getPositionOffset();

@@ -126,7 +126,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       resetWatchers();
     } else {
       for (ReservationRecord record : records) {
-        addRecord(after.getLogIndex(), new EncodedRecord().wrap(RecordCodec.encode(record), 0), after);
+        addRecord(
+            after.getLogIndex(), new EncodedRecord().wrap(RecordCodec.encode(record), 0), after);
       }
     }
   }
@@ -144,25 +145,27 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   @Override
   Stream<Change> captureState() {
     Inventory inventory = table.getInventory();
-    return table.copyRecords().filter(record -> record.phase() != Phase.RELEASED)
+    return table
+        .copyRecords()
+        .filter(record -> record.phase() != Phase.RELEASED)
         .map(record -> new Change(record, ReservationView.computeDelayMicros(record, inventory)));
   }
 
   @Override
   int getWeight(Change change) {
     return 1
-        + change.record().paths().stream().mapToInt(path -> path.links().length).sum() / HOPS_PER_WEIGHT;
+        + change.record().paths().stream().mapToInt(path -> path.links().length).sum()
+            / HOPS_PER_WEIGHT;
   }
 
   @Override
-  ReservationEvents encodeMessage(
-      List<Change> changes, boolean reset, long resumeIndex) {
+  ReservationEvents encodeMessage(List<Change> changes, boolean reset, long resumeIndex) {
     ReservationEvents.Builder events =
         ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     // A message has the newest state of each id; watchers apply its releases first.
     Map<String, Change> latest = new LinkedHashMap<>();
     for (Change change : changes) {
-ReservationRecord record = change.record();
+      ReservationRecord record = change.record();
       if (record.phase() == Phase.RELEASED) {
         latest.remove(record.id());
         events.addReleasedIds(record.id());
@@ -175,7 +178,11 @@ ReservationRecord record = change.record();
         .forEach(change ->
             events.addChanged(
                 encoder.apply(
-                    new ReservationView(change.record(), table.getInventory(), change.record().isSettled(), change.delayMicros()))));
+                    new ReservationView(
+                        change.record(),
+                        table.getInventory(),
+                        change.record().isSettled(),
+                        change.delayMicros()))));
     return events.build();
   }
 }

@@ -4,20 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.google.common.reflect.Reflection;
-import io.grpc.ManagedChannel;
 import io.grpc.BindableService;
-import java.util.function.Consumer;
-import org.netquorum.api.Reservation;
-import org.netquorum.api.ReservationEvents;
-import org.netquorum.api.ReservationServiceGrpc;
-import org.netquorum.api.WatchReservationsRequest;
-import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
-import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationTable;
-import org.netquorum.reservation.state.InventoryChanges;
-
+import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -25,16 +13,27 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.WatchOwnersRequest;
+import org.netquorum.api.WatchReservationsRequest;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
+import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiServer;
 
@@ -118,12 +117,14 @@ class ChangeFeedTest {
     expectedEpochs.forEach(epoch -> feed.addChange(ENTRY_INDEX, new int[] {epoch}));
     localIndex = ENTRY_INDEX - 1;
     clusterIndex = localIndex;
-    callServer(createOwnerService(), channel -> {
-      Iterator<OwnerEvents> watch = watchOwners(channel);
-      assertEquals(List.of(), readEpochsThrough(watch, ENTRY_INDEX - 1));
-      localIndex = ENTRY_INDEX;
-      assertEquals(expectedEpochs, readEpochsThrough(watch, ENTRY_INDEX));
-    });
+    callServer(
+        createOwnerService(),
+        channel -> {
+          Iterator<OwnerEvents> watch = watchOwners(channel);
+          assertEquals(List.of(), readEpochsThrough(watch, ENTRY_INDEX - 1));
+          localIndex = ENTRY_INDEX;
+          assertEquals(expectedEpochs, readEpochsThrough(watch, ENTRY_INDEX));
+        });
   }
 
   @Test
@@ -132,16 +133,21 @@ class ChangeFeedTest {
       feed.addChange(ENTRY_INDEX + epoch / SWITCH_COUNT, new int[] {epoch});
     }
     clusterIndex = ENTRY_INDEX + 2;
-    callServer(createOwnerService(), channel ->
-        assertEquals(
-            IntStream.range(2 * SWITCH_COUNT, 3 * SWITCH_COUNT).boxed().toList(),
-            readEpochsThrough(watchOwners(channel), clusterIndex)));
+    callServer(
+        createOwnerService(),
+        channel ->
+            assertEquals(
+                IntStream.range(2 * SWITCH_COUNT, 3 * SWITCH_COUNT).boxed().toList(),
+                readEpochsThrough(watchOwners(channel), clusterIndex)));
   }
 
   @Test
   void eventHasTheDelayAtItsResumeIndex() throws Exception {
     ReservationFeed reservationFeed =
-        new ReservationFeed(scheduler, log, createTable(),
+        new ReservationFeed(
+            scheduler,
+            log,
+            createTable(),
             view -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
     for (int step = 0; step < 2; step++) {
       inventory = createInventory(20 + 10 * step, ENTRY_INDEX + step);
@@ -155,23 +161,39 @@ class ChangeFeedTest {
             reservationFeed.startWatch(ENTRY_INDEX - 1, observer);
           }
         };
-    callServer(service, channel -> {
-      Iterator<ReservationEvents> watch = ReservationServiceGrpc.newBlockingStub(channel)
-          .watchReservations(WatchReservationsRequest.getDefaultInstance());
-      for (int step = 0; step < 2; step++) {
-        ReservationEvents events = watch.next();
-        assertEquals(ENTRY_INDEX + step, events.getResumeIndex());
-        assertEquals(20 + 10 * step, events.getChanged(0).getDelayUs());
-        localIndex = ENTRY_INDEX + 1;
-      }
-    });
+    callServer(
+        service,
+        channel -> {
+          Iterator<ReservationEvents> watch =
+              ReservationServiceGrpc.newBlockingStub(channel)
+                  .watchReservations(WatchReservationsRequest.getDefaultInstance());
+          for (int step = 0; step < 2; step++) {
+            ReservationEvents events = watch.next();
+            assertEquals(ENTRY_INDEX + step, events.getResumeIndex());
+            assertEquals(20 + 10 * step, events.getChanged(0).getDelayUs());
+            localIndex = ENTRY_INDEX + 1;
+          }
+        });
   }
 
   /** Returns a table with one reservation, on link 0. */
   private ReservationTable createTable() {
     ReservationRecord record =
-        new ReservationRecord("r", 0, 1, new Demand(0, 1, 1000, null), 16, ReservationRecord.Phase.ACTIVE, 1, 1, 0, 1,
-            List.of(new PathVersion(1, new int[] {0}, new int[] {17}, 1)), 0, 0, 1);
+        new ReservationRecord(
+            "r",
+            0,
+            1,
+            new Demand(0, 1, 1000, null),
+            16,
+            ReservationRecord.Phase.ACTIVE,
+            1,
+            1,
+            0,
+            1,
+            List.of(new PathVersion(1, new int[] {0}, new int[] {17}, 1)),
+            0,
+            0,
+            1);
     return Reflection.newProxy(
         ReservationTable.class,
         (_, method, arguments) ->
@@ -182,9 +204,9 @@ class ChangeFeedTest {
               case "usesAny" -> true;
               case "getRecord" -> record;
               case "addListener" -> {
-listener = (ReservationTable.Listener) arguments[0];
-yield null;
-}
+                listener = (ReservationTable.Listener) arguments[0];
+                yield null;
+              }
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }
@@ -194,23 +216,28 @@ yield null;
         new Inventory(
             logIndex,
             List.of(new Inventory.Switch("a", 1, "east"), new Inventory.Switch("b", 2, "east")),
-            new int[] {0, 1}, new int[] {1, 1}, new long[] {1000}, new int[] {delayMicros});
+            new int[] {0, 1},
+            new int[] {1, 1},
+            new long[] {1000},
+            new int[] {delayMicros});
     return InventoryChanges.applyChange(
-        Inventory.EMPTY, InventoryChanges.computeChange(Inventory.EMPTY, target), logIndex, logIndex);
+        Inventory.EMPTY,
+        InventoryChanges.computeChange(Inventory.EMPTY, target),
+        logIndex,
+        logIndex);
   }
 
   private BindableService createOwnerService() {
-    return
-        new OwnershipServiceGrpc.OwnershipServiceImplBase() {
-          @Override
-          public void watchOwners(
-              WatchOwnersRequest request, StreamObserver<OwnerEvents> observer) {
-            feed.startWatch(ENTRY_INDEX - 1, observer);
-          }
-        };
+    return new OwnershipServiceGrpc.OwnershipServiceImplBase() {
+      @Override
+      public void watchOwners(WatchOwnersRequest request, StreamObserver<OwnerEvents> observer) {
+        feed.startWatch(ENTRY_INDEX - 1, observer);
+      }
+    };
   }
 
-  private static void callServer(BindableService service, Consumer<ManagedChannel> caller) throws Exception {
+  private static void callServer(BindableService service, Consumer<ManagedChannel> caller)
+      throws Exception {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try (ApiServer server =
         new ApiServer("127.0.0.1", 0, null, null, List.of(service), registry, () -> true)) {
@@ -226,7 +253,8 @@ yield null;
   }
 
   private static Iterator<OwnerEvents> watchOwners(ManagedChannel channel) {
-    return OwnershipServiceGrpc.newBlockingStub(channel).watchOwners(WatchOwnersRequest.getDefaultInstance());
+    return OwnershipServiceGrpc.newBlockingStub(channel)
+        .watchOwners(WatchOwnersRequest.getDefaultInstance());
   }
 
   /** Reads through the next message with a resume index, which must be {@code expectedIndex}. */
