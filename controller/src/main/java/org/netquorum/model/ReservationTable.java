@@ -33,6 +33,14 @@ public interface ReservationTable {
     return 0;
   }
 
+  /**
+   * Returns whether the switch may hold rules of lost reservations whose binding labels are not
+   * logged yet. Callable from any thread.
+   */
+  default boolean awaitsLostLabels(int switchIndex) {
+    return false;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import org.netquorum.reservation.installation.LostLabelProposer;
+import org.netquorum.model.LostLabelListener;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -75,6 +77,7 @@ public final class ReservationManager {
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
+  private final LostLabelProposer lostLabels;
   private final PathSearch leaderPathSearch;
 
   public ReservationManager(
@@ -131,6 +134,7 @@ public final class ReservationManager {
     inventoryLoader =
         new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
+    lostLabels = new LostLabelProposer(log, state);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
     state.addListener(installs);
     state.addDecisionListener(writes);
@@ -229,6 +233,10 @@ public final class ReservationManager {
 
   public InventoryLoader getInventoryLoader() {
     return inventoryLoader;
+  }
+
+  public LostLabelListener getLostLabelListener() {
+    return lostLabels;
   }
 
   public InstallListener getInstallListener() {

@@ -202,6 +202,7 @@ public final class ControllerAssembly {
             ownershipState,
             network.openChannel(switchThread, HOP_TOPIC),
             reservations.getInstallListener(),
+            reservations.getLostLabelListener(),
             ownership,
             view.getObserver(),
             view.getSwitchStates()::getConditions,

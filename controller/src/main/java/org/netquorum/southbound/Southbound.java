@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.LostLabelListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -53,6 +54,7 @@ public final class Southbound {
       OwnerTable owners,
       PeerChannel hopChannel,
       InstallListener installListener,
+      LostLabelListener lostLabelListener,
       ConnectionListener connectionListener,
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
@@ -76,6 +78,9 @@ public final class Southbound {
             hopExchange,
             (slot, revision) ->
                 toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
+            reservations::awaitsLostLabels,
+            (switchIndex, labels) ->
+                toStateThread.execute(() -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             observer,
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
             new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount));

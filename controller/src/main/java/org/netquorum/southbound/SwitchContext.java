@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import java.util.function.IntPredicate;
+import org.netquorum.model.LostLabelListener;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
@@ -23,6 +25,8 @@ public record SwitchContext(
     IngressGate ingressGate,
     HopExchange hopExchange,
     InstallListener installListener,
+    IntPredicate awaitsLostLabels,
+    LostLabelListener lostLabelListener,
     SwitchObserver observer,
     DuplicateDetector duplicates,
     SurplusRuleLimiter surplusRules) {}

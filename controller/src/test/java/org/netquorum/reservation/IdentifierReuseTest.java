@@ -1,5 +1,8 @@
 package org.netquorum.reservation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -39,13 +42,9 @@ class IdentifierReuseTest {
     cluster.getState().captureSnapshot().writeTo(backup);
     assertReserveGetsNewLabels();
     for (int seed = 1; seed <= 3; seed++) {
-      ByteString restored = RestoredSnapshots.convertSnapshot(backup.toByteString(), seed);
-      cluster.leader.endLeadership();
-      for (ScriptedCluster.Replica replica : cluster.replicas) {
-        replica.state.readSnapshot(restored.newInput()).run();
-      }
-      cluster.leader.startLeadership();
+      restoreBackup(backup.toByteString(), seed);
       assertFalse(cluster.getState().getRecord(0).isSettled());
+      reportLostLabels();
       assertReserveGetsNewLabels();
       assertEquals(revision, cluster.getState().getRecord(0).retiredRevision());
     }
@@ -61,10 +60,59 @@ class IdentifierReuseTest {
     cluster.leader.endLeadership();
     cluster.replicas.forEach(replica -> replica.state.skipLostIdentifiers(logIndex, timeMicros));
     cluster.leader.startLeadership();
+    reportLostLabels();
     assertReserveGetsNewLabels();
     assertTrue(cluster.getState().getRecord(1).revision() > timeMicros);
     assertEquals(timeMicros, cluster.getState().getInventory().getRevision());
     assertEquals(timeMicros, logIndex + cluster.getState().getWatchPositionOffset());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reserveWaitsForTheLostLabelsOfItsSourceAndSkipsThem(boolean replacesSwitch)
+      throws IOException {
+    ByteString.Output backup = ByteString.newOutput();
+    cluster.getState().captureSnapshot().writeTo(backup);
+    restoreBackup(backup.toByteString(), 1);
+    var reply = cluster.reserve(1, "early", "a", "b", 1);
+    cluster.advanceMillis(20);
+    assertFalse(reply.isDone());
+    assertEquals(0, cluster.getState().getSlotLimit());
+    reply.cancel(false);
+
+    // The lost history issued every label but the first ten.
+    int firstLabel = 1 << 19;
+    reportLostLabels(IntStream.range(firstLabel + 10, 2 * firstLabel).toArray());
+    cluster.reloadSnapshots();
+    if (replacesSwitch) {
+      cluster.await(cluster.removeSwitch("a"));
+      Topology.Builder topology = ScriptedCluster.createTopology(LINK).toBuilder();
+      topology.getNodesBuilder(0).setDpid(1);
+      cluster.await(cluster.loadTopology(topology.build()));
+      reportLostLabels();
+    }
+    ReservationRecord record =
+        cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record();
+    assertTrue(record.bindingLabel() < firstLabel + 10, () -> "label " + record.bindingLabel());
+  }
+
+  private void restoreBackup(ByteString backup, long seed) throws IOException {
+    ByteString restored = RestoredSnapshots.convertSnapshot(backup, seed);
+    cluster.leader.endLeadership();
+    for (ScriptedCluster.Replica replica : cluster.replicas) {
+      replica.state.readSnapshot(restored.newInput()).run();
+    }
+    cluster.leader.startLeadership();
+  }
+
+  /** Acts as the owner of switch a. */
+  private void reportLostLabels(int... lostLabels) {
+    int switchIndex = cluster.getState().getInventory().findSwitch("a");
+    assertTrue(cluster.getState().awaitsLostLabels(switchIndex));
+    for (int count = 0; count < 100 && cluster.getState().awaitsLostLabels(switchIndex); count++) {
+      cluster.replicas.getLast().manager.getLostLabelListener().onLostLabelsListed(switchIndex, lostLabels);
+      cluster.advanceMillis(100);
+    }
   }
 
   private void assertReserveGetsNewLabels() {

@@ -63,6 +63,9 @@ public final class FakeController
   /** While true, the replica applies nothing and its reads fail. */
   boolean partitioned;
 
+  final Set<Integer> unlistedSwitches = new HashSet<>();
+  final Map<Integer, int[]> listedLostLabels = new HashMap<>();
+
   boolean failsReservationReads;
   boolean pollsLoad;
   long probeExtensionNanos;
@@ -108,6 +111,7 @@ public final class FakeController
             this,
             this,
             fixture::retire,
+            (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             connectionListener,
             this,
             this::findPublishedConditions,
@@ -314,6 +318,11 @@ public final class FakeController
   @Override
   public ReservationRecord getRecord(int slot) {
     return records.get(slot);
+  }
+
+  @Override
+  public boolean awaitsLostLabels(int switchIndex) {
+    return unlistedSwitches.contains(switchIndex);
   }
 
   @Override

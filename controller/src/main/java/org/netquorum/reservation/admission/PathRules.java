@@ -35,7 +35,7 @@ final class PathRules {
   Outcome createRecord(MemoryBudget budget, Request request, Demand demand, boolean isAwaited) {
     int[] links =
         selectCandidate(request.getCandidatesList(), demand, request.getBandwidthMbps(), List.of());
-    if (links == null) {
+    if (links == null || state.awaitsLostLabels(demand.source())) {
       return Outcome.CONFLICT;
     }
     if (StateSize.estimateRecordBytes(

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.reservation.wire.LostLabels;
 import java.util.List;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
@@ -77,6 +78,7 @@ final class ProposalDecider {
       case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
       case INVENTORY_CHUNK ->
           decideChunk(pending.origin.id(), proposal.getInventoryChunk(), pending.getMemoryBudget());
+      case LOST_LABELS -> decideLostLabels(proposal.getLostLabels());
       case KIND_NOT_SET -> {}
     }
   }
@@ -100,6 +102,16 @@ final class ProposalDecider {
         }
         log.endDecision();
       }
+    }
+  }
+
+  private void decideLostLabels(LostLabels labels) {
+    int switchIndex = labels.getSwitchIndex();
+    if (switchIndex >= 0
+        && switchIndex < state.getInventory().getSwitchCount()
+        && state.awaitsLostLabels(switchIndex)) {
+      log.getWriter().addLostLabels(labels);
+      log.endDecision();
     }
   }
 

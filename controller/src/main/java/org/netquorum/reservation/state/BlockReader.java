@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import com.google.protobuf.Parser;
+import org.netquorum.reservation.wire.LostLabels;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -50,7 +52,7 @@ public final class BlockReader {
   private int outcomeOrdinal;
   private boolean accepted;
 
-  // The range of data that holds the id or the chunk.
+  // The range of data that holds the id or the message.
   private int bytesOffset;
   private int bytesLength;
 
@@ -130,6 +132,7 @@ public final class BlockReader {
         readOutcome();
       }
       case CANCELLATION -> key = readHash();
+      case LOST_LABELS -> readBytes();
       case INVENTORY_CHUNK -> {
         originId = readInt();
         accepted = readInt() != 0;
@@ -246,10 +249,18 @@ public final class BlockReader {
   }
 
   public InventoryChunk decodeChunk() {
+    return decodeMessage(InventoryChunk.parser());
+  }
+
+  LostLabels decodeLostLabels() {
+    return decodeMessage(LostLabels.parser());
+  }
+
+  private <T> T decodeMessage(Parser<T> parser) {
     try {
-      return InventoryChunk.parser().parseFrom(data, bytesOffset, bytesLength);
+      return parser.parseFrom(data, bytesOffset, bytesLength);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("decision " + sequence + " has a malformed chunk", e);
+      throw new IllegalStateException("decision " + sequence + " has a malformed message", e);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.reservation.wire.LostLabels;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.charset.StandardCharsets;
@@ -165,6 +166,12 @@ public final class BlockWriter {
     writeInt(slot);
     writeSequence(expectedRevision);
     writeInt(outcome.ordinal());
+  }
+
+  /** Excludes binding labels from allocation. The last ones let the switch allocate again. */
+  public void addLostLabels(LostLabels labels) {
+    writeTag(Operation.LOST_LABELS);
+    writeBytes(labels.toByteArray());
   }
 
   /** Returns a reader before the decision's first operation, valid until the next write. */

@@ -72,6 +72,7 @@ final class DecisionApplier {
                 reader.getOutcome());
         case CANCELLATION -> state.cancelledReserves.addKey(reader.getKey());
         case INVENTORY_CHUNK -> applyChunk(reader);
+        case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
     }

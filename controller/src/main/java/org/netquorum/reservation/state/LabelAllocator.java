@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -119,20 +120,40 @@ final class LabelAllocator {
 
   /** Returns the next free label of the cycle, or {@link #NO_LABEL} if the scope is exhausted. */
   int findFreeLabel(int scope) {
+    return findFreeLabel(scope, _ -> false);
+  }
+
+  /** Also skips the labels for which {@code isExcluded} is true. */
+  int findFreeLabel(int scope, IntPredicate isExcluded) {
     if (isExhausted(scope)) {
       return NO_LABEL;
     }
+    int offset = getStartOffset(scope);
+    for (int count = 0; count < labelCount; count++) {
+      int label = firstLabel + (offset + count) % labelCount;
+      if (isFree(scope, label) && !isExcluded.test(label)) {
+        return label;
+      }
+    }
+    return NO_LABEL;
+  }
+
+  /** Makes the labels behind the cursor available, as if the scope had wrapped. */
+  void endFirstCycle(int scope) {
+    if (cursors[scope] < labelCount) {
+      cursors[scope] = labelCount + getStartOffset(scope);
+    }
+  }
+
+  private int getStartOffset(int scope) {
     int offset = cursors[scope] % labelCount;
-    // Only this choice skips the labels of previous scopes, since older logs have repeated them.
+    // Only a choice skips the labels of previous scopes, since older logs have repeated them.
     for (int previousScope : findPreviousScopes.apply(scope)) {
       if (cursors[previousScope] > cursors[scope]) {
         offset = Math.max(offset, cursors[previousScope] % labelCount);
       }
     }
-    while (!isFree(scope, firstLabel + offset)) {
-      offset = (offset + 1) % labelCount;
-    }
-    return firstLabel + offset;
+    return offset;
   }
 
   /** Returns whether {@code label} may be taken. In the first cycle, none behind the cursor may. */

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import java.util.stream.IntStream;
+import org.netquorum.reservation.wire.LostLabels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -37,6 +39,7 @@ final class RecordStore {
           BINDING_LABEL_COUNT,
           this::findBindingLabels,
           switchIndex -> getBookings().getInventory().findReplacedSwitches(switchIndex));
+  final LostBindingLabels lostLabels = new LostBindingLabels();
   final StateSize size;
   final RetiringLinkIndex retiringLinks;
 
@@ -74,6 +77,7 @@ final class RecordStore {
   RecordStore(RecordStore original) {
     linkLabels.copyFrom(original.linkLabels);
     bindingLabels.copyFrom(original.bindingLabels);
+    lostLabels.copyFrom(original.lostLabels);
     size = original.size.copy();
     records = original.records.copy();
     retiringLinks = new RetiringLinkIndex(records);
@@ -95,6 +99,34 @@ final class RecordStore {
     linkLabels.setScopeCount(replacement.getInventory().getDirectedLinkCount());
     bindingLabels.setScopeCount(replacement.getInventory().getSwitchCount());
     bookings = replacement;
+    // A new switch inherits the lost labels of its id.
+    IntStream.range(0, replacement.getInventory().getSwitchCount()).forEach(this::endBlockedCycle);
+  }
+
+  void addLostLabels(LostLabels labels) {
+    lostLabels.addLabels(labels);
+    endBlockedCycle(labels.getSwitchIndex());
+  }
+
+  /** A first cycle ends with the allocation of its last label, which cannot happen if it is lost. */
+  private void endBlockedCycle(int switchIndex) {
+    if (isLostLabel(switchIndex, FIRST_BINDING_LABEL + BINDING_LABEL_COUNT - 1)) {
+      bindingLabels.endFirstCycle(switchIndex);
+    }
+  }
+
+  /** Returns whether {@code label} is lost at this switch, or at one that had its id. */
+  boolean isLostLabel(int switchIndex, int label) {
+    for (int replaced : bookings.getInventory().findReplacedSwitches(switchIndex)) {
+      if (lostLabels.containsLabel(replaced, label)) {
+        return true;
+      }
+    }
+    return lostLabels.containsLabel(switchIndex, label);
+  }
+
+  static boolean isBindingLabel(int label) {
+    return label >= FIRST_BINDING_LABEL && label < FIRST_BINDING_LABEL + BINDING_LABEL_COUNT;
   }
 
   /** Returns {@code view}, valid until the next change, or null for an empty or invalid slot. */
@@ -196,6 +228,7 @@ final class RecordStore {
   void skipLostLabels(long seed) {
     linkLabels.skipLostLabels(seed);
     bindingLabels.skipLostLabels(seed);
+    lostLabels.requireListings();
     usedSlots.stream().forEach(slot -> loadLabels(viewCandidate(slot)));
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.ReservationTable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -210,7 +211,18 @@ public final class ReplicaState {
 
   /** Returns the next binding label of the switch, or -1 if all are in use. */
   public int findFreeBindingLabel(int switchIndex) {
-    return store.bindingLabels.findFreeLabel(switchIndex);
+    return store.bindingLabels.findFreeLabel(
+        switchIndex, label -> store.isLostLabel(switchIndex, label));
+  }
+
+  /** See {@link ReservationTable#awaitsLostLabels}. */
+  public boolean awaitsLostLabels(int switchIndex) {
+    return store.lostLabels.awaitsListing(switchIndex);
+  }
+
+  /** Returns whether {@code label} is a binding label that the switch does not exclude yet. */
+  public boolean isUnloggedLostLabel(int switchIndex, int label) {
+    return RecordStore.isBindingLabel(label) && !store.isLostLabel(switchIndex, label);
   }
 
   /** Returns the next label of each of the distinct {@code links}, or null if one has none. */
@@ -341,6 +353,8 @@ public final class ReplicaState {
             .addAllInventoryFences(inventoryFences.copySequences())
             .setLastSequence(getLastSequence())
             .setWatchPositionOffset(watchPositionOffset);
+    LostBindingLabels lostLabels = new LostBindingLabels();
+    lostLabels.copyFrom(store.lostLabels);
     return new StateMachine.Snapshot() {
       @Override
       public void writeTo(OutputStream output) throws IOException {
@@ -353,6 +367,7 @@ public final class ReplicaState {
             .setHistory(capturedHistory.get())
             .addAllCancelledReserves(LongList.of(cancelledKeys))
             .setRecordCount(recordCount);
+        lostLabels.writeHeader(header);
         CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
         coded.writeMessageNoTag(header.build());
         while (records.hasNext()) {
@@ -385,6 +400,7 @@ public final class ReplicaState {
         WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
     store.bindingLabels.loadCursors(
         WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
+    store.lostLabels.readHeader(header);
     history.load(header.getHistory());
     watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());

@@ -48,6 +48,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public boolean awaitsLostLabels(int switchIndex) {
+    return state.awaitsLostLabels(switchIndex);
+  }
+
+  @Override
   public void skipLostIdentifiers(long index, long timeMicros) {
     startEntry(index).skipLostIdentifiers(index, timeMicros);
     listeners.forEach(listener -> listener.onInventoryChanged(getInventory()));

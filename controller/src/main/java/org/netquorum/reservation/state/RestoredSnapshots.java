@@ -25,6 +25,7 @@ public final class RestoredSnapshots {
 
     header.toBuilder()
         .clearWatchPositionOffset()
+        .setListedSwitches(ByteString.EMPTY)
         .clearLinkLabelCursors()
         .addAllLinkLabelCursors(
             advanceCursors(header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, seed))

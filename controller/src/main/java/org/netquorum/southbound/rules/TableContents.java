@@ -1,5 +1,8 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.FlowMatch;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -28,6 +31,16 @@ public final class TableContents {
 
   public void add(SwitchMessage.Meters part) {
     meters.addAll(part.meters());
+  }
+
+  /** Returns the binding labels that have a listed rule, but no record in {@code table}. */
+  public int[] findUnclaimedLabels(RuleTable table) {
+    Set<FlowMatch> claimed = new HashSet<>(table.listMatches());
+    return rules.stream()
+        .map(FlowRule::match)
+        .filter(match -> match.isMpls() && match.inPort() == 0 && !claimed.contains(match))
+        .mapToInt(FlowMatch::label)
+        .toArray();
   }
 
   public int getEntryCount() {

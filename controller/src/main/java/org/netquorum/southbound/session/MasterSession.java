@@ -293,6 +293,14 @@ final class MasterSession {
         readTables();
         return;
       }
+      if (context.awaitsLostLabels().test(owned.getIndex())) {
+        // The rules are the only evidence of these labels, so they stay until the log has them.
+        context
+            .lostLabelListener()
+            .onLostLabelsListed(owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()));
+        scheduleInState(READ_RETRY_NANOS, this::reconcileIfReady);
+        return;
+      }
       TableContents actual = contents;
       enterState(State.WRITING);
       hasDeletedSurplusRules = false;

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.reservation.wire.LostLabels;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -38,7 +39,8 @@ class BlockFormatTest {
       0a 02 01 021801
       0b 02 0100000000000000 03 0b 00
       0c 02 07 01 07
-      0d 07 0b 00
+      0d 07 0b
+      0e 021801 00
       """;
 
   @Test
@@ -59,6 +61,7 @@ class BlockFormatTest {
     writer.addRequestResult(2, 1, 3, 90, Outcome.APPLIED);
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
     writer.addLowerBooking(7, 11);
+    writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision();
     // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.
