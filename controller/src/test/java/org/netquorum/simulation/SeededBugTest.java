@@ -33,7 +33,7 @@ class SeededBugTest {
           LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressEntry \
             ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
-            ~ Math.max(previous.epoch(), epochFloor) + 1 ~ epochFloor + 1
+            ~ Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1 ~ epochFloor + 1
           BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/read/ReplyLabel \
             ~ return ageMillis; ~ return 0;
           MinorityRefusal ~ PARTITION ~ refuse definitely without a quorum ~ reservation/ReservationLog \
