@@ -1,11 +1,15 @@
 # OUTAGE-11: full table blocks restoration
 
-**Found by** an independent model tester of real switches.
+**Found by** independent model testers of real switches and of admission.
 
-**How it shows.** A full flow table deadlocks restoration.
+**How it showed.** A destination whose table held exactly the rules of its failed paths never accepted their replacements.
 
-**Cause,** as reported; no patch has confirmed it. A circular wait: the old egress rule is deleted only once the ingress confirms the new path, and `IngressGate.awaitHops` waits for the refused new rule. `AvoidedSwitches.createLinkTest` exempts the destination, so the record never becomes `DOWN`.
+**Cause.** A circular wait: the old rules are deleted once the ingress confirms the new path, which waits for the refused new rule.
 
-**Fix.** Not reached.
+**Fix.** `PathHealth.isDeadlocked` recognizes a record of which every path is broken, or unconfirmed at a refusing switch. After 1.5 s `Restorer` marks it `DOWN`, unless
+the leader finds the new path confirmed. It is retried once the confirmation has freed its rules. The same holds for a transit switch without a detour, and for a full meter table at the source.
+A working path is never torn down.
 
-**Test.** `known-issues/run OUTAGE-11` is an expected failure. It covers one case.
+**Tests.** `RestorationProgressTest.brokenPathIsDeletedFromAFullTableThatRefusesItsReplacement`, and `workingPathStaysAlthoughAFullTableRefusesItsReplacement` for the limit.
+
+**Cost.** Such a restoration takes several seconds, and other requests can take its bandwidth or its table entries meanwhile.

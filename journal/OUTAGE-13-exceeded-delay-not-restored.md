@@ -1,11 +1,14 @@
 # OUTAGE-13: exceeded delay not restored
 
-**Found by** an independent model tester of the view.
+**Found by** independent model testers of the view and of admission.
 
-**How it shows.** After a link's delay rises, paths stay above `max_delay_us` while a controller runs but is not ready.
+**How it showed.** After a link's delay rose, paths stayed above `max_delay_us` while a controller ran but was not ready.
 
-**Cause,** as reported; no patch has confirmed it. `FailureScanner.computeShare` gives a share to every live controller, ready or not. After an inventory change, the others sample only one or two random shares.
+**Cause.** That controller kept its share. After an inventory change the others sampled one or two random shares, and stopped if those were clean.
 
-**Fix.** Not reached.
+**Fix.** `FailureScanner` keeps the set of shares that it has not yet seen clean, after inventory changes and link failures alike, and samples from it until it is empty.
+This needs no knowledge of why a controller makes no progress.
 
-**Test.** `known-issues/run OUTAGE-13` is an expected failure. It covers one case.
+**Test.** `RestorationProgressTest.pathOverItsDelayBoundMovesAlthoughTheControllerOfItsShareIsNotReady`.
+
+**Cost.** Every controller reads all records once after such a change, one share per 300 ms, as background work. A stalled share is restored about 1 s late.

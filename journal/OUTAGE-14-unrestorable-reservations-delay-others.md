@@ -2,10 +2,14 @@
 
 **Found by** an independent model tester of earlier bug reports.
 
-**How it shows.** Many reservations without a path delay all other restorations.
+**How it showed.** 40,000 reservations without a path delayed the restoration of an unrelated one.
 
-**Cause,** as reported; no patch has confirmed it. `FailureScanner.poll` scans no new failure while `Restorer` has a backlog of searches that find no path.
+**Cause.** `FailureScanner` scanned no new failure while `Restorer` had a backlog, and that backlog was one FIFO queue.
 
-**Fix.** Not reached.
+**Fix.** A backlog suspends only rescans. `FairSlotQueue` serves the failed links in turn, and the sources of `DOWN` reservations.
 
-**Test.** `known-issues/run OUTAGE-14` is an expected failure. It covers one case.
+**Test.** `RestorationProgressTest.backlogOfSearchesWithoutAPathDoesNotDelayAnotherFailure`.
+
+**Cost.** One more scan per new failure during a backlog; it decodes no queued record.
+
+**Limits.** Reservations of the same failed link share one queue.

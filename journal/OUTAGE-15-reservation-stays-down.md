@@ -2,10 +2,15 @@
 
 **Found by** an independent model tester of earlier bug reports.
 
-**How it shows.** A reservation stays `DOWN` behind another's detour, or behind a released one whose ingress has failed.
+**How it showed.** A reservation stayed `DOWN` behind another's detour, or behind a released one whose ingress had failed.
 
-**Cause,** as reported; no patch has confirmed it. A reservation never returns from its detour. A released one stays booked until its ingress confirms, which a failed switch cannot do; a timeout would overbook.
+**Cause.** A reservation never returned from its detour. A released one stays booked until its ingress confirms, which a failed switch cannot do; a timeout would overbook.
 
-**Fix.** Not reached.
+**Fix of the detour.** A failed retry names the full links that block it. `BlockerScanner` finds their reservations, and each moves if it has a stable path with strictly less delay that leaves such a link.
+The total delay falls with each move, so the moves end. General repacking is out of scope.
 
-**Test.** `known-issues/run OUTAGE-15` is an expected failure. It covers one case.
+**Test.** `RestorationProgressTest.detourReturnsToItsShorterPathIfItKeepsAnotherReservationDown`.
+
+**Cost.** A second search per retry that met a full link, and up to 1,024 background searches per second and controller while a reservation is blocked.
+
+**The failed ingress** is open. `known-issues/run OUTAGE-15` is an expected failure.

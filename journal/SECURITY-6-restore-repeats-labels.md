@@ -6,10 +6,11 @@ one.
 **Cause.** Label cursors went back to those of the backup.
 
 **First fix, incomplete.** A restore and accepted disks advance every cursor by 65,536 to 196,607, varied by the time. A lost label still
-returned after most of a cycle, or if a switch had issued more than 65,536 since the backup. It returned at once at a switch that had been added after the backup.
+returned after most of a cycle, or if a switch had issued more than 65,536 since the backup. It returned at once at a switch that had been added after the backup, as a later tester of the operator tools showed.
 
 **Fix.** After a restore or accepted disks, a switch issues no binding label until its owner has logged those of its rules that no record
 claims. The owner deletes nothing before that. `LostBindingLabels` excludes them permanently, also under a new `dpid` and in later backups.
+Switches and links that are added later start at the skipped distance.
 
 **Tests.** `IdentifierReuseTest.reserveWaitsForTheLostLabelsOfItsSourceAndSkipsThem` and `LostLabelListingTest`.
 

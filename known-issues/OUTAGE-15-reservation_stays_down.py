@@ -1,8 +1,8 @@
 """A reservation stays DOWN although its path works and no working traffic needs the bandwidth.
 
---fault=detour        Default. In the ring a-x-b-m, r1 has m-b-x with a tight bound, and r2 has a-x-b. x fails for 3 s.
+--fault=detour        In the ring a-x-b-m, r1 has m-b-x with a tight bound, and r2 has a-x-b. x fails for 3 s.
                       r2 moves to a-m-b and never returns. With --control both fit on one link.
---fault=dead-ingress  r2 starts at a switch that fails, and is released. r1 then needs a link of r2's path.
+--fault=dead-ingress  Default. r2 starts at a switch that fails, and is released. r1 then needs a link of r2's path.
                       With --control r2 is released before the failure.
 """
 
@@ -10,7 +10,7 @@ import asyncio
 
 import routed_cluster as harness
 
-IS_DETOUR = harness.get_option("fault", "detour") == "detour"
+IS_DETOUR = harness.get_option("fault", "dead-ingress") == "detour"
 
 
 async def run_scenario(directory, is_control):

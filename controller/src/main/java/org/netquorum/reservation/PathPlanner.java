@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,9 +41,10 @@ public final class PathPlanner {
 
   /**
    * {@code excludedUncertain} is that of the first search, or true if it failed in a view that was
-   * not current.
+   * not current. {@code excludedFull} is true if the search met a link without enough bandwidth.
    */
-  public record RestorationSearch(List<Route> candidates, boolean excludedUncertain) {}
+  public record RestorationSearch(
+      List<Route> candidates, boolean excludedUncertain, boolean excludedFull) {}
 
   /** A refusal with a larger cut carries no proof, and needs a barrier instead. */
   public static final int MAX_REFUSAL_LINKS = 1024;
@@ -113,8 +115,17 @@ public final class PathPlanner {
         ? new RestorationSearch(
             findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
                 .candidates(),
-            /* excludedUncertain= */ true)
+            /* excludedUncertain= */ true,
+            fresh.excludedFull())
         : fresh;
+  }
+
+  /** Returns the full links without which {@code record} would have a path. */
+  public int[] findBlockingLinks(LinkBookings bookings, ReservationRecord record) {
+    return findBestPath(bookings, record.demand(), record.bandwidthMbps(), record.paths())
+            instanceof PathResult.NoCapacity(int[] fullLinks)
+        ? fullLinks
+        : IntArrays.EMPTY_ARRAY;
   }
 
   /** Returns whether a fresh view might show a path for a {@code record} whose search failed. */
@@ -138,11 +149,16 @@ public final class PathPlanner {
       ReservationRecord record,
       IntToLongFunction contendedMbps,
       IntFunction<LinkState> states) {
+    boolean[] excludedFull = {false};
     SearchResult result =
         findLinks(
             bookings,
             record.demand(),
-            link -> bookings.canAddPath(link, record.bandwidthMbps(), record.paths()),
+            link -> {
+              boolean fits = bookings.canAddPath(link, record.bandwidthMbps(), record.paths());
+              excludedFull[0] |= !fits;
+              return fits;
+            },
             states);
     return new RestorationSearch(
         result.links() == null
@@ -154,7 +170,8 @@ public final class PathPlanner {
                 link -> record.bandwidthMbps() + contendedMbps.applyAsLong(link),
                 record.paths(),
                 states),
-        result.excludedUncertain());
+        result.excludedUncertain(),
+        excludedFull[0]);
   }
 
   /**

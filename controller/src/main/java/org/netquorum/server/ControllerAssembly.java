@@ -201,6 +201,7 @@ public final class ControllerAssembly {
             reservationState,
             ownershipState,
             network.openChannel(switchThread, HOP_TOPIC),
+            network.getHealth(),
             reservations.getInstallListener(),
             reservations.getLostLabelListener(),
             ownership,

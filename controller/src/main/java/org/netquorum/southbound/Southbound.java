@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.model.LostLabelListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -38,11 +39,14 @@ import org.netquorum.southbound.session.SessionRegistry;
 
 /** The entry point of the data plane. */
 public final class Southbound {
+  private static final long LEADER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Scheduler logScheduler;
   private final Scheduler switchScheduler;
   private final OwnedSwitches ownedSwitches;
   private final SessionRegistry sessions;
   private final RuleFeed feed;
+  private final HopExchange hopExchange;
   private final ReplicatedLog log;
 
   /** {@code hopChannel} must be bound to the thread of {@code switchScheduler}. */
@@ -53,6 +57,7 @@ public final class Southbound {
       ReservationTable reservations,
       OwnerTable owners,
       PeerChannel hopChannel,
+      PeerHealth health,
       InstallListener installListener,
       LostLabelListener lostLabelListener,
       ConnectionListener connectionListener,
@@ -65,8 +70,7 @@ public final class Southbound {
     this.log = log;
     Executor toStateThread = new ThreadHandoff(switchScheduler, logScheduler);
     Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
-    HopExchange hopExchange =
-        new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId());
+    hopExchange = new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId(), health);
     SwitchContext context =
         new SwitchContext(
             switchScheduler,
@@ -110,6 +114,7 @@ public final class Southbound {
     });
     logScheduler.execute(() -> {
       feed.start();
+      logScheduler.repeat(LEADER_POLL_NANOS, () -> hopExchange.setLeaderId(log.getLeaderId()));
       logScheduler.repeat(TimeUnit.SECONDS.toNanos(1), this::checkReadiness);
     });
   }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.IntStream;
@@ -94,6 +95,17 @@ class IdentifierReuseTest {
     ReservationRecord record =
         cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record();
     assertTrue(record.bindingLabel() < firstLabel + 10, () -> "label " + record.bindingLabel());
+  }
+
+  @Test
+  void switchAndLinkThatTheBackupLacksSkipLabelsToo() throws IOException {
+    assertReserveGetsNewLabels();
+    ByteString.Output emptyBackup = ByteString.newOutput();
+    new ReservationStateMachine(1).captureSnapshot().writeTo(emptyBackup);
+    restoreBackup(emptyBackup.toByteString(), 1);
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology(LINK)));
+    reportLostLabels();
+    assertReserveGetsNewLabels();
   }
 
   private void restoreBackup(ByteString backup, long seed) throws IOException {

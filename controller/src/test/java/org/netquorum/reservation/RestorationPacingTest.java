@@ -41,9 +41,6 @@ class RestorationPacingTest {
     cluster.advanceMillis(1500);
     assertEquals(24_589, cluster.getBookedMbps(1));
     cluster.advanceMillis(1000);
-    // Late restorations have reduced the windows to their base size.
-    assertEquals(24_589 + 3 * 1366, cluster.getBookedMbps(1));
-    cluster.advanceMillis(2000);
     assertEquals(30_001, cluster.getBookedMbps(1));
   }
 

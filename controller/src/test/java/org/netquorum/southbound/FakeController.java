@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.runtime.PeerHealth;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
@@ -45,6 +46,7 @@ public final class FakeController
         ReservationTable,
         OwnerTable,
         PeerChannel,
+        PeerHealth,
         SwitchObserver,
         RuleBudget {
   final int id;
@@ -63,6 +65,7 @@ public final class FakeController
   /** While true, the replica applies nothing and its reads fail. */
   boolean partitioned;
 
+  final Set<Integer> disconnectedIds = new HashSet<>();
   final Set<Integer> unlistedSwitches = new HashSet<>();
   final Map<Integer, int[]> listedLostLabels = new HashMap<>();
 
@@ -106,6 +109,7 @@ public final class FakeController
         new Southbound(
             scheduler,
             scheduler,
+            this,
             this,
             this,
             this,
@@ -211,7 +215,7 @@ public final class FakeController
   @Override
   public void send(int controllerId, byte[] message) {
     FakeController peer = fixture.getController(controllerId);
-    if (!partitioned && !fixture.messageLoss.getAsBoolean()) {
+    if (!partitioned && isAlive(controllerId) && !fixture.messageLoss.getAsBoolean()) {
       peer.scheduler.schedule(MILLISECOND, () -> peer.receive(id, message));
     }
   }
@@ -267,7 +271,17 @@ public final class FakeController
 
   @Override
   public int getLeaderId() {
-    throw new UnsupportedOperationException();
+    return DataPlaneFixture.CONTROLLER_COUNT;
+  }
+
+  @Override
+  public boolean isAlive(int controllerId) {
+    return !disconnectedIds.contains(controllerId);
+  }
+
+  @Override
+  public long getRoundTripNanos(int controllerId) {
+    return 2 * MILLISECOND;
   }
 
   @Override

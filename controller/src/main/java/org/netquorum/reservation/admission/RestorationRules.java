@@ -38,7 +38,8 @@ final class RestorationRules {
     Outcome outcome;
     if (record == null
         || !record.hasSamePathSince(change.getExpectedRevision())
-        || record.phase() == Phase.RELEASED) {
+        || record.phase() == Phase.RELEASED
+        || (change.getRequiresUnconfirmedPath() && record.paths().size() <= 1)) {
       outcome = Outcome.SUPERSEDED;
     } else if (candidates.isEmpty()
         && pending.proposal.getRestore().getInventoryRevision()

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.restoration;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,7 +30,8 @@ import org.netquorum.runtime.WorkScheduler;
 /**
  * Finds the reservations that need a new path, from the current state alone, so that restoration
  * survives any failover. The live controllers divide the slots among themselves, and each also
- * samples another's share in case that controller is alive but makes no progress.
+ * checks the other shares in random order, until it has seen each without a broken path, in case a
+ * controller is alive but makes no progress.
  */
 public final class FailureScanner implements ReservationTable.Listener {
   private static final long POLL_NANOS = 10_000_000L;
@@ -49,7 +52,10 @@ public final class FailureScanner implements ReservationTable.Listener {
   public interface Sink {
     void addAffected(ReservationRecord record);
 
-    /** Returns whether so many records wait that a scan would mostly find them again. */
+    /** Returns whether the record waits for a search, so that a scan need not decode it. */
+    boolean isQueued(int slot);
+
+    /** Returns whether so many records wait that a rescan would mostly find them again. */
     boolean hasBacklog();
   }
 
@@ -80,15 +86,12 @@ public final class FailureScanner implements ReservationTable.Listener {
   private int runningScanCount;
   private int linkQuarter;
   private boolean needsScan;
-  private boolean foundAffected;
 
-  /** Whether the running scans test the links of every record, and not only which are down. */
-  private boolean checksLinks;
+  /** The ranks of the shares that may have a path across a failed link. */
+  private final BitSet linkCheckRanks = new BitSet();
 
-  /** Whether scans decode every record, to find the paths that an inventory change has broken. */
-  private boolean checksInventory;
-
-  private boolean foundBrokenByInventory;
+  /** The ranks of the shares that may have a path that an inventory change has broken. */
+  private final BitSet inventoryCheckRanks = new BitSet();
 
   public FailureScanner(
       ReplicatedLog log,
@@ -138,7 +141,7 @@ public final class FailureScanner implements ReservationTable.Listener {
         && !after.isSettled()) {
       ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
       if (pathHealth.needsPath(record)) {
-        foundAffected = true;
+        linkCheckRanks.set(share.rank());
         sink.addAffected(record);
       }
     }
@@ -151,10 +154,13 @@ public final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void requestFullScan() {
+    requestLinkScan();
+    inventoryCheckRanks.set(0, share.count());
+  }
+
+  private void requestLinkScan() {
     needsScan = true;
-    foundAffected = true;
-    checksInventory = true;
-    foundBrokenByInventory = true;
+    linkCheckRanks.set(0, share.count());
   }
 
   @Override
@@ -170,41 +176,49 @@ public final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void poll() {
-    if (!log.isReady() || runningScanCount > 0 || sink.hasBacklog()) {
+    if (!log.isReady() || runningScanCount > 0) {
       return;
     }
+    boolean hasAvoidedSwitchChange = pathHealth.pollAvoidedSwitchChange();
+    if (hasNewFailure() || hasAvoidedSwitchChange) {
+      requestLinkScan();
+    }
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
-    needsScan |= hasNewFailure();
-    needsScan |= pathHealth.pollAvoidedSwitchChange();
     if (isRescanDue || needsScan) {
-      Share previous = share;
-      share = computeShare();
-      if (!share.equals(previous)) {
-        // No link state shows a path over its delay bound that another controller has left behind.
-        requestFullScan();
-      }
+      updateShare();
     }
     if (isRescanDue) {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
-      checksInventory = foundBrokenByInventory;
-      foundBrokenByInventory = false;
-      needsScan |= foundAffected || hasFailedLink();
-      foundAffected = false;
+      if (hasFailedLink()) {
+        requestLinkScan();
+      }
     }
+    boolean mayRescan = !sink.hasBacklog();
+    needsScan |= isRescanDue && mayRescan && linkCheckRanks.get(share.rank());
     // A link may have come up.
     boolean mayRestoreDown =
         isRescanDue
             || (linkStates.getChangeCount() != scannedChangeCount
                 && scheduler.getNanos() - nextDownScanNanos >= 0);
-    if (needsScan || (mayRestoreDown && !downSlots.isEmpty())) {
+    if (needsScan || (mayRescan && mayRestoreDown && !downSlots.isEmpty())) {
       scannedChangeCount = linkStates.getChangeCount();
       nextDownScanNanos = scheduler.getNanos() + DOWN_SCAN_NANOS;
-      checksLinks = needsScan;
+      new Scan(share.rank(), needsScan, sink::addAffected).submitTask();
       needsScan = false;
-      startScan(share, sink::addAffected);
-      if (isRescanDue) {
-        sampleOtherShare();
-      }
+    }
+    if (isRescanDue && mayRescan) {
+      sampleOtherShare();
+    }
+  }
+
+  private void updateShare() {
+    Share previous = share;
+    share = computeShare();
+    if (!share.equals(previous)) {
+      linkCheckRanks.clear();
+      inventoryCheckRanks.clear();
+      // No link state shows a path over its delay bound that another controller has left behind.
+      requestFullScan();
     }
   }
 
@@ -259,9 +273,13 @@ public final class FailureScanner implements ReservationTable.Listener {
    */
   private void sampleOtherShare() {
     if (suspectedRecords.isEmpty()) {
-      Share sampled = new Share(random.nextInt(share.count()), share.count());
-      if (!sampled.equals(share)) {
-        startScan(sampled, suspectedRecords::add);
+      int[] ranks =
+          IntStream.range(0, share.count())
+              .filter(rank -> rank != share.rank() && (linkCheckRanks.get(rank) || !downSlots.isEmpty()))
+              .toArray();
+      if (ranks.length > 0) {
+        int rank = ranks[random.nextInt(ranks.length)];
+        new Scan(rank, linkCheckRanks.get(rank), suspectedRecords::add).submitTask();
       }
       return;
     }
@@ -278,35 +296,75 @@ public final class FailureScanner implements ReservationTable.Listener {
     suspectedRecords.clear();
   }
 
-  private void startScan(Share scanned, Consumer<ReservationRecord> onFound) {
-    submitScan(scanned.rank(), scanned.count(), onFound);
-  }
+  /** One pass over a share. It clears the share's pending checks, and sets those that must recur. */
+  private final class Scan implements Job {
+    private final int rank;
+    private final int stride = share.count();
+    private final Consumer<ReservationRecord> onFound;
 
-  private void submitScan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
-    if (stateJobs.trySubmit(
-        WorkClass.BACKGROUND, ClientId.LOCAL, () -> scan(firstSlot, stride, onFound))) {
-      runningScanCount++;
-    }
-  }
+    /** Whether it tests the links of every record, and not only which records are down. */
+    private final boolean checksLinks;
 
-  private void scan(int firstSlot, int stride, Consumer<ReservationRecord> onFound) {
-    runningScanCount--;
-    int endSlot = Math.min(state.getSlotLimit(), firstSlot + SLOTS_PER_TASK * stride);
-    IntPredicate isFailed = pathHealth.createFailureTest();
-    for (int slot = firstSlot; slot < endSlot; slot += stride) {
-      if (checksInventory
-          || downSlots.get(slot)
-          || (checksLinks && state.usesAny(slot, _ -> false, isFailed))) {
-        ReservationRecord record = state.getRecord(slot);
-        if (record != null && pathHealth.needsPath(record)) {
-          foundAffected |= record.phase() != Phase.DOWN;
-          foundBrokenByInventory |= checksInventory && pathHealth.isBrokenByInventory(record);
-          onFound.accept(record);
-        }
+    /** Whether it decodes every record. */
+    private final boolean checksInventory;
+
+    private int nextSlot;
+
+    Scan(int rank, boolean checksLinks, Consumer<ReservationRecord> onFound) {
+      this.rank = rank;
+      this.checksLinks = checksLinks;
+      this.onFound = onFound;
+      nextSlot = rank;
+      checksInventory = checksLinks && inventoryCheckRanks.get(rank);
+      if (checksLinks) {
+        linkCheckRanks.clear(rank);
+        inventoryCheckRanks.clear(rank);
       }
     }
-    if (endSlot < state.getSlotLimit()) {
-      submitScan(endSlot, stride, onFound);
+
+    void submitTask() {
+      if (stateJobs.trySubmit(WorkClass.BACKGROUND, ClientId.LOCAL, this)) {
+        runningScanCount++;
+      } else {
+        repeatChecks(checksInventory);
+      }
+    }
+
+    private void repeatChecks(boolean includesInventory) {
+      linkCheckRanks.set(rank);
+      if (includesInventory) {
+        inventoryCheckRanks.set(rank);
+      }
+    }
+
+    @Override
+    public void run() {
+      runningScanCount--;
+      int endSlot = Math.min(state.getSlotLimit(), nextSlot + SLOTS_PER_TASK * stride);
+      IntPredicate isFailed = pathHealth.createFailureTest();
+      for (; nextSlot < endSlot; nextSlot += stride) {
+        if (sink.isQueued(nextSlot)) {
+          if (!downSlots.get(nextSlot)) {
+            repeatChecks(checksInventory);
+          }
+        } else if (checksInventory
+            || downSlots.get(nextSlot)
+            || (checksLinks && state.usesAny(nextSlot, _ -> false, isFailed))) {
+          checkRecord(state.getRecord(nextSlot));
+        }
+      }
+      if (endSlot < state.getSlotLimit()) {
+        submitTask();
+      }
+    }
+
+    private void checkRecord(@Nullable ReservationRecord record) {
+      if (record != null && pathHealth.needsPath(record)) {
+        if (record.phase() != Phase.DOWN) {
+          repeatChecks(checksInventory && pathHealth.isBrokenByInventory(record));
+        }
+        onFound.accept(record);
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.restoration;
 
+import org.netquorum.model.SwitchCondition;
+import java.util.List;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
@@ -19,6 +21,7 @@ import org.netquorum.reservation.wire.Route;
 public final class PathHealth {
   private final ReservationTable state;
   private final LinkStateTable linkStates;
+  private final SwitchStateTable switchStates;
   private final AvoidedSwitches avoidedSwitches;
   private BitSet polledSwitches = new BitSet();
 
@@ -26,6 +29,7 @@ public final class PathHealth {
       ReservationTable state, LinkStateTable linkStates, SwitchStateTable switchStates) {
     this.state = state;
     this.linkStates = linkStates;
+    this.switchStates = switchStates;
     avoidedSwitches = new AvoidedSwitches(switchStates);
   }
 
@@ -40,8 +44,55 @@ public final class PathHealth {
   /** Returns whether the record is broken by evidence within the age bound. */
   boolean isFreshlyBroken(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
-    return isBrokenByInventory(record)
-        || (path != null && hasLinkInState(path, linkStates::getState, LinkState.DOWN));
+    return path != null && isFreshlyBroken(record, path);
+  }
+
+  private boolean isFreshlyBroken(ReservationRecord record, PathVersion path) {
+    return isBrokenByInventory(record, path)
+        || hasLinkInState(path, linkStates::getState, LinkState.DOWN);
+  }
+
+  /** Returns the first failed link of the record's path, or -1. */
+  int findFailedLink(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return path == null
+        ? -1
+        : Arrays.stream(path.links())
+            .filter(link -> linkStates.getReportedState(link) == LinkState.DOWN)
+            .findFirst()
+            .orElse(-1);
+  }
+
+  /**
+   * Returns whether the record has no working path, since a full table refuses its new one, while
+   * its broken path occupies a full table. Only the confirmation of a new path or of {@code DOWN}
+   * deletes those rules.
+   */
+  boolean isDeadlocked(ReservationRecord record) {
+    PathVersion current = record.getCurrentPath();
+    if (current == null || record.paths().size() == 1 || isFreshlyBroken(record, current)) {
+      return false;
+    }
+    boolean occupiesFullTable = false;
+    for (PathVersion path : record.paths()) {
+      if (isFreshlyBroken(record, path)) {
+        occupiesFullTable |= usesFullTable(record, path);
+      } else if (path.revision() <= record.retiredRevision() || !usesFullTable(record, path)) {
+        return false;
+      }
+    }
+    return occupiesFullTable;
+  }
+
+  private boolean usesFullTable(ReservationRecord record, PathVersion path) {
+    Inventory inventory = state.getInventory();
+    return hasCondition(record.demand().source(), SwitchCondition.REFUSED_METER)
+        || Arrays.stream(path.links())
+            .anyMatch(link -> hasCondition(inventory.getTarget(link), SwitchCondition.REFUSED_RULE));
+  }
+
+  private boolean hasCondition(int switchIndex, SwitchCondition condition) {
+    return switchStates.getConditions(switchIndex).containsKey(condition);
   }
 
   boolean isBrokenOnlyByDampedLinks(ReservationRecord record) {
@@ -58,29 +109,54 @@ public final class PathHealth {
 
   /** Returns whether {@code route} has fewer hops than the record's path, and only stable links. */
   boolean isShortcut(ReservationRecord record, Route route) {
-    return route.getLinksCount() < record.lastHopCount()
-        && !hasDampedLink(route)
+    return route.getLinksCount() < record.lastHopCount() && isStable(route);
+  }
+
+  /**
+   * Returns whether {@code route} is stable, has less delay than the record's path, and leaves one of
+   * its blocking links. Such moves end, since each lowers the total delay.
+   */
+  boolean freesBlockingLink(ReservationRecord record, Route route, IntPredicate isBlocking) {
+    PathVersion path = record.getCurrentPath();
+    Inventory inventory = state.getInventory();
+    List<Integer> links = route.getLinksList();
+    return path != null
+        && inventory.getPathDelayMicros(links.stream().mapToInt(Integer::intValue).toArray())
+            < inventory.getPathDelayMicros(path.links())
+        && Arrays.stream(path.links()).filter(isBlocking).anyMatch(link -> !links.contains(link))
+        && isStable(route);
+  }
+
+  private boolean isStable(Route route) {
+    return !hasDampedLink(route)
         && route.getLinksList().stream()
             .allMatch(link -> linkStates.getState(link) == LinkState.UP);
   }
 
   boolean isBrokenByInventory(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
+    return path != null && isBrokenByInventory(record, path);
+  }
+
+  private boolean isBrokenByInventory(ReservationRecord record, PathVersion path) {
     Inventory inventory = state.getInventory();
-    return path != null
-        && inventory.getRevision() > path.revision()
+    return inventory.getRevision() > path.revision()
         && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
             || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
   }
 
   /**
    * Returns whether the record is down, broken, or cannot be installed since a switch is
-   * unreachable or avoided.
+   * unreachable, avoided or full.
    */
   boolean needsPath(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
-    return record.phase() == Phase.DOWN
-        || isBroken(record)
+    if (record.phase() == Phase.DOWN) {
+      // A new path would keep the old ones in the full table.
+      return record.paths().stream().noneMatch(old -> usesFullTable(record, old));
+    }
+    return isBroken(record)
+        || isDeadlocked(record)
         || (path != null
             && path.revision() > record.retiredRevision()
             && (hasLinkInState(path, linkStates::getReportedState, LinkState.UNREACHABLE)
@@ -113,7 +189,7 @@ public final class PathHealth {
     return !polledSwitches.equals(previous);
   }
 
-  private boolean crossesAvoidedSwitch(ReservationRecord record, PathVersion path) {
+  boolean crossesAvoidedSwitch(ReservationRecord record, PathVersion path) {
     IntPredicate isAvoided =
         avoidedSwitches.createLinkTest(state.getInventory(), record.demand().destination());
     for (int link : path.links()) {

@@ -1,9 +1,12 @@
 package org.netquorum.reservation.restoration;
 
+import org.netquorum.reservation.wire.Route;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -38,7 +41,8 @@ import org.netquorum.runtime.WorkScheduler;
  * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
  *
  * <p>Detours can fill the memory for reservations. While it is nearly full, they therefore move to
- * paths with fewer hops once those exist.
+ * paths with fewer hops once those exist. Paths on the full links that keep a record down move to
+ * ones with less delay.
  */
 public final class Restorer
     implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
@@ -67,6 +71,7 @@ public final class Restorer
   private final InFlightWindow window;
   private final StateLimit stateLimit;
   private final DetourScanner detours;
+  private final BlockerScanner blockers;
 
   /** Records whose current path is broken. */
   private final PlanningQueue brokenRecords;
@@ -83,6 +88,9 @@ public final class Restorer
 
   /** Then until their new path is installed, with the time of the proposal. */
   private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
+
+  /** The installations that have left the window unconfirmed. */
+  private final BitSet expiredSlots = new BitSet();
 
   private final RestorationWaits waits = new RestorationWaits();
 
@@ -104,6 +112,7 @@ public final class Restorer
     this.counters = counters;
     this.stateLimit = stateLimit;
     detours = new DetourScanner(state);
+    blockers = new BlockerScanner(state);
     brokenRecords =
         new PlanningQueue(planner, /* isRetry= */ false, pathHealth::needsPath, this::proposeBatch);
     retriedRecords =
@@ -132,20 +141,29 @@ public final class Restorer
   }
 
   private void scanDetours() {
-    if (stateLimit.isNearlyFull() && detouredRecords.slots.isEmpty()) {
-      detours.scanSlots(scanner.getShare(), detouredRecords.slots::add);
+    if (!detouredRecords.hasSlots() && !detouredRecords.isPlanning) {
+      IntConsumer addSlot = slot -> detouredRecords.slots.addSlot(/* group= */ 0, slot);
+      blockers.scanSlots(addSlot);
+      if (stateLimit.isNearlyFull()) {
+        detours.scanSlots(scanner.getShare(), addSlot);
+      }
     }
   }
 
   @Override
   public void addAffected(ReservationRecord record) {
     if (!proposalsBySlot.containsKey(record.slot())) {
-      (pathHealth.isBroken(record) ? brokenRecords : retriedRecords).slots.add(record.slot());
+      (pathHealth.isBroken(record) ? brokenRecords : retriedRecords).addRecord(record);
       requestBatches();
     }
   }
 
-  /** Adds nothing to a backlog, which would otherwise never end, and which suspends the scanner. */
+  @Override
+  public boolean isQueued(int slot) {
+    return brokenRecords.slots.containsSlot(slot);
+  }
+
+  /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
   private void retryWaitingRecords() {
     waits.retainIf(this::isStillBroken);
     if (!hasBacklog()) {
@@ -155,17 +173,17 @@ public final class Restorer
 
   private boolean isStillBroken(ReservationRecord earlier) {
     ReservationRecord record = state.findSamePath(earlier);
-    return record != null && pathHealth.isBroken(record);
+    return record != null && (pathHealth.isBroken(record) || pathHealth.isDeadlocked(record));
   }
 
   @Override
   public boolean hasBacklog() {
-    return brokenRecords.slots.size() > BATCH_SIZE;
+    return brokenRecords.slots.getSize() > BATCH_SIZE;
   }
 
   private void requestBatches() {
     brokenRecords.requestBatch();
-    if (brokenRecords.slots.isEmpty()) {
+    if (!brokenRecords.hasSlots()) {
       retriedRecords.requestBatch();
       detouredRecords.requestBatch();
     }
@@ -173,7 +191,7 @@ public final class Restorer
 
   /** Slots that wait for a search. One batch of them at a time is a job of the search pool. */
   private final class PlanningQueue implements Job {
-    final IntLinkedOpenHashSet slots = new IntLinkedOpenHashSet();
+    final FairSlotQueue slots = new FairSlotQueue();
     private final RestorationPlanner planner;
     private final boolean isRetry;
     private final Predicate<ReservationRecord> needsSearch;
@@ -182,6 +200,9 @@ public final class Restorer
     private final BiConsumer<Long, List<Plan>> onPlanned;
 
     private boolean isPlanning;
+
+    /** A stack of the slots for which the last batch had no time. They come first. */
+    private final IntArrayList unplannedSlots = new IntArrayList();
 
     /** Retries are background work for as long as most of them fail again. */
     private WorkClass workClass;
@@ -204,17 +225,27 @@ public final class Restorer
       workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
     }
 
+    /** Records with the same failed link, or else the same source, tend to fail alike. */
+    void addRecord(ReservationRecord record) {
+      int link = pathHealth.findFailedLink(record);
+      slots.addSlot(link < 0 ? ~record.demand().source() : link, record.slot());
+    }
+
     void requestBatch() {
-      if (!isPlanning && !slots.isEmpty() && window.getFreeCount(scheduler.getNanos()) > 0) {
+      if (!isPlanning && hasSlots() && window.getFreeCount(scheduler.getNanos()) > 0) {
         isPlanning = true;
         scheduler.execute(this::submitBatch);
       }
     }
 
+    boolean hasSlots() {
+      return !slots.isEmpty() || !unplannedSlots.isEmpty();
+    }
+
     private void submitBatch() {
       int limit = Math.min(BATCH_SIZE, window.getFreeCount(scheduler.getNanos()));
-      while (!slots.isEmpty() && records.size() < limit) {
-        int slot = slots.removeFirstInt();
+      while (hasSlots() && records.size() < limit) {
+        int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
         ReservationRecord record = state.getRecord(slot);
         if (record != null
             && log.isReady()
@@ -245,7 +276,9 @@ public final class Restorer
               : WorkClass.RESTORATION;
       records
           .subList(plans.size(), records.size())
-          .forEach(record -> slots.addAndMoveToFirst(record.slot()));
+          .reversed()
+          .forEach(record -> unplannedSlots.push(record.slot()));
+      plans.forEach(plan -> plan.blockingLinks().forEach(blockers::addBlockingLink));
       onPlanned.accept(bookings.getInventory().getRevision(), plans);
       finishBatch();
     }
@@ -313,9 +346,22 @@ public final class Restorer
         inventoryRevision,
         plans.stream()
             .map(
-                plan -> plan.filterCandidates(route -> pathHealth.isShortcut(plan.record(), route)))
+                plan -> plan.filterCandidates(route -> isUsefulShortcut(plan.record(), route)))
             .filter(plan -> !plan.candidates().isEmpty())
             .toList());
+  }
+
+  private boolean isUsefulShortcut(ReservationRecord record, Route route) {
+    return (stateLimit.isNearlyFull() && pathHealth.isShortcut(record, route))
+        || pathHealth.freesBlockingLink(record, route, blockers::isBlockingLink);
+  }
+
+  /** Returns whether only marking the record down can make room for its new path. */
+  private boolean needsTeardown(Plan plan) {
+    ReservationRecord record = plan.record();
+    return pathHealth.isDeadlocked(record)
+        && (plan.candidates().isEmpty()
+            || !pathHealth.crossesAvoidedSwitch(record, record.paths().getLast()));
   }
 
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
@@ -327,7 +373,13 @@ public final class Restorer
       if (proposalsBySlot.containsKey(record.slot()) || waitsForFlappingLink(plan)) {
         continue;
       }
-      if (plan.candidates().isEmpty()) {
+      boolean needsTeardown = needsTeardown(plan);
+      if (needsTeardown) {
+        // The switch may have refused other rules only.
+        if (waits.recordFailedSearch(record, scheduler.getNanos())) {
+          continue;
+        }
+      } else if (plan.candidates().isEmpty()) {
         counters.increment(Counter.RESTORE_NO_PATH);
         if (!shouldMarkDown(plan)) {
           continue;
@@ -337,8 +389,10 @@ public final class Restorer
           Restore.Change.newBuilder()
               .setSlot(record.slot())
               .setExpectedRevision(record.revision())
-              .addAllCandidates(plan.candidates()));
+              .setRequiresUnconfirmedPath(needsTeardown)
+              .addAllCandidates(needsTeardown ? List.of() : plan.candidates()));
       endInstallation(record.slot(), /* isCompleted= */ false);
+      expiredSlots.clear(record.slot());
       batch.undecidedRevisionsBySlot.put(record.slot(), record.revision());
       proposalsBySlot.put(record.slot(), batch);
       window.recordStart();
@@ -382,6 +436,12 @@ public final class Restorer
   @Override
   public void onRecordChanged(RecordChange change) {
     EncodedRecord after = change.getAfter();
+    if (expiredSlots.get(change.getSlot()) && (after == null || after.isSettled())) {
+      expiredSlots.clear(change.getSlot());
+      long nowNanos = scheduler.getNanos();
+      window.recordStart();
+      window.recordEnd(nowNanos - INSTALL_TIMEOUT_NANOS, nowNanos, /* isCompleted= */ false);
+    }
     if (!installationsBySlot.isEmpty() && (after == null || after.isSettled())) {
       endInstallation(change.getSlot(), /* isCompleted= */ true);
       requestBatches();
@@ -394,7 +454,10 @@ public final class Restorer
       if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS) {
         return;
       }
-      endInstallation(slot, /* isCompleted= */ false);
+      // Only a late confirmation shows a saturated switch. A silent one must not narrow the window.
+      installationsBySlot.remove(slot);
+      expiredSlots.set(slot);
+      window.recordEnd(scheduler.getNanos(), scheduler.getNanos(), /* isCompleted= */ false);
     }
   }
 

@@ -34,6 +34,9 @@ final class LabelAllocator {
   /** The offset of the next label, plus {@code labelCount} once the scope has wrapped. */
   private int[] cursors = new int[0];
 
+  /** The cursor of a new scope, which a lost history may have had too. */
+  private int initialCursor;
+
   LabelAllocator(int firstLabel, int labelCount, IntFunction<IntSet> findLabelsInUse) {
     this(firstLabel, labelCount, findLabelsInUse, _ -> IntArrays.EMPTY_ARRAY);
   }
@@ -53,6 +56,7 @@ final class LabelAllocator {
   /** Advances every cursor. The caller then passes every label in use to {@link #loadLabel}. */
   void skipLostLabels(long seed) {
     labelsOfWrappedScopes.clear();
+    initialCursor = advanceInitialCursor(initialCursor, labelCount, seed);
     loadCursors(
         Arrays.stream(cursors).map(cursor -> advanceCursor(cursor, labelCount, seed)).toArray());
   }
@@ -68,8 +72,23 @@ final class LabelAllocator {
     return advanced < labelCount ? advanced : labelCount + advanced % labelCount;
   }
 
+  /** A new scope has no label in use, so it never starts as wrapped. */
+  static int advanceInitialCursor(int cursor, int labelCount, long seed) {
+    return advanceCursor(cursor, labelCount, seed) % labelCount;
+  }
+
   void setScopeCount(int scopeCount) {
+    int previousCount = Math.min(cursors.length, scopeCount);
     cursors = Arrays.copyOf(cursors, scopeCount);
+    Arrays.fill(cursors, previousCount, scopeCount, initialCursor);
+  }
+
+  int getInitialCursor() {
+    return initialCursor;
+  }
+
+  void setInitialCursor(int cursor) {
+    initialCursor = cursor;
   }
 
   /** See {@link BlockPrefetcher}. */
@@ -105,6 +124,7 @@ final class LabelAllocator {
   /** Makes this new allocator an independent copy of {@code original}. */
   void copyFrom(LabelAllocator original) {
     cursors = original.copyCursors();
+    initialCursor = original.initialCursor;
     labelsOfWrappedScopes = original.labelsOfWrappedScopes.clone();
     original.exclusiveScopes.clear();
   }

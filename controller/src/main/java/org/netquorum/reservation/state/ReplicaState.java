@@ -352,6 +352,8 @@ public final class ReplicaState {
             .addAllUploads(uploads.capture())
             .addAllInventoryFences(inventoryFences.copySequences())
             .setLastSequence(getLastSequence())
+            .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
+            .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
             .setWatchPositionOffset(watchPositionOffset);
     LostBindingLabels lostLabels = new LostBindingLabels();
     lostLabels.copyFrom(store.lostLabels);
@@ -400,6 +402,8 @@ public final class ReplicaState {
         WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
     store.bindingLabels.loadCursors(
         WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
+    store.linkLabels.setInitialCursor(header.getInitialLinkLabelCursor());
+    store.bindingLabels.setInitialCursor(header.getInitialBindingLabelCursor());
     store.lostLabels.readHeader(header);
     history.load(header.getHistory());
     watchPositionOffset = header.getWatchPositionOffset();

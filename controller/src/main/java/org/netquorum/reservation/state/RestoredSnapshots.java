@@ -26,6 +26,10 @@ public final class RestoredSnapshots {
     header.toBuilder()
         .clearWatchPositionOffset()
         .setListedSwitches(ByteString.EMPTY)
+        .setInitialLinkLabelCursor(
+            LabelAllocator.advanceInitialCursor(header.getInitialLinkLabelCursor(), RecordStore.LINK_LABEL_COUNT, seed))
+        .setInitialBindingLabelCursor(
+            LabelAllocator.advanceInitialCursor(header.getInitialBindingLabelCursor(), RecordStore.BINDING_LABEL_COUNT, seed))
         .clearLinkLabelCursors()
         .addAllLinkLabelCursors(
             advanceCursors(header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, seed))

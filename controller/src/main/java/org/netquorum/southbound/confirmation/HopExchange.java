@@ -1,5 +1,6 @@
 package org.netquorum.southbound.confirmation;
 
+import org.netquorum.runtime.PeerHealth;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,10 @@ import org.netquorum.southbound.wire.HopId;
 import org.netquorum.southbound.wire.HopQuery;
 import org.netquorum.southbound.wire.IdentityCheck;
 
-/** Carries hop confirmations, queries and identity checks, in one message per peer and flush. */
+/**
+ * Carries hop confirmations, queries and identity checks, in one message per peer and flush. The
+ * leader, which every owner reaches, relays the messages to a peer that does not answer.
+ */
 public final class HopExchange {
   private static final int MAX_BATCH_ITEM_COUNT = 8192;
   private static final int MAX_HOP_INDEX = 1 << 20;
@@ -28,6 +32,8 @@ public final class HopExchange {
   private final PeerChannel channel;
   private final OwnerTable owners;
   private final int localId;
+  private final PeerHealth health;
+  private volatile int leaderId;
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
   private Predicate<HopQuery> installedTest = _ -> false;
@@ -43,7 +49,8 @@ public final class HopExchange {
 
   private record Outgoing(int controllerId, HopBatch.Builder batch) {}
 
-  public HopExchange(Scheduler scheduler, PeerChannel channel, OwnerTable owners, int localId) {
+  public HopExchange(Scheduler scheduler, PeerChannel channel, OwnerTable owners, int localId, PeerHealth health) {
+    this.health = health;
     this.scheduler = scheduler;
     this.channel = channel;
     this.owners = owners;
@@ -59,6 +66,11 @@ public final class HopExchange {
     this.listener = listener;
     this.identityReceiver = identityReceiver;
     channel.setReceiver(this::receive);
+  }
+
+  /** {@code leaderId} is 0 if no leader is known. Callable from any thread. */
+  public void setLeaderId(int leaderId) {
+    this.leaderId = leaderId;
   }
 
   /** Tells the owner of the path's ingress that the rule of {@code hop} is installed. */
@@ -129,8 +141,17 @@ public final class HopExchange {
       if (message.controllerId() == localId) {
         handleBatch(localId, message.batch().build());
       } else if (message.controllerId() != 0) {
-        channel.send(message.controllerId(), message.batch().build().toByteArray());
+        sendBatch(message.controllerId(), message.batch());
       }
+    }
+  }
+
+  private void sendBatch(int targetId, HopBatch.Builder batch) {
+    int relayId = leaderId;
+    if (health.isAlive(targetId) || relayId == 0 || relayId == localId || relayId == targetId) {
+      channel.send(targetId, batch.build().toByteArray());
+    } else {
+      channel.send(relayId, batch.setTargetId(targetId).build().toByteArray());
     }
   }
 
@@ -145,7 +166,21 @@ public final class HopExchange {
     for (HopQuery query : batch.getQueriesList()) {
       validateHopIndex(query.getHop().getIndex());
     }
-    handleBatch(senderId, batch);
+    validateControllerId(batch.getTargetId());
+    validateControllerId(batch.getOriginId());
+    if (batch.getTargetId() == 0) {
+      handleBatch(batch.getOriginId() == 0 ? senderId : batch.getOriginId(), batch);
+    } else if (batch.getTargetId() != localId) {
+      channel.send(
+          batch.getTargetId(),
+          batch.toBuilder().clearTargetId().setOriginId(senderId).build().toByteArray());
+    }
+  }
+
+  private static void validateControllerId(int id) throws IOException {
+    if (id < 0 || id > Member.MAX_ID) {
+      throw new IOException("controller id " + id + " must be in the range 0 to " + Member.MAX_ID);
+    }
   }
 
   private static void validateHopIndex(int index) throws IOException {

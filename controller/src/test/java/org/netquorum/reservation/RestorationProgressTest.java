@@ -1,0 +1,149 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.reservation.ReservationCounters.Counter;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.wire.Request;
+
+/** A reservation that can be restored is restored, whatever blocks others. */
+class RestorationProgressTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void pathOverItsDelayBoundMovesAlthoughTheControllerOfItsShareIsNotReady(int stalledId) {
+    ScriptedCluster cluster = new ScriptedCluster("a b 1000 1", "a b 1000 2");
+    for (int slot = 0; slot < 3; slot++) {
+      reservePath(cluster, "r" + slot, "a", "b", 1, slot + 1 == stalledId ? 10 : 1000);
+    }
+    cluster.replicas.get(stalledId - 1).ready = false;
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    cluster
+        .replicas
+        .get(stalledId % 3)
+        .manager
+        .getInventoryLoader()
+        .loadTopology(ScriptedCluster.createTopology("a b 1000 500"), cluster.takeFence(), reply);
+    cluster.await(reply);
+    cluster.advanceMillis(1500);
+    assertEquals(List.of(2L, 1L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+  }
+
+  @Test
+  void backlogOfSearchesWithoutAPathDoesNotDelayAnotherFailure() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 100000 1", "c d 10 1", "c d 10 2");
+    for (int index = 0; index < 3000; index++) {
+      cluster.reserve(1 + index % 3, "r" + index, "a", "b", 1);
+      cluster.advanceMillis(index % 500 == 0 ? 1 : 0);
+    }
+    cluster.await(cluster.reserve(1, "movable", "c", "d", 1));
+    cluster.setLinkState(0, LinkState.DOWN);
+    // The second link fails during the 300th failed search.
+    long[] failedSearchCount = {0};
+    cluster.linkStates.lookupListener =
+        () -> {
+          long count = cluster.sumCounter(Counter.RESTORE_NO_PATH);
+          if (count >= 300 && failedSearchCount[0] < 300) {
+            cluster.setLinkState(1, LinkState.DOWN);
+          }
+          if (cluster.getBookedMbps(2) == 0) {
+            failedSearchCount[0] = count;
+          }
+          cluster.pauseMillis(count > 0 ? 1 : 0);
+        };
+    for (int count = 0; count < 100_000 && cluster.getBookedMbps(2) == 0; count++) {
+      cluster.advanceMillis(1);
+    }
+    assertEquals(1, cluster.getBookedMbps(2));
+    assertTrue(failedSearchCount[0] < 600, () -> failedSearchCount[0] + " failed searches");
+  }
+
+  @Test
+  void detourReturnsToItsShorterPathIfItKeepsAnotherReservationDown() {
+    ScriptedCluster cluster = createRing(600);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "tight").phase());
+    assertEquals(600, cluster.getBookedMbps(0));
+  }
+
+  @Test
+  void detourThatBlocksNothingStays() {
+    ScriptedCluster cluster = createRing(400);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "tight").phase());
+    assertEquals(0, cluster.getBookedMbps(0));
+  }
+
+  /** Returns the ring a-x-b-m after an outage of x, during which a-x-b has moved to a-m-b. */
+  private static ScriptedCluster createRing(long detourMbps) {
+    ScriptedCluster cluster =
+        new ScriptedCluster("a x 1000 100", "x b 1000 100", "b m 1000 100", "m a 1000 500");
+    reservePath(cluster, "tight", "m", "x", 600, 200);
+    reservePath(cluster, "detour", "a", "b", detourMbps, 1000);
+    for (LinkState state : List.of(LinkState.DOWN, LinkState.UP)) {
+      cluster.setLinkState(0, state);
+      cluster.setLinkState(1, state);
+      cluster.advanceMillis(3000);
+    }
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "b"})
+  void brokenPathIsDeletedFromAFullTableThatRefusesItsReplacement(String fullSwitch) {
+    ScriptedCluster cluster = new ScriptedCluster("a x 10 1", "a x 10 2", "x b 10 1");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    int switchIndex = cluster.getState().getInventory().findSwitch(fullSwitch);
+    cluster.linkStates.setCondition(switchIndex, SwitchCondition.REFUSED_RULE);
+    cluster.advanceMillis(3000);
+    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(100);
+    assertEquals(0, cluster.getBookedMbps(0));
+    cluster.linkStates.setCondition(switchIndex, null);
+    cluster.advanceMillis(1000);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
+    assertEquals(1, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void workingPathStaysAlthoughAFullTableRefusesItsReplacement() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 100 2");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.confirmsIngress = false;
+    cluster.resize("r", 50);
+    cluster.advanceMillis(100);
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
+    cluster.advanceMillis(10_000);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
+    assertEquals(2, getRecord(cluster, "r").paths().size());
+  }
+
+  private static ReservationRecord getRecord(ScriptedCluster cluster, String id) {
+    return cluster.getState().findRecord(id);
+  }
+
+  private static void reservePath(
+      ScriptedCluster cluster,
+      String id,
+      String source,
+      String destination,
+      long bandwidthMbps,
+      long maxDelayMicros) {
+    var endpoints = new WriteRequest.Endpoints(source, destination, maxDelayMicros, null);
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, id, 0, bandwidthMbps, endpoints));
+  }
+}
