@@ -1,7 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.reservation.installation.LostLabelProposer;
-import org.netquorum.model.LostLabelListener;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,10 +12,12 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
+import org.netquorum.reservation.installation.LostLabelProposer;
 import org.netquorum.reservation.installation.RetirementProposer;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.request.ReservationReader;

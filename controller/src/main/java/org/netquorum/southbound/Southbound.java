@@ -1,7 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.runtime.PeerHealth;
-import org.netquorum.model.LostLabelListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -15,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
@@ -22,6 +21,7 @@ import org.netquorum.model.RuleBudget;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.southbound.confirmation.HopExchange;
@@ -84,7 +84,8 @@ public final class Southbound {
                 toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
             reservations::awaitsLostLabels,
             (switchIndex, labels) ->
-                toStateThread.execute(() -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
+                toStateThread.execute(
+                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             observer,
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
             new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount));

@@ -1,11 +1,11 @@
 package org.netquorum.southbound;
 
 import java.util.function.IntPredicate;
-import org.netquorum.model.LostLabelListener;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.Scheduler;

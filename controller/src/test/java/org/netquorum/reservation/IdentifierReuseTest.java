@@ -1,9 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.reservation.state.ReservationStateMachine;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,9 +8,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Topology;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.RestoredSnapshots;
 
 /** Restores and replaced switches issue no label twice. */
@@ -122,7 +122,12 @@ class IdentifierReuseTest {
     int switchIndex = cluster.getState().getInventory().findSwitch("a");
     assertTrue(cluster.getState().awaitsLostLabels(switchIndex));
     for (int count = 0; count < 100 && cluster.getState().awaitsLostLabels(switchIndex); count++) {
-      cluster.replicas.getLast().manager.getLostLabelListener().onLostLabelsListed(switchIndex, lostLabels);
+      cluster
+          .replicas
+          .getLast()
+          .manager
+          .getLostLabelListener()
+          .onLostLabelsListed(switchIndex, lostLabels);
       cluster.advanceMillis(100);
     }
   }

@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.runtime.PeerHealth;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
@@ -37,6 +36,7 @@ import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.southbound.wire.HopBatch;
 import org.netquorum.southbound.wire.HopId;
 

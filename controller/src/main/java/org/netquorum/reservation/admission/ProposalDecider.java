@@ -1,6 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.reservation.wire.LostLabels;
 import java.util.List;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
@@ -11,6 +10,7 @@ import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;

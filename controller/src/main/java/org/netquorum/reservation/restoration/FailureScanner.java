@@ -1,7 +1,5 @@
 package org.netquorum.reservation.restoration;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
@@ -275,7 +275,8 @@ public final class FailureScanner implements ReservationTable.Listener {
     if (suspectedRecords.isEmpty()) {
       int[] ranks =
           IntStream.range(0, share.count())
-              .filter(rank -> rank != share.rank() && (linkCheckRanks.get(rank) || !downSlots.isEmpty()))
+              .filter(rank ->
+                  rank != share.rank() && (linkCheckRanks.get(rank) || !downSlots.isEmpty()))
               .toArray();
       if (ranks.length > 0) {
         int rank = ranks[random.nextInt(ranks.length)];
@@ -296,7 +297,9 @@ public final class FailureScanner implements ReservationTable.Listener {
     suspectedRecords.clear();
   }
 
-  /** One pass over a share. It clears the share's pending checks, and sets those that must recur. */
+  /**
+   * One pass over a share. It clears the share's pending checks, and sets those that must recur.
+   */
   private final class Scan implements Job {
     private final int rank;
     private final int stride = share.count();

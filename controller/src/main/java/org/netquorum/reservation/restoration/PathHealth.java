@@ -1,9 +1,8 @@
 package org.netquorum.reservation.restoration;
 
-import org.netquorum.model.SwitchCondition;
-import java.util.List;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.netquorum.inventory.Inventory;
@@ -13,6 +12,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.AvoidedSwitches;
 import org.netquorum.reservation.wire.Route;
@@ -88,7 +88,8 @@ public final class PathHealth {
     Inventory inventory = state.getInventory();
     return hasCondition(record.demand().source(), SwitchCondition.REFUSED_METER)
         || Arrays.stream(path.links())
-            .anyMatch(link -> hasCondition(inventory.getTarget(link), SwitchCondition.REFUSED_RULE));
+            .anyMatch(
+                link -> hasCondition(inventory.getTarget(link), SwitchCondition.REFUSED_RULE));
   }
 
   private boolean hasCondition(int switchIndex, SwitchCondition condition) {
@@ -113,8 +114,8 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether {@code route} is stable, has less delay than the record's path, and leaves one of
-   * its blocking links. Such moves end, since each lowers the total delay.
+   * Returns whether {@code route} is stable, has less delay than the record's path, and leaves one
+   * of its blocking links. Such moves end, since each lowers the total delay.
    */
   boolean freesBlockingLink(ReservationRecord record, Route route, IntPredicate isBlocking) {
     PathVersion path = record.getCurrentPath();

@@ -1,12 +1,12 @@
 package org.netquorum.reservation.restoration;
 
-import org.netquorum.model.ReservationRecord.Phase;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.wire.Route;
@@ -20,20 +20,25 @@ final class RestorationPlanner {
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
   private static final PathPlanner.RestorationSearch NOT_SEARCHED =
-      new PathPlanner.RestorationSearch(List.of(), /* excludedUncertain= */ true, /* excludedFull= */ false);
+      new PathPlanner.RestorationSearch(
+          List.of(), /* excludedUncertain= */ true, /* excludedFull= */ false);
 
   /**
-   * {@code mayHavePath} is true if there are no candidates, but a later search might find one. {@code
-   * blockingLinks} are the full links that keep a record down.
+   * {@code mayHavePath} is true if there are no candidates, but a later search might find one.
+   * {@code blockingLinks} are the full links that keep a record down.
    */
   record Plan(
-      ReservationRecord record, List<Route> candidates, boolean mayHavePath, IntList blockingLinks) {
+      ReservationRecord record,
+      List<Route> candidates,
+      boolean mayHavePath,
+      IntList blockingLinks) {
     Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
       this(record, candidates, mayHavePath, IntList.of());
     }
 
     Plan filterCandidates(Predicate<Route> isUsable) {
-      return new Plan(record, candidates.stream().filter(isUsable).toList(), mayHavePath, blockingLinks);
+      return new Plan(
+          record, candidates.stream().filter(isUsable).toList(), mayHavePath, blockingLinks);
     }
   }
 
@@ -81,7 +86,9 @@ final class RestorationPlanner {
     List<Route> candidates = restoration.candidates();
     if (candidates.isEmpty()) {
       return new Plan(
-          record, candidates, !isRetry && planner.mayHavePath(bookings, record, restoration),
+          record,
+          candidates,
+          !isRetry && planner.mayHavePath(bookings, record, restoration),
           record.phase() == Phase.DOWN && restoration.excludedFull()
               ? IntList.of(planner.findBlockingLinks(bookings, record))
               : IntList.of());

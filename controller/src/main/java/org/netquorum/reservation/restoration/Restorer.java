@@ -1,16 +1,15 @@
 package org.netquorum.reservation.restoration;
 
-import org.netquorum.reservation.wire.Route;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntConsumer;
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordChange;
@@ -28,6 +27,7 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.InFlightWindow;
 import org.netquorum.runtime.Job;
@@ -345,8 +345,7 @@ public final class Restorer
     proposeBatch(
         inventoryRevision,
         plans.stream()
-            .map(
-                plan -> plan.filterCandidates(route -> isUsefulShortcut(plan.record(), route)))
+            .map(plan -> plan.filterCandidates(route -> isUsefulShortcut(plan.record(), route)))
             .filter(plan -> !plan.candidates().isEmpty())
             .toList());
   }

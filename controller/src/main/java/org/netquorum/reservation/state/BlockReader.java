@@ -1,9 +1,8 @@
 package org.netquorum.reservation.state;
 
-import com.google.protobuf.Parser;
-import org.netquorum.reservation.wire.LostLabels;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LostLabels;
 
 /**
  * A reusable cursor over the decisions of a block and their operations. The getters return the

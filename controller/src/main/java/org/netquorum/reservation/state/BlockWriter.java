@@ -1,12 +1,12 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.reservation.wire.LostLabels;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.charset.StandardCharsets;
 import org.netquorum.model.Demand;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LostLabels;
 
 /**
  * Encodes decisions in the {@link BlockFormat}, one block at a time in a reused buffer.

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * Allocates MPLS labels cyclically within each scope (a directed link or a switch), skipping those

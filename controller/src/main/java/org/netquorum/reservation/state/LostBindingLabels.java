@@ -69,10 +69,9 @@ final class LostBindingLabels {
     if (listed != null) {
       header.setListedSwitches(ByteString.copyFrom(listed.toByteArray()));
     }
-    sortedLabelsBySwitch.forEach(
-        (switchIndex, labels) ->
-            header.addLostLabels(
-                LostLabels.newBuilder().setSwitchIndex(switchIndex).addAllLabels(IntList.of(labels))));
+    sortedLabelsBySwitch.forEach((switchIndex, labels) ->
+        header.addLostLabels(
+            LostLabels.newBuilder().setSwitchIndex(switchIndex).addAllLabels(IntList.of(labels))));
   }
 
   void readHeader(SnapshotHeader header) {

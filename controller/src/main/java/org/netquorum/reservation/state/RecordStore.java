@@ -1,7 +1,5 @@
 package org.netquorum.reservation.state;
 
-import java.util.stream.IntStream;
-import org.netquorum.reservation.wire.LostLabels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -21,6 +20,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.wire.LostLabels;
 
 /** The reservation records, with the indexes, bookings and labels that are derived from them. */
 final class RecordStore {
@@ -108,7 +108,9 @@ final class RecordStore {
     endBlockedCycle(labels.getSwitchIndex());
   }
 
-  /** A first cycle ends with the allocation of its last label, which cannot happen if it is lost. */
+  /**
+   * A first cycle ends with the allocation of its last label, which cannot happen if it is lost.
+   */
   private void endBlockedCycle(int switchIndex) {
     if (isLostLabel(switchIndex, FIRST_BINDING_LABEL + BINDING_LABEL_COUNT - 1)) {
       bindingLabels.endFirstCycle(switchIndex);

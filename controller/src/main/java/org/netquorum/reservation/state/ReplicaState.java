@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.model.ReservationTable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -26,6 +25,7 @@ import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.IdentifierFloors;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.SnapshotHeader;

@@ -27,9 +27,11 @@ public final class RestoredSnapshots {
         .clearWatchPositionOffset()
         .setListedSwitches(ByteString.EMPTY)
         .setInitialLinkLabelCursor(
-            LabelAllocator.advanceInitialCursor(header.getInitialLinkLabelCursor(), RecordStore.LINK_LABEL_COUNT, seed))
+            LabelAllocator.advanceInitialCursor(
+                header.getInitialLinkLabelCursor(), RecordStore.LINK_LABEL_COUNT, seed))
         .setInitialBindingLabelCursor(
-            LabelAllocator.advanceInitialCursor(header.getInitialBindingLabelCursor(), RecordStore.BINDING_LABEL_COUNT, seed))
+            LabelAllocator.advanceInitialCursor(
+                header.getInitialBindingLabelCursor(), RecordStore.BINDING_LABEL_COUNT, seed))
         .clearLinkLabelCursors()
         .addAllLinkLabelCursors(
             advanceCursors(header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, seed))

@@ -1,6 +1,5 @@
 package org.netquorum.southbound.confirmation;
 
-import org.netquorum.runtime.PeerHealth;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.rules.EarlyRule;
 import org.netquorum.southbound.rules.HopRule;
@@ -49,7 +49,8 @@ public final class HopExchange {
 
   private record Outgoing(int controllerId, HopBatch.Builder batch) {}
 
-  public HopExchange(Scheduler scheduler, PeerChannel channel, OwnerTable owners, int localId, PeerHealth health) {
+  public HopExchange(
+      Scheduler scheduler, PeerChannel channel, OwnerTable owners, int localId, PeerHealth health) {
     this.health = health;
     this.scheduler = scheduler;
     this.channel = channel;

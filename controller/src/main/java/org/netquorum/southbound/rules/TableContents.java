@@ -1,12 +1,12 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.openflow.FlowMatch;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.SwitchMessage;

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.reservation.wire.LostLabels;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.Demand;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LostLabels;
 
 class BlockFormatTest {
   private static final Demand DEMAND =
