@@ -9,5 +9,5 @@ reservation that it would release. Loads that change nothing and removals that f
 
 **Test.** `AbandonedInventoryWriteTest`. It was not run without the fix, and the reproductions were not rerun with this change.
 
-**Cost.** Snapshots hold 4,096 more numbers. A load that changes nothing takes a commit. After a superseded removal, the writes of that switch's reservations
+**Cost.** Snapshots hold the [keys of recent writes](OUTAGE-33-unrelated-change-refuses-large-load.md). A load that changes nothing takes a commit. After a superseded removal, the writes of that switch's reservations
 wait up to 1 s, or a busy switch could never be removed.

@@ -10,13 +10,17 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Link;
 import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.runtime.WriteFence;
 
 /** Inventory changes that run after their caller has stopped waiting. */
 class AbandonedInventoryWriteTest {
+  private static final int LARGE_LINK_COUNT = 20_000;
+
   private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10");
   private final InventoryLoader loader = cluster.replicas.getLast().manager.getInventoryLoader();
   private final WriteFence oldFence = cluster.takeFence();
@@ -53,6 +57,35 @@ class AbandonedInventoryWriteTest {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     loader.loadTopology(createTopology("a b 5000 10"), oldFence, reply);
     assertEquals(5000, cluster.await(reply).inventory().getCapacityMbps(0));
+  }
+
+  @Test
+  void writesOfOtherElementsDoNotSupersedeALargeLoad() {
+    cluster.await(cluster.loadTopology(createTopology("c d 400 10")));
+    loader.loadTopology(createLargeTopology(), oldFence, reply);
+    assertEquals(LARGE_LINK_COUNT + 2, cluster.await(reply).inventory().getPresentLinkCount());
+  }
+
+  @Test
+  void evictedWriteStillSupersedesAnEarlierOne() throws IOException {
+    cluster.await(cluster.loadTopology(createTopology("a b 400 10")));
+    for (int count = 0; count < 8; count++) {
+      cluster.await(cluster.loadTopology(createLargeTopology()));
+    }
+    cluster.reloadSnapshots();
+    loader.loadTopology(createTopology("a b 5000 10"), oldFence, reply);
+    cluster.assertRefused(Reason.STALE_FENCE, reply);
+  }
+
+  /** Its keys alone need more than one chunk. */
+  private static Topology createLargeTopology() {
+    Topology.Builder topology = createTopology("e f 1 10").toBuilder();
+    Link link = topology.getLinks(0);
+    topology.clearLinks();
+    for (int port = 1; port <= LARGE_LINK_COUNT; port++) {
+      topology.addLinks(link.toBuilder().setSourcePort(port).setTargetPort(port));
+    }
+    return topology.build();
   }
 
   @Test

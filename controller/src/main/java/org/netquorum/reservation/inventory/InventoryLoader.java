@@ -2,7 +2,7 @@ package org.netquorum.reservation.inventory;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,16 +49,21 @@ public final class InventoryLoader implements DecisionListener {
   private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long CONFIRMATION_POLL_NANOS = 20_000_000L;
 
+  /** Only raises the fences, so that no earlier write takes effect later. */
+  private static final InventoryChange FENCE_ONLY =
+      InventoryChange.newBuilder().setFenceOnly(true).build();
+
   private static final class Load {
     final WriteFence fence;
-    final Function<Inventory, BitSet> collectBuckets;
+    final Function<Inventory, LongList> collectKeys;
     final Function<Inventory, InventoryChange> computeChange;
     final CompletableFuture<InventoryUpdate> reply;
     ByteString data = ByteString.EMPTY;
     boolean isRemoval;
     boolean isDryRun;
+    boolean isFenceOnly;
     long deadlineNanos;
-    ByteString writtenBuckets = ByteString.EMPTY;
+    LongList writtenKeys = LongList.of();
 
     /** The answer to the removal of an absent element, once its fence is raised. */
     @Nullable ApiException absence;
@@ -72,11 +77,11 @@ public final class InventoryLoader implements DecisionListener {
 
     Load(
         WriteFence fence,
-        Function<Inventory, BitSet> collectBuckets,
+        Function<Inventory, LongList> collectKeys,
         Function<Inventory, InventoryChange> computeChange,
         CompletableFuture<InventoryUpdate> reply) {
       this.fence = fence;
-      this.collectBuckets = collectBuckets;
+      this.collectKeys = collectKeys;
       this.computeChange = computeChange;
       this.reply = reply;
     }
@@ -218,8 +223,7 @@ public final class InventoryLoader implements DecisionListener {
     log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
     base.thenApplyAsync(
             inventory -> {
-              load.writtenBuckets =
-                  ByteString.copyFrom(load.collectBuckets.apply(inventory).toByteArray());
+              load.writtenKeys = load.collectKeys.apply(inventory);
               return load.computeChange.apply(inventory);
             },
             backgroundPool)
@@ -229,7 +233,7 @@ public final class InventoryLoader implements DecisionListener {
                 Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
                 if (cause instanceof ApiException error && error.getReason() == Reason.NOT_FOUND) {
                   load.absence = error;
-                  proposeChange(load, ByteString.EMPTY);
+                  proposeChange(load, FENCE_ONLY);
                   return;
                 }
                 // A refusal reveals the inventory that it was computed on.
@@ -251,7 +255,7 @@ public final class InventoryLoader implements DecisionListener {
                 if (load.isDryRun) {
                   complete(load, load.base);
                 } else {
-                  proposeChange(load, ByteString.EMPTY);
+                  proposeChange(load, FENCE_ONLY);
                 }
               } else if (load.isDryRun) {
                 InventoryRefusal refusal = state.findRefusal(change);
@@ -261,15 +265,15 @@ public final class InventoryLoader implements DecisionListener {
                   handleRefusal(load, refusal, log.getAppliedIndex());
                 }
               } else {
-                proposeChange(load, change.toByteString());
+                proposeChange(load, change);
               }
             },
             scheduler);
   }
 
-  /** Empty {@code data} only raises the fences, so that no earlier write takes effect later. */
-  private void proposeChange(Load load, ByteString data) {
-    load.data = data;
+  private void proposeChange(Load load, InventoryChange change) {
+    load.isFenceOnly = change.getFenceOnly();
+    load.data = change.toBuilder().addAllWrittenKeys(load.writtenKeys).build().toByteString();
     proposeChunk(load, random.nextLong(), 0);
   }
 
@@ -281,7 +285,6 @@ public final class InventoryLoader implements DecisionListener {
             .setSequence(sequence)
             .setLast(end == load.data.size())
             .setFenceSequence(load.fence.sequence())
-            .setWrittenBuckets(end == load.data.size() ? load.writtenBuckets : ByteString.EMPTY)
             .setData(load.data.substring(sequence * CHUNK_BYTES, end))
             .build();
     load.awaitedChunk = chunk;
@@ -340,7 +343,7 @@ public final class InventoryLoader implements DecisionListener {
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
     if (refusal != null) {
       handleRefusal(load, refusal, state.getLastIndex());
-    } else if (load.data.isEmpty()) {
+    } else if (load.isFenceOnly) {
       ApiException absence = load.absence;
       log.runWhenVisible(
           state.getLastIndex(),

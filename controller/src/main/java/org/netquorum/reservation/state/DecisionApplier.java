@@ -198,11 +198,14 @@ final class DecisionApplier {
       throw new IllegalStateException(
           "accepted chunk " + chunk.getSequence() + " is out of sequence");
     }
-    state.inventoryFences.recordWrite(chunk, sequence);
-    if (chunk.getLast() && !data.isEmpty()) {
-      changeInventory(
+    if (chunk.getLast()) {
+      InventoryChange inventoryChange =
           Objects.requireNonNull(
-              InventoryChanges.parseChange(data), "the upload is not an InventoryChange"));
+              InventoryChanges.parseChange(data), "the upload is not an InventoryChange");
+      state.inventoryFences.recordWrite(inventoryChange, sequence);
+      if (!inventoryChange.getFenceOnly()) {
+        changeInventory(inventoryChange);
+      }
     }
     observer.onResult(Operation.INVENTORY_CHUNK, reader);
   }

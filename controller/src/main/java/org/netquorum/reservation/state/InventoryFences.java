@@ -1,46 +1,79 @@
 package org.netquorum.reservation.state;
 
-import java.util.BitSet;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.netquorum.reservation.wire.InventoryChunk;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.InventoryWrite;
+import org.netquorum.reservation.wire.StoredInventoryFences;
 
 /**
- * The sequence number of the last write of each switch and port, also of a write that changed
- * nothing. They share a fixed number of buckets; a collision only makes a write repeat.
+ * The switches and ports that the most recent inventory writes have named, including writes that
+ * changed nothing. An evicted write counts as a write of every element.
  */
 public final class InventoryFences {
   /** Part of the stored format, like the hash function. */
-  private static final int BUCKET_COUNT = 4096;
+  private static final int MAX_KEY_COUNT = 1 << 18;
 
-  private final long[] sequences = new long[BUCKET_COUNT];
+  /** The size of a write without its keys, in keys. */
+  private static final int WRITE_OVERHEAD_KEY_COUNT = 16;
+
+  /** Oldest first. */
+  private final ArrayDeque<InventoryWrite> writes = new ArrayDeque<>();
+
+  private long keyCount;
+
+  /** The sequence number of the newest evicted write. */
+  private long horizonSequence;
 
   /** Port 0 stands for the switch itself. */
-  public static int getBucket(String switchId, int port) {
-    return Math.floorMod(
-        ReservationKeys.hashValues(ReservationKeys.hashId(switchId), port), BUCKET_COUNT);
+  public static long computeKey(String switchId, int port) {
+    return ReservationKeys.hashValues(ReservationKeys.hashId(switchId), port);
   }
 
-  boolean isSuperseded(InventoryChunk chunk) {
-    return streamBuckets(chunk).anyMatch(bucket -> sequences[bucket] > chunk.getFenceSequence());
+  boolean isSuperseded(InventoryChange change, long fenceSequence) {
+    if (change.getWrittenKeysCount() == 0) {
+      return false;
+    }
+    if (fenceSequence < horizonSequence) {
+      return true;
+    }
+    LongSet keys = new LongOpenHashSet(change.getWrittenKeysList());
+    return writes.reversed().stream()
+        .takeWhile(write -> write.getSequence() > fenceSequence)
+        .anyMatch(write -> write.getKeysList().stream().anyMatch(key -> keys.contains((long) key)));
   }
 
-  void recordWrite(InventoryChunk chunk, long sequence) {
-    streamBuckets(chunk).forEach(bucket -> sequences[bucket] = sequence);
-  }
-
-  List<Long> copySequences() {
-    return LongStream.of(sequences).boxed().toList();
-  }
-
-  void loadSequences(List<Long> stored) {
-    for (int bucket = 0; bucket < stored.size(); bucket++) {
-      sequences[bucket] = stored.get(bucket);
+  void recordWrite(InventoryChange change, long sequence) {
+    if (change.getWrittenKeysCount() > 0) {
+      addWrite(
+          InventoryWrite.newBuilder()
+              .setSequence(sequence)
+              .addAllKeys(change.getWrittenKeysList())
+              .build());
     }
   }
 
-  private static IntStream streamBuckets(InventoryChunk chunk) {
-    return BitSet.valueOf(chunk.getWrittenBuckets().toByteArray()).get(0, BUCKET_COUNT).stream();
+  StoredInventoryFences capture() {
+    return StoredInventoryFences.newBuilder()
+        .setHorizonSequence(horizonSequence)
+        .addAllWrites(writes)
+        .build();
+  }
+
+  /** Requires that no write is recorded. */
+  void load(StoredInventoryFences stored) {
+    horizonSequence = stored.getHorizonSequence();
+    stored.getWritesList().forEach(this::addWrite);
+  }
+
+  private void addWrite(InventoryWrite write) {
+    writes.addLast(write);
+    keyCount += WRITE_OVERHEAD_KEY_COUNT + write.getKeysCount();
+    while (keyCount > MAX_KEY_COUNT) {
+      InventoryWrite evicted = writes.removeFirst();
+      keyCount -= WRITE_OVERHEAD_KEY_COUNT + evicted.getKeysCount();
+      horizonSequence = evicted.getSequence();
+    }
   }
 }

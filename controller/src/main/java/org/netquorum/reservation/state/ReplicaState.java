@@ -89,7 +89,7 @@ public final class ReplicaState {
             new CancelledReserves(cancelledReserves),
             copyUploads(),
             new DecisionApplier.Observer() {});
-    copy.inventoryFences.loadSequences(inventoryFences.copySequences());
+    copy.inventoryFences.load(inventoryFences.capture());
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
@@ -279,21 +279,21 @@ public final class ReplicaState {
     if (!chunk.getLast()) {
       return null;
     }
-    if (inventoryFences.isSuperseded(chunk)) {
+    InventoryChange change = InventoryChanges.parseChange(data);
+    if (change == null) {
+      return new InventoryRefusal.Conflict();
+    }
+    if (inventoryFences.isSuperseded(change, chunk.getFenceSequence())) {
       return new InventoryRefusal.Superseded(List.of());
     }
-    if (data.isEmpty()) {
+    if (change.getFenceOnly()) {
       return null;
     }
-    InventoryChange change = InventoryChanges.parseChange(data);
     // The chunks that release 0.1.0 logged have no fence.
-    if (change != null
-        && !chunk.getWrittenBuckets().isEmpty()
-        && releasesNewerRecord(change, chunk.getFenceSequence())) {
+    if (change.getWrittenKeysCount() > 0 && releasesNewerRecord(change, chunk.getFenceSequence())) {
       return new InventoryRefusal.Superseded(change.getRemovedSwitchesList());
     }
-    return change != null
-            && InventoryChanges.isValid(getInventory(), change)
+    return InventoryChanges.isValid(getInventory(), change)
             && fitsMemory.test(change)
         ? findRefusal(change)
         : new InventoryRefusal.Conflict();
@@ -350,7 +350,7 @@ public final class ReplicaState {
     SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
             .addAllUploads(uploads.capture())
-            .addAllInventoryFences(inventoryFences.copySequences())
+            .setInventoryFences(inventoryFences.capture())
             .setLastSequence(getLastSequence())
             .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
             .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
@@ -409,7 +409,7 @@ public final class ReplicaState {
     watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());
-    inventoryFences.loadSequences(header.getInventoryFencesList());
+    inventoryFences.load(header.getInventoryFences());
     // A snapshot of release 0.1.0 has no last_sequence, and gets the highest one that it contains.
     long maxSequence =
         Math.max(
