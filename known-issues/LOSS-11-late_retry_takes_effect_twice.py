@@ -1,7 +1,7 @@
-"""After 524,288 other outcomes, a request_id takes effect a second time.
+"""After 131,072 other cancellations, a cancelled reserve without a fence is created.
 
 A resize, a release and a reserve succeed, and a later write replaces the result of each. Another reserve is withdrawn with
-cancel_request_id before it arrives. Another client then sends 540,000 releases of absent ids, which change nothing. The
+cancel_request_id before it arrives. Another client then sends 540,000 releases that cancel reserves of absent ids. The
 four requests are sent with their original request_id. With --control, the other client sends 20,000 releases.
 """
 
