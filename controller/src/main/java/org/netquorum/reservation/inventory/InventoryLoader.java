@@ -1,8 +1,8 @@
 package org.netquorum.reservation.inventory;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

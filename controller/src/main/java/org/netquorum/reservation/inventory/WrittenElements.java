@@ -13,9 +13,7 @@ final class WrittenElements {
 
   static LongList collectTopology(Topology topology) {
     LongList keys = new LongArrayList();
-    topology
-        .getNodesList()
-        .forEach(node -> keys.add(InventoryFences.computeKey(node.getId(), 0)));
+    topology.getNodesList().forEach(node -> keys.add(InventoryFences.computeKey(node.getId(), 0)));
     for (Link link : topology.getLinksList()) {
       keys.add(InventoryFences.computeKey(link.getSource(), link.getSourcePort()));
       keys.add(InventoryFences.computeKey(link.getTarget(), link.getTargetPort()));

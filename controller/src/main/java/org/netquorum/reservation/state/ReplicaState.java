@@ -293,8 +293,7 @@ public final class ReplicaState {
     if (change.getWrittenKeysCount() > 0 && releasesNewerRecord(change, chunk.getFenceSequence())) {
       return new InventoryRefusal.Superseded(change.getRemovedSwitchesList());
     }
-    return InventoryChanges.isValid(getInventory(), change)
-            && fitsMemory.test(change)
+    return InventoryChanges.isValid(getInventory(), change) && fitsMemory.test(change)
         ? findRefusal(change)
         : new InventoryRefusal.Conflict();
   }
