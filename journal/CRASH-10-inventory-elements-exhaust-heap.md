@@ -4,7 +4,7 @@
 
 **Cause.** The limit counted encoded bytes, but an element of 2 bytes takes about 50 on the heap.
 
-**Fix.** `TopologyMarshaller` and `JsonMessageReader` count elements while they parse, and refuse more than one per KiB of heap.
+**Fix.** `RequestMarshaller` and `JsonMessageReader` count elements while they parse, and refuse more than one per KiB of heap.
 
 **Test.** `InventoryElementLimitTest`.
 

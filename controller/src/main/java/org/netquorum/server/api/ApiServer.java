@@ -183,7 +183,7 @@ public final class ApiServer implements AutoCloseable {
                 ServerInterceptors.intercept(
                     ServerServiceDefinition.builder(
                             Objects.requireNonNull(descriptor.getServiceName()))
-                        .addMethod(TopologyMarshaller.adaptMethod(method))
+                        .addMethod(RequestMarshaller.adaptMethod(method))
                         .build(),
                     authorizer))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)

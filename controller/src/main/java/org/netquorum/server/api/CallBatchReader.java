@@ -2,7 +2,9 @@ package org.netquorum.server.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -17,6 +19,7 @@ import org.netquorum.api.CallBatch;
 final class CallBatchReader {
   private static final int CALL_TAG =
       CallBatch.CALLS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final Parser<Call> CALL_PARSER = DiscardUnknownFieldsParser.wrap(Call.parser());
   private static final long CANCELLATION_BYTES = 32;
 
   static final MethodDescriptor.Marshaller<CallBatchReader> MARSHALLER =
@@ -80,7 +83,7 @@ final class CallBatchReader {
   private static @Nullable Call parseCall(CodedInputStream input) throws IOException {
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       if (tag == CALL_TAG) {
-        return input.readMessage(Call.parser(), ExtensionRegistryLite.getEmptyRegistry());
+        return input.readMessage(CALL_PARSER, ExtensionRegistryLite.getEmptyRegistry());
       }
       input.skipField(tag);
     }

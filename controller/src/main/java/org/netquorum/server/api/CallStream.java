@@ -229,7 +229,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
     LocalCall<Q, R> call =
         LocalCall.start(eventLoop, method, request, Strings.emptyToNull(envelope.getFence()));
     callsById.put(callId, call);
-    long callBytes = CALL_BYTES + request.getSerializedSize();
+    long callBytes = CALL_BYTES + envelope.getSerializedSize();
     apiCall.addBytes(callBytes);
     call.getResult()
         .whenComplete((response, failure) -> {

@@ -9,6 +9,8 @@ import static org.netquorum.server.api.EchoServices.awaitCancellation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.UnknownFieldSet;
+import com.linecorp.armeria.client.grpc.GrpcClients;
 import io.grpc.Context;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -33,7 +35,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Call;
+import org.netquorum.api.CallBatch;
+import org.netquorum.api.Match;
 import org.netquorum.api.Node;
+import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
@@ -93,6 +99,25 @@ class ApiServerTest {
     assertEquals(status, response.statusCode(), response.body());
     assertEquals(reason.name(), parseBody(response).get("reason").asText());
     assertTrue(parseBody(response).get("message").asText().contains(text), response.body());
+  }
+
+  @Test
+  void unknownFieldsOfARequestAreDiscarded() {
+    Match match = Match.newBuilder().setVlan(7).build();
+    UnknownFieldSet unknown =
+        UnknownFieldSet.newBuilder()
+            .addField(3000, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+    ReserveRequest request =
+        ReserveRequest.newBuilder().setMatch(match.toBuilder().setUnknownFields(unknown)).build();
+    var stub =
+        GrpcClients.newClient(
+            createUrl(""), ReservationServiceGrpc.ReservationServiceBlockingStub.class);
+    assertEquals(match, stub.reserve(request).getMatch());
+
+    CallBatch batch = CallBatch.newBuilder().addCalls(Call.newBuilder().setReserve(request)).build();
+    Call call = CallBatchReader.MARSHALLER.parse(batch.toByteString().newInput()).readCall();
+    assertEquals(match, call.getReserve().getMatch());
   }
 
   @Test

@@ -1,0 +1,77 @@
+package org.netquorum.server.api;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import java.io.IOException;
+import java.io.InputStream;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
+
+/**
+ * Parses a gRPC request without its unknown fields, and an inventory within the limit on its
+ * elements. Either takes far more as an object than its two bytes, so the size of a request would
+ * not bound its memory.
+ */
+final class RequestMarshaller implements MethodDescriptor.Marshaller<Message> {
+  private final Message prototype;
+  private final Parser<? extends Message> parser;
+
+  RequestMarshaller(Message prototype) {
+    this.prototype = prototype;
+    parser = DiscardUnknownFieldsParser.wrap(prototype.getParserForType());
+  }
+
+  /** Returns {@code method} with this marshaller, unless its request is not a protobuf message. */
+  @SuppressWarnings("unchecked") // The parser of a Q returns a Q.
+  static <Q, R> ServerMethodDefinition<Q, R> adaptMethod(ServerMethodDefinition<Q, R> method) {
+    MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
+    return descriptor.getRequestMarshaller()
+                instanceof MethodDescriptor.PrototypeMarshaller<Q> marshaller
+            && marshaller.getMessagePrototype() instanceof Message prototype
+        ? ServerMethodDefinition.create(
+            descriptor.toBuilder()
+                .setRequestMarshaller(
+                    (MethodDescriptor.Marshaller<Q>) new RequestMarshaller(prototype))
+                .build(),
+            method.getServerCallHandler())
+        : method;
+  }
+
+  @Override
+  public InputStream stream(Message request) {
+    return request.toByteString().newInput();
+  }
+
+  @Override
+  public Message parse(InputStream stream) {
+    try {
+      ByteString bytes = ByteString.readFrom(stream);
+      if (prototype instanceof Topology) {
+        checkElementCount(bytes.newCodedInput());
+      }
+      return parser.parseFrom(bytes);
+    } catch (IOException failure) {
+      throw new ApiException(
+              Reason.INVALID_ARGUMENT,
+              "the request is not a %s: %s"
+                  .formatted(prototype.getDescriptorForType().getName(), failure.getMessage()))
+          .toStatusException();
+    } catch (ApiException failure) {
+      throw failure.toStatusException();
+    }
+  }
+
+  private static void checkElementCount(CodedInputStream input) throws IOException {
+    int elementCount = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      ApiLimits.checkElementCount("the request", ++elementCount);
+      input.skipField(tag);
+    }
+  }
+}
