@@ -34,13 +34,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.ApiException;
-import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
+import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Match;
 import org.netquorum.api.Node;
-import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
@@ -115,7 +115,8 @@ class ApiServerTest {
             createUrl(""), ReservationServiceGrpc.ReservationServiceBlockingStub.class);
     assertEquals(match, stub.reserve(request).getMatch());
 
-    CallBatch batch = CallBatch.newBuilder().addCalls(Call.newBuilder().setReserve(request)).build();
+    CallBatch batch =
+        CallBatch.newBuilder().addCalls(Call.newBuilder().setReserve(request)).build();
     Call call = CallBatchReader.MARSHALLER.parse(batch.toByteString().newInput()).readCall();
     assertEquals(match, call.getReserve().getMatch());
   }

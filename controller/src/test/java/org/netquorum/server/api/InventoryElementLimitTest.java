@@ -21,7 +21,8 @@ class InventoryElementLimitTest {
 
     var failure =
         assertThrows(
-            StatusRuntimeException.class, () -> new RequestMarshaller(Topology.getDefaultInstance()).parse(request.newInput()));
+            StatusRuntimeException.class,
+            () -> new RequestMarshaller(Topology.getDefaultInstance()).parse(request.newInput()));
     assertEquals(Reason.INVALID_ARGUMENT, ApiException.fromThrowable(failure).getReason());
   }
 
