@@ -1,11 +1,13 @@
-# MINOR-8: check reports upgrade
+# MINOR-8: `check` reported the upgrade as a violation
 
-**Found by** an independent model tester of earlier bug reports.
+**Found by** an independent model tester of earlier bug reports. A history across the upgrade from 0.1.0 had 54,691 false F3 violations.
 
-**How it shows.** `check` reports false F3 violations across the upgrade from 0.1.0.
+**Cause.** `ForwardingCheck` took the documented conversion of old rules for a rewrite.
 
-**Cause,** as reported; no patch has confirmed it. `ForwardingCheck.checkRuleTimes` takes the documented conversion of old rules for a rewrite. A history does not record what distinguishes the two, so a test needs a running 0.1.0.
+**Fix.** Traces record each rule's queue, which rules of 0.1.0 lack. If a history has such a rule, each rule of an earlier reservation may be written once more, with a queue.
 
-**Fix.** Not reached.
+**Rejected.** Demanding an earlier trace of the same rule without a queue: most reservations are first traced in the final audit.
 
-**Test.** None.
+**Test.** `HistoryCheckerTest.ruleWithoutAQueueMayBeRewrittenOnce`.
+
+**Cost.** One more byte per traced hop in a history.

@@ -173,6 +173,7 @@ final class SwitchRecorder {
       result
           .addSwitches(network.findSwitch(hop.getSwitch()))
           .addOutPorts(hop.getOutPort())
+          .addQueueIds(hop.getQueueId())
           .addRuleWrittenUs(hop.getRuleTimeUs());
     }
     return result;

@@ -1,7 +1,9 @@
 package org.netquorum.checker;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
@@ -24,7 +26,15 @@ final class ForwardingCheck {
   private final Finding stability =
       new Finding("F3 no valid rule removed", "rules of unchanged reservations");
 
+  /** Rules of 0.1.0 select no queue, and the upgrade rewrites each of them once. */
+  private final long upgradeMicros;
+
+  private final Map<RuleKey, Long> conversionMicros = new HashMap<>();
+
+  private record RuleKey(String id, long revision, int hop) {}
+
   private ForwardingCheck(History history, Outages outages) {
+    upgradeMicros = findUpgradeMicros(history);
     this.history = history;
     this.outages = outages;
   }
@@ -33,6 +43,35 @@ final class ForwardingCheck {
     ForwardingCheck check = new ForwardingCheck(history, outages);
     history.getEntries(Entry.EventCase.PACKET_TRACE).forEach(check::checkTrace);
     return List.of(check.loops, check.blackHoles, check.stability);
+  }
+
+  /** Returns when the first rule with a queue was written, if the history has a rule of 0.1.0. */
+  private static long findUpgradeMicros(History history) {
+    boolean hasOldRule = false;
+    long firstMicros = Long.MAX_VALUE;
+    for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
+      PacketTrace trace = entry.getPacketTrace();
+      // The last hop need not use a link.
+      for (int hop = 0; hop < trace.getQueueIdsCount() - 1; hop++) {
+        if (trace.getQueueIds(hop) == 0) {
+          hasOldRule = true;
+        } else {
+          firstMicros = Math.min(firstMicros, trace.getRuleWrittenUs(hop));
+        }
+      }
+    }
+    return hasOldRule ? firstMicros : Long.MIN_VALUE;
+  }
+
+  /** Returns whether the rule at {@code hop} was written by its one conversion. */
+  private boolean isConversion(PacketTrace trace, int hop, Entry installed) {
+    long writtenMicros = trace.getRuleWrittenUs(hop);
+    return installed.getStartUs() < upgradeMicros
+        && hop < trace.getQueueIdsCount()
+        && trace.getQueueIds(hop) != 0
+        && writtenMicros
+            == conversionMicros.computeIfAbsent(
+                new RuleKey(trace.getId(), Replies.getRevision(installed), hop), _ -> writtenMicros);
   }
 
   private void checkTrace(Entry entry) {
@@ -112,7 +151,7 @@ final class ForwardingCheck {
         continue;
       }
       stability.addEvidence(1);
-      if (trace.getRuleWrittenUs(hop) > installed.getEndUs()) {
+      if (trace.getRuleWrittenUs(hop) > installed.getEndUs() && !isConversion(trace, hop, installed)) {
         stability.addViolation(
             "%s: the rule at %s was written %d us after revision %d was reported as installed",
             formatTrace(entry),

@@ -374,6 +374,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void ruleWithoutAQueueMayBeRewrittenOnce() {
+    assertValid(createAudited().addTrace(20, DELIVERED, 3, 0, 0).addTrace(900, DELIVERED, 3, 500));
+    assertViolated(
+        createAudited().addTrace(20, DELIVERED, 3, 0, 0).addTrace(600, DELIVERED, 3, 500).addTrace(900, DELIVERED, 3, 700),
+        "F3 no valid rule removed");
+    assertViolated(createAudited().addTrace(900, DELIVERED, 3, 500, 0), "F3 no valid rule removed");
+  }
+
+  @Test
   void finalStateThatDiffersFromTheCommittedPathsIsAViolation() {
     assertViolated(createAudited().addTrace(900, FAILED_ELEMENT, 2, 0), "final rules equal paths");
     assertViolated(createAudited().setSettled(false), "final rules equal paths");

@@ -109,6 +109,13 @@ class LocalClusterTest {
     }
 
     LocalCluster.stop(directory);
+    // The directories of releases before 0.3.0 lack this file.
+    Files.delete(directory.resolve("loaded-topology"));
+    try (NetquorumClient client = startSingleController(file)) {
+      assertEquals(expected.getLinksList(), client.getInventory().getLinksList());
+    }
+
+    LocalCluster.stop(directory);
     Files.writeString(file, content.formatted(", {\"id\": \"d\"}"));
     try (NetquorumClient client = startSingleController(file)) {
       assertEquals(4, client.getInventory().getNodesCount());

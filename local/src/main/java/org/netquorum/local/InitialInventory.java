@@ -20,15 +20,18 @@ import org.netquorum.topologyfile.TopologyFiles;
  * Loads the topology file of {@code local up}. Each content of that file is loaded once, so a
  * restart undoes no later change of the inventory.
  *
- * @param loadedFile the copy of the content that was loaded last
+ * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did not keep
  */
 record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedFile) {
   /** Returns the inventory of the cluster after the load. */
   Topology loadIfChanged(NetquorumClient client, Consumer<String> progress) throws IOException {
     Topology stored = client.getInventory();
-    if (stored.getNodesCount() > 0
-        && Files.exists(loadedFile)
-        && Files.mismatch(topologyFile, loadedFile) < 0) {
+    if (stored.getNodesCount() > 0 && !Files.exists(loadedFile)) {
+      progress.accept(
+          "keeping the stored inventory; \"netquorum topology load\" applies changes of " + topologyFile);
+      Files.copy(topologyFile, loadedFile);
+    }
+    if (stored.getNodesCount() > 0 && Files.mismatch(topologyFile, loadedFile) < 0) {
       return stored;
     }
     Topology topology = TopologyFiles.read(topologyFile, defaults, stored).topology();

@@ -35,7 +35,7 @@ final class EdgeMerger {
       this.element = element;
       isSwapped = !link.getSource().equals(element.findText(Attribute.SOURCE));
       lacksReverse = isDirected;
-      Optional.ofNullable(LabelRates.findRates(element)).ifPresent(labelRates::add);
+      labelRates.addAll(LabelRates.findRates(element));
     }
 
     /**

@@ -24,6 +24,7 @@ final class Element {
   private final int column;
   private final Map<Attribute, String> values = new EnumMap<>(Attribute.class);
   private final List<Field> otherFields = new ArrayList<>(2);
+  private final List<Field> labelFields = new ArrayList<>(0);
   private boolean hasNumericDpid;
 
   /** A key that is no {@link Attribute}, as written, and its value. Dots join nested keys. */
@@ -53,6 +54,9 @@ final class Element {
       return;
     }
     hasNumericDpid |= attribute == Attribute.DPID && isNumeric;
+    if (attribute == Attribute.LABEL || attribute == Attribute.LINK_LABEL || attribute == Attribute.LINK_TYPE) {
+      labelFields.add(field);
+    }
     String first = values.putIfAbsent(attribute, field.value());
     if (first != null && !first.equals(field.value()) && !attribute.allowsSeveralValues()) {
       throw createValueException(field, "contradicts an earlier value of " + attribute);
@@ -74,6 +78,11 @@ final class Element {
 
   List<Field> getOtherFields() {
     return otherFields;
+  }
+
+  /** Returns every value of free text, also of keys that are synonyms. */
+  List<Field> getLabelFields() {
+    return labelFields;
   }
 
   boolean hasNumericDpid() {

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.InvalidFileException;
 
@@ -15,15 +16,18 @@ import org.netquorum.config.InvalidFileException;
  *
  * @param mbps the lowest rate, or null if the text mentions a rate that is ambiguous
  */
-record LabelRates(Element edge, Attribute attribute, @Nullable Long mbps) {
+record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   private static final String NUMBER = "[0-9]{1,9}(?:\\.[0-9]{1,9})?";
   private static final String BIT_UNIT = "[bB](?:ps|/?s|its?(?:/s)?)?";
+
+  /** Joins numbers that share a unit, as in "2-34 Mbit/s" or "10/100/1000 Mbps". */
+  private static final String SEPARATOR = "\\h?(?:[\\p{Pd}\\u2212\\u2026~/|&+]|\\.{2,3}|(?i:to|or|and|bis))\\h?";
 
   /** A rate, a range of rates, an Ethernet type, or a SONET, SDH or PDH level. */
   private static final Pattern RATE =
       Pattern.compile(
           "(?<![0-9.,])(?:(?<grouped>(?<![\\w/-])[0-9]{1,3}(?: [0-9]{3}){1,3})|"
-              + "(?:(?<first>%1$s) ?- ?)?(?<number>%1$s)) ?".formatted(NUMBER)
+              + "(?<earlier>(?:%1$s%2$s){0,8})(?<number>%1$s)) ?".formatted(NUMBER, SEPARATOR)
               + "(?:(?<prefix>[kKmMgGtT])(?<unit>%1$sE?|E|igE)?|bps|bits?/s)\\b".formatted(BIT_UNIT)
               + "|\\b(?<ethernet>GigE|Gige|GbE|GE|FE)\\b"
               + "|\\b(?<optical>OC|STM)[- ]?(?<multiple>[0-9]{1,4})|\\b(?<level>(?:T|DS|E)-?[13])\\b");
@@ -38,35 +42,34 @@ record LabelRates(Element edge, Attribute attribute, @Nullable Long mbps) {
           "OC", "51.84", "STM", "155.52", "T1", "1.544", "DS1", "1.544", "T3", "44.736", "DS3",
           "44.736", "E1", "2.048", "E3", "34.368");
 
-  /** Returns null if no label of {@code edge} mentions a rate. */
-  static @Nullable LabelRates findRates(Element edge) {
-    for (Attribute attribute :
-        List.of(Attribute.LINK_LABEL, Attribute.LINK_TYPE, Attribute.LABEL)) {
-      String text = edge.findText(attribute);
-      if (text == null) {
-        continue;
-      }
-      boolean isName = attribute == Attribute.LABEL;
-      List<MatchResult> rates =
-          RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
-      if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
-          || rates.stream()
-              .anyMatch(
-                  rate -> rate.group("grouped") != null || (isName && isAmbiguous(rate, text)))) {
-        return new LabelRates(edge, attribute, null);
-      }
-      if (!rates.isEmpty()) {
-        long mbps =
-            rates.stream().mapToLong(rate -> convertRate(rate).longValue()).min().orElseThrow();
-        return new LabelRates(edge, attribute, mbps > LinkValues.MAX_CAPACITY_MBPS ? null : mbps);
-      }
+  /** Returns an element for each label of {@code edge} that mentions a rate. */
+  static List<LabelRates> findRates(Element edge) {
+    return edge.getLabelFields().stream()
+        .flatMap(field -> Stream.ofNullable(parseField(edge, field)))
+        .toList();
+  }
+
+  private static @Nullable LabelRates parseField(Element edge, Element.Field field) {
+    String text = field.value();
+    boolean isName = Attribute.find(field.key()) == Attribute.LABEL;
+    List<MatchResult> rates =
+        RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
+    if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
+        || rates.stream()
+            .anyMatch(
+                rate -> rate.group("grouped") != null || (isName && isAmbiguous(rate, text)))) {
+      return new LabelRates(edge, field, null);
     }
-    return null;
+    if (rates.isEmpty()) {
+      return null;
+    }
+    long mbps = rates.stream().mapToLong(rate -> convertRate(rate).longValue()).min().orElseThrow();
+    return new LabelRates(edge, field, mbps > LinkValues.MAX_CAPACITY_MBPS ? null : mbps);
   }
 
   long requireMbps() throws InvalidFileException {
     if (mbps == null) {
-      throw edge.createValueException(attribute, "is not read; state it as capacity_mbps");
+      throw edge.createValueException(field, "is not read; state it as capacity_mbps");
     }
     return mbps;
   }
@@ -84,8 +87,15 @@ record LabelRates(Element edge, Attribute attribute, @Nullable Long mbps) {
   }
 
   private static boolean isRange(MatchResult rate) {
-    return rate.group("first") != null
-        && Double.parseDouble(rate.group("first")) < Double.parseDouble(rate.group("number"));
+    return rate.group("number") != null
+        && getLowestNumber(rate).compareTo(new BigDecimal(rate.group("number"))) < 0;
+  }
+
+  private static BigDecimal getLowestNumber(MatchResult rate) {
+    return Stream.of((rate.group("earlier") + rate.group("number")).split(SEPARATOR))
+        .map(BigDecimal::new)
+        .min(BigDecimal::compareTo)
+        .orElseThrow();
   }
 
   /** Returns Mbit/s. "GB/s" counts as bits, which is its lower reading. */
@@ -93,7 +103,7 @@ record LabelRates(Element edge, Attribute attribute, @Nullable Long mbps) {
     if (rate.group("number") != null) {
       String prefix = rate.group("prefix");
       int exponent = prefix == null ? 0 : 3 + 3 * "kmgt".indexOf(prefix.toLowerCase(Locale.ROOT));
-      return new BigDecimal(rate.group(isRange(rate) ? "first" : "number"))
+      return getLowestNumber(rate)
           .scaleByPowerOfTen(exponent - 6);
     }
     if (rate.group("ethernet") != null) {

@@ -177,7 +177,7 @@ final class LinkImporter {
       mbps = Math.min(mbps, rates.requireMbps());
     }
     edge.link.setCapacityMbps(mbps);
-    summary.count("links with capacity from " + edge.labelRates.getFirst().attribute());
+    summary.count("links with capacity from " + Attribute.find(edge.labelRates.getFirst().field().key()));
   }
 
   private void applyDefaults(Link.Builder link) {

@@ -45,6 +45,10 @@ class StatedValuesTest {
           LinkLabel | 155Mbs/1Gbps | 155
           LinkLabel | STM-1 155 Mbps | 155
           LinkLabel | 1 GB/s - redundantno | 1000
+          LinkLabel | 2–34 Mbit/s | 2
+          LinkLabel | 2 to 34 Mbit/s | 2
+          LinkLabel | 10/100/1000 Mbps | 10
+          label | 50/500 Mbps | 50
           """)
   void rateIsRead(String key, String value, long expectedMbps) throws IOException {
     assertEquals(
@@ -67,6 +71,13 @@ class StatedValuesTest {
       })
   void unreadableValueIsRefused(String field) {
     assertRefused("is not read", () -> readLinks("{A_B, " + field + "}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"'LinkType': '10GE', 'label': 'CIR 100 Mbps'", "'label': 'uplink', 'name': '100 Mbps'"})
+  void lowestRateOfAllLabelsCounts(String fields) throws IOException {
+    assertEquals(100, readLinks("{A_B, " + fields + "}").getFirst().getCapacityMbps());
   }
 
   @Test
