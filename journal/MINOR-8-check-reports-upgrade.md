@@ -8,6 +8,7 @@
 
 **Rejected.** Demanding an earlier trace of the same rule without a queue: most reservations are first traced in the final audit.
 
-**Test.** `HistoryCheckerTest.ruleWithoutAQueueMayBeRewrittenOnce`.
+**Test.** `HistoryCheckerTest.ruleWithoutAQueueMayBeRewrittenOnce`. The reproduction passes, but proves nothing now: this release's `bench` refuses to write to 0.1.0, so it records no trace.
+A history across the upgrade consists of one file from each release.
 
 **Cost.** One more byte per traced hop in a history.

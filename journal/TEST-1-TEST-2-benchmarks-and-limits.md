@@ -4,7 +4,7 @@
 
 | Test | Problem | Change |
 |---|---|---|
-| `ReferenceBenchmarkTest` (TEST-1) | Its phases had been reordered, so that no drain followed a healed partition | The order is restored. The benchmark waits until all controllers have rejoined before it drains |
+| `ReferenceBenchmarkTest` (TEST-1) | Its phases had been reordered, so that no drain followed a healed partition | The order is restored. The benchmark repeats a drain that is refused for lack of a majority, for a bounded time |
 | `ReferenceBenchmarkTest` (TEST-2) | A host that knew no leader at one instant skipped its fault | It asks until the time of the fault |
 | `ClientLimitsTest` (TEST-2) | Any failed reserve counted as the state limit | Transient errors are retried, and any other refusal fails the test |
 | `TokenReplicationTest.briefContactsWithTheLeaderDoNotKeepARevokedTokenValid` | It expects that c3 never confirms, but a peer's report can deliver the revocation. An unrelated change of the random sequence made that happen | The reports' tables are withheld too |

@@ -153,9 +153,15 @@ class HostRun:
                          for direction in ("sport", "dport")]
         run_tool("nft", "--file", "-", input_text="\n".join(commands) + "\n")
 
-    def has_all_controllers(self) -> bool:
-        controllers = self.client.fetch_status().get("controllers", [])
-        return sum(bool(entry.get("alive") and entry.get("confirmed")) for entry in controllers) == len(self.plan.controllers)
+    def try_drain(self) -> bool:
+        """Returns False while the majority depends on a controller that still recovers from an earlier fault."""
+        try:
+            run_netquorum("drain", self.controller_id, "--directory", self.directory)
+        except BenchmarkError as error:
+            if "which is no majority" in str(error):
+                return False
+            raise
+        return True
 
     def inject_fault(self, start_seconds: int, phase: Phase) -> None:
         """Injects the fault of `phase` if it concerns this host's controller."""
@@ -175,10 +181,8 @@ class HostRun:
             self.wait_until("the restarted controller is ready", lambda: self.client.fetch_status().get("ready"))
             self.record_event(phase, "ready")
         elif phase.fault == "transfer_leadership" and leader_id == self.controller_id:
-            # A drain is refused while the majority depends on a controller that still recovers from an earlier fault.
-            self.wait_until("all controllers have rejoined", self.has_all_controllers)
             self.record_event(phase, "transfer_leadership")
-            run_netquorum("drain", self.controller_id, "--directory", self.directory)
+            self.wait_until("the drain is accepted", self.try_drain)
             self.record_event(phase, "drained")
             self.sleep_until(end_seconds)
             run_netquorum("drain", self.controller_id, "--cancel", "--directory", self.directory)

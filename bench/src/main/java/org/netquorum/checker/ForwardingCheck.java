@@ -52,8 +52,8 @@ final class ForwardingCheck {
     for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
       PacketTrace trace = entry.getPacketTrace();
       // The last hop need not use a link.
-      for (int hop = 0; hop < trace.getQueueIdsCount() - 1; hop++) {
-        if (trace.getQueueIds(hop) == 0) {
+      for (int hop = 0; hop < trace.getRuleWrittenUsCount() - 1; hop++) {
+        if (!hasQueue(trace, hop)) {
           hasOldRule = true;
         } else {
           firstMicros = Math.min(firstMicros, trace.getRuleWrittenUs(hop));
@@ -63,12 +63,16 @@ final class ForwardingCheck {
     return hasOldRule ? firstMicros : Long.MIN_VALUE;
   }
 
+  /** The histories of earlier releases record no queues. */
+  private static boolean hasQueue(PacketTrace trace, int hop) {
+    return hop < trace.getQueueIdsCount() && trace.getQueueIds(hop) != 0;
+  }
+
   /** Returns whether the rule at {@code hop} was written by its one conversion. */
   private boolean isConversion(PacketTrace trace, int hop, Entry installed) {
     long writtenMicros = trace.getRuleWrittenUs(hop);
     return installed.getStartUs() < upgradeMicros
-        && hop < trace.getQueueIdsCount()
-        && trace.getQueueIds(hop) != 0
+        && hasQueue(trace, hop)
         && writtenMicros
             == conversionMicros.computeIfAbsent(
                 new RuleKey(trace.getId(), Replies.getRevision(installed), hop), _ -> writtenMicros);

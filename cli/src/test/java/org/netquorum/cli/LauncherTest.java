@@ -136,6 +136,17 @@ class LauncherTest {
   }
 
   @Test
+  void controllerWithoutEpollNamesTheRemedy() throws Exception {
+    ProcessBuilder launcher = createLauncher("controller", "--config", "config.json");
+    launcher.environment().put("NETQUORUM_JAVA_OPTIONS", "-Dio.netty.transport.noNative=true");
+
+    CommandResult result = runLauncher(launcher);
+
+    assertEquals(1, result.exitCode());
+    assertTrue(result.error().contains("-Dio.netty.native.workdir="), result.error());
+  }
+
+  @Test
   void failedWriteToAFileFailsTheCommand() throws Exception {
     ProcessBuilder launcher = createLauncher(createArguments("list --json", plaintextDirectory));
 

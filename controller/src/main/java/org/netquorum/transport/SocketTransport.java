@@ -1,6 +1,7 @@
 package org.netquorum.transport;
 
 import io.netty.channel.Channel;
+import java.io.IOException;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -21,6 +22,17 @@ public final class SocketTransport {
   private static final int USER_TIMEOUT_MILLIS = 10_000;
 
   private SocketTransport() {}
+
+  /** A controller needs epoll for the age of a queued connection, and for its keepalive options. */
+  public static void requireEpoll() throws IOException {
+    if (!Epoll.isAvailable()) {
+      throw new IOException(
+          "cannot load Netty's epoll library (%s); it is unpacked into %s, so if that is mounted noexec or read-only, add -Dio.netty.native.workdir=DIRECTORY to NETQUORUM_JAVA_OPTIONS"
+              .formatted(
+                  Epoll.unavailabilityCause().getMessage(),
+                  System.getProperty("io.netty.native.workdir", System.getProperty("java.io.tmpdir"))));
+    }
+  }
 
   public static IoHandlerFactory createHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

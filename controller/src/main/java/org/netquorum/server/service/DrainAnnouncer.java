@@ -1,7 +1,9 @@
 package org.netquorum.server.service;
 
-import com.google.protobuf.BoolValue;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.netquorum.runtime.PeerHealth;
+import org.netquorum.server.wire.DrainAnnouncement;
 import java.util.function.BooleanSupplier;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
@@ -9,21 +11,25 @@ import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * Tells the members whether this controller is draining, and records their announcements. State
- * thread only.
+ * Tells the members whether this controller is draining and which of them it cannot reach, and
+ * records their announcements. State thread only.
  */
 public final class DrainAnnouncer {
   /** Repetition repairs lost messages. */
   private static final long INTERVAL_NANOS = 1_000_000_000L;
 
+  private static final long CHANGE_POLL_INTERVAL_NANOS = 100_000_000L;
+
   private final ReplicatedLog log;
   private final PeerChannel channel;
+  private final PeerHealth health;
   private final BooleanSupplier draining;
-  private final BitSet drainingIds = new BitSet();
+  private final Map<Integer, DrainAnnouncement> announcementsById = new HashMap<>();
 
-  public DrainAnnouncer(ReplicatedLog log, PeerChannel channel, BooleanSupplier draining) {
+  public DrainAnnouncer(ReplicatedLog log, PeerChannel channel, PeerHealth health, BooleanSupplier draining) {
     this.log = log;
     this.channel = channel;
+    this.health = health;
     this.draining = draining;
   }
 
@@ -31,8 +37,13 @@ public final class DrainAnnouncer {
   public void start(Scheduler scheduler) {
     scheduler.execute(() -> {
       channel.setReceiver((senderId, message) ->
-          drainingIds.set(senderId, BoolValue.parseFrom(message).getValue()));
+          announcementsById.put(senderId, DrainAnnouncement.parseFrom(message)));
       scheduler.repeat(INTERVAL_NANOS, this::announceState);
+      scheduler.repeat(CHANGE_POLL_INTERVAL_NANOS, () -> {
+        if (!createAnnouncement().equals(getAnnouncement(log.getLocalId()))) {
+          announceState();
+        }
+      });
       // A restart ends a drain, and the new process learns of a leader before it is ready.
       log.addListener(
           new ReplicatedLog.Listener() {
@@ -45,11 +56,29 @@ public final class DrainAnnouncer {
   }
 
   boolean isDraining(int id) {
-    return id == log.getLocalId() ? draining.getAsBoolean() : drainingIds.get(id);
+    return id == log.getLocalId() ? draining.getAsBoolean() : getAnnouncement(id).getDraining();
+  }
+
+  /** Returns false if both members have last announced that the other does not answer. */
+  boolean areConnected(int firstId, int secondId) {
+    return !getAnnouncement(firstId).getUnreachableIdsList().contains(secondId)
+        || !getAnnouncement(secondId).getUnreachableIdsList().contains(firstId);
+  }
+
+  private DrainAnnouncement getAnnouncement(int id) {
+    return announcementsById.getOrDefault(id, DrainAnnouncement.getDefaultInstance());
+  }
+
+  private DrainAnnouncement createAnnouncement() {
+    return DrainAnnouncement.newBuilder()
+        .setDraining(draining.getAsBoolean())
+        .addAllUnreachableIds(log.getMembers().stream().map(Member::id).filter(id -> !health.isAlive(id)).toList())
+        .build();
   }
 
   void announceState() {
-    byte[] message = BoolValue.of(draining.getAsBoolean()).toByteArray();
+    announcementsById.put(log.getLocalId(), createAnnouncement());
+    byte[] message = getAnnouncement(log.getLocalId()).toByteArray();
     for (Member member : log.getMembers()) {
       if (member.id() != log.getLocalId()) {
         channel.send(member.id(), message);

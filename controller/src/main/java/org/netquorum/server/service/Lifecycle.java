@@ -154,17 +154,23 @@ public final class Lifecycle {
 
   private void requireMajorityWithout(int id, int memberCount) {
     List<Integer> stalledIds = administration.getStalledIds();
-    long liveCount =
+    List<Integer> workingIds =
         log.getVoterIds().stream()
             .filter(voterId ->
                 voterId != id
                     && health.isAlive(voterId)
                     && !stalledIds.contains(voterId)
                     && !drains.isDraining(voterId))
-            .count();
+            .toList();
+    // The next leader must reach a majority itself.
+    long liveCount =
+        workingIds.stream()
+            .mapToLong(leaderId -> workingIds.stream().filter(peerId -> drains.areConnected(leaderId, peerId)).count())
+            .max()
+            .orElse(0);
     if (liveCount <= memberCount / 2) {
       throw Arguments.createError(
-          "without id %s, %d of %d controllers answer, store the log and are not drained, which is no majority"
+          "without id %s, %d of %d controllers answer, reach each other, store the log and are not drained, which is no majority"
               .formatted(Member.formatId(id), liveCount, memberCount));
     }
   }
