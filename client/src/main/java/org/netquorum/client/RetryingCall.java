@@ -390,13 +390,18 @@ final class RetryingCall<Q, R> {
     @Override
     public void onFailure(Status status, boolean transmitted) {
       unregisterCall();
+      if (callerResult.isDone()) {
+        // The caller may have had any reason to abandon the call.
+        endpoint.requestProbe();
+        endAttempt();
+        return;
+      }
       endpoint.suspend();
       // A failed connection is not an attempt yet, since a host may listen on only one address.
       Endpoint sibling =
           settings.pool().getGroup(endpoint.getUrl()).findHealthyEndpoint(0, endpoint);
       if (!transmitted
           && sibling != null
-          && !callerResult.isDone()
           && deadlineNanos - System.nanoTime() > 0) {
         sendAttempt(sibling);
         return;

@@ -1,12 +1,16 @@
 package org.netquorum.client;
 
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -39,23 +43,22 @@ public final class Watch implements AutoCloseable {
       BiFunction<Q, R, Q> resume,
       Consumer<R> consumer) {
     Watch watch = new Watch(settings);
-    return watch.startThread(() -> watch.receiveMessages(method, request, resume, consumer));
+    return watch.startThread(() -> watch.receiveMessages(method, request, resume, consumer, watch::readOnWatchThread));
   }
 
   /** Starts a topology watch, which keeps receiving while its consumer blocks. */
   static Watch startTopologyWatch(
       RetryingCall.Settings settings, ViewRequest scope, Consumer<TopologyView> consumer) {
     TopologyChangeBuffer buffer = new TopologyChangeBuffer(System::nanoTime);
-    Watch receiver =
-        start(
-            settings,
+    Watch receiver = new Watch(settings);
+    receiver.startThread(() -> receiver.receiveMessages(
             ViewServiceGrpc.getWatchTopologyMethod(),
             scope,
             (request, view) ->
                 view.getSessionToken().isEmpty()
                     ? request
                     : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
-            buffer::addMessage);
+            buffer::addMessage, Watch::readOnIoThread));
     receiver.termination.whenComplete((_, _) -> buffer.close());
     Watch watch = new Watch(settings);
     watch.context.addListener(_ -> receiver.close(), Runnable::run);
@@ -74,6 +77,50 @@ public final class Watch implements AutoCloseable {
 
   private interface BlockingTask {
     void run() throws InterruptedException;
+  }
+
+  private interface StreamReader<Q, R> {
+    /** Returns the failure that ended {@code call}, if any. Throws what {@code handler} throws. */
+    @Nullable Throwable readStream(ClientCall<Q, R> call, Q request, Consumer<R> handler);
+  }
+
+  private <Q, R> @Nullable Throwable readOnWatchThread(ClientCall<Q, R> call, Q request, Consumer<R> handler) {
+    Iterator<R> messages = ClientCalls.blockingServerStreamingCall(call, request);
+    while (true) {
+      try {
+        if (!messages.hasNext() || context.isCancelled()) {
+          return null;
+        }
+      } catch (StatusRuntimeException failure) {
+        return failure;
+      }
+      handler.accept(messages.next());
+    }
+  }
+
+  /** The application can keep a virtual thread from running, which would hide a message's age. */
+  private static <Q, R> @Nullable Throwable readOnIoThread(ClientCall<Q, R> call, Q request, Consumer<R> handler) {
+    CompletableFuture<@Nullable Throwable> end = new CompletableFuture<>();
+    ClientCalls.asyncServerStreamingCall(
+        call,
+        request,
+        new StreamObserver<>() {
+          @Override
+          public void onNext(R message) {
+            handler.accept(message);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            end.complete(failure);
+          }
+
+          @Override
+          public void onCompleted() {
+            end.complete(null);
+          }
+        });
+    return end.join();
   }
 
   private Watch startThread(BlockingTask task) {
@@ -102,9 +149,10 @@ public final class Watch implements AutoCloseable {
       MethodDescriptor<Q, R> method,
       Q firstRequest,
       BiFunction<Q, R, Q> resume,
-      Consumer<R> consumer)
+      Consumer<R> consumer,
+      StreamReader<Q, R> reader)
       throws InterruptedException {
-    Q request = firstRequest;
+    AtomicReference<Q> request = new AtomicReference<>(firstRequest);
     Endpoint previous = null;
     while (!context.isCancelled() && !settings.pool().isClosed()) {
       Endpoint endpoint;
@@ -123,35 +171,22 @@ public final class Watch implements AutoCloseable {
           };
       endpoint.addCall(activeCall);
       Context outer = attempt.attach();
-      boolean isConsuming = false;
       try {
-        Iterator<R> messages =
-            ClientCalls.blockingServerStreamingCall(
-                endpoint.getChannel(), method, CallOptions.DEFAULT, request);
-        while (messages.hasNext() && !context.isCancelled()) {
-          R message = messages.next();
-          endpoint.recordActivity();
-          if (request instanceof ViewRequest scope && scope.getPartial()) {
-            // A controller without a quorum ends every other watch.
-            endpoint.requestProbe();
-          }
-          isConsuming = true;
-          consumer.accept(message);
-          isConsuming = false;
-          request = resume.apply(request, message);
-        }
-      } catch (StatusRuntimeException failure) {
-        if (isConsuming) {
-          throw failure;
-        }
-        NetquorumException converted = NetquorumException.fromThrowable(failure);
-        if (!RetryingCall.isTransient(converted.getReason())) {
-          throw converted;
-        }
-        if (failure.getStatus().getCode() == Status.Code.UNAVAILABLE
-            && converted.getReason() != Reason.STALE_VIEW) {
-          // Only the probes of a suspended endpoint reset the backoff of its connection.
-          endpoint.suspend();
+        Throwable failure =
+            reader.readStream(
+                endpoint.getChannel().newCall(method, CallOptions.DEFAULT),
+                Objects.requireNonNull(request.get()),
+                message -> {
+                  endpoint.recordActivity();
+                  if (firstRequest instanceof ViewRequest scope && scope.getPartial()) {
+                    // A controller without a quorum ends every other watch.
+                    endpoint.requestProbe();
+                  }
+                  consumer.accept(message);
+                  request.updateAndGet(current -> resume.apply(current, message));
+                });
+        if (failure != null) {
+          handleFailure(endpoint, failure);
         }
       } finally {
         attempt.detachAndCancel(outer, null);
@@ -159,6 +194,18 @@ public final class Watch implements AutoCloseable {
       }
       previous = endpoint;
       Thread.sleep(RECONNECT_DELAY_MILLIS);
+    }
+  }
+
+  private static void handleFailure(Endpoint endpoint, Throwable failure) {
+    NetquorumException converted = NetquorumException.fromThrowable(failure);
+    if (!RetryingCall.isTransient(converted.getReason())) {
+      throw converted;
+    }
+    if (Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE
+        && converted.getReason() != Reason.STALE_VIEW) {
+      // Only the probes of a suspended endpoint reset the backoff of its connection.
+      endpoint.suspend();
     }
   }
 }

@@ -9,6 +9,9 @@ import static org.netquorum.client.FakeController.sendResponse;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -242,6 +245,56 @@ class ClientProgressTest {
         assertThrows(
                 ExecutionException.class, () -> watch.getTermination().get(10, TimeUnit.SECONDS))
             .getCause());
+  }
+
+  @Test
+  void cancelledCallKeepsItsControllerInUse() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    Semaphore received = new Semaphore(0);
+    first.setHandler(ViewServiceGrpc.getGetLoadMethod(), (_, _) -> received.release());
+    NetquorumClient client =
+        createClient(first.url, second.url).withPreferredControllers(List.of(first.url));
+    for (int round = 0; round < 20; round++) {
+      CompletableFuture<LoadView> read = client.getLoadAsync(SCOPE);
+      assertTrue(received.tryAcquire(10, TimeUnit.SECONDS));
+      read.cancel(false);
+      assertEquals(first.url.toString(), client.listReservations(LISTING).getNextPageToken());
+    }
+  }
+
+  @Test
+  void topologyWatchMeasuresAgesWhileAllVirtualThreadsAreBusy() throws Exception {
+    FakeController controller = startController();
+    CompletableFuture<StreamObserver<TopologyView>> stream = new CompletableFuture<>();
+    controller.setHandler(
+        ViewServiceGrpc.getWatchTopologyMethod(), (_, observer) -> stream.complete(observer));
+    BlockingQueue<String> tokens = new LinkedBlockingQueue<>();
+    ViewRequest scope = SCOPE.toBuilder().setSessionToken("first").build();
+    addResource(
+        createClient(controller.url).watchTopology(scope, view -> tokens.add(view.getSessionToken())));
+    stream.get();
+    AtomicBoolean isBusy = new AtomicBoolean(true);
+    Semaphore started = new Semaphore(0);
+    int carrierCount = Runtime.getRuntime().availableProcessors();
+    try {
+      for (int index = 0; index < carrierCount; index++) {
+        Thread.startVirtualThread(() -> {
+          started.release();
+          while (isBusy.get()) {
+            Thread.onSpinWait();
+          }
+        });
+      }
+      started.acquire(carrierCount);
+      stream.get().onNext(TopologyView.newBuilder().setAgeMs(400).setSessionToken("old").build());
+      Thread.sleep(2_000);
+    } finally {
+      isBusy.set(false);
+    }
+    assertNull(tokens.poll(500, TimeUnit.MILLISECONDS));
+    stream.get().onNext(TopologyView.newBuilder().setSessionToken("new").build());
+    assertEquals("new", tokens.take());
   }
 
   /** The controller answers a listing with its URL. */

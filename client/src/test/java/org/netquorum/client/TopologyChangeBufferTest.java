@@ -41,6 +41,18 @@ class TopologyChangeBufferTest {
   }
 
   @Test
+  void removalThatEndsTheWatchIsDeliveredWithItsTrueAge() throws InterruptedException {
+    buffer.addMessage(createMessage(createLink(1, State.REMOVED)).build());
+    nowMillis += 1_000;
+    buffer.close();
+
+    TopologyView view = buffer.takeMessage();
+    assertEquals(List.of(createLink(1, State.REMOVED)), view.getLinksList());
+    assertEquals(1_100, view.getAgeMs());
+    assertNull(buffer.takeMessage());
+  }
+
+  @Test
   void largeChangeIsSplit() throws InterruptedException {
     for (int port = 0; port <= 20_000; port++) {
       buffer.addMessage(createMessage(createLink(port, State.UP)).setReset(port == 0).build());
