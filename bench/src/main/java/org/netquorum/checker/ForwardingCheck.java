@@ -75,7 +75,8 @@ final class ForwardingCheck {
         && hasQueue(trace, hop)
         && writtenMicros
             == conversionMicros.computeIfAbsent(
-                new RuleKey(trace.getId(), Replies.getRevision(installed), hop), _ -> writtenMicros);
+                new RuleKey(trace.getId(), Replies.getRevision(installed), hop),
+                _ -> writtenMicros);
   }
 
   private void checkTrace(Entry entry) {
@@ -155,7 +156,8 @@ final class ForwardingCheck {
         continue;
       }
       stability.addEvidence(1);
-      if (trace.getRuleWrittenUs(hop) > installed.getEndUs() && !isConversion(trace, hop, installed)) {
+      if (trace.getRuleWrittenUs(hop) > installed.getEndUs()
+          && !isConversion(trace, hop, installed)) {
         stability.addViolation(
             "%s: the rule at %s was written %d us after revision %d was reported as installed",
             formatTrace(entry),

@@ -164,11 +164,16 @@ final class HistoryBuilder {
     return addTrace(time, outcome, hopCount, ruleWrittenMillis, 1);
   }
 
-  HistoryBuilder addTrace(long time, PacketTrace.Outcome outcome, int hopCount, long ruleWrittenMillis, int queueId) {
+  HistoryBuilder addTrace(
+      long time, PacketTrace.Outcome outcome, int hopCount, long ruleWrittenMillis, int queueId) {
     PacketTrace.Builder trace =
         PacketTrace.newBuilder().setId("r").setOutcome(outcome).setFinal(time >= 900);
     for (int hop = 0; hop < hopCount; hop++) {
-      trace.addSwitches(hop).addOutPorts(2).addQueueIds(queueId).addRuleWrittenUs(ruleWrittenMillis * 1000);
+      trace
+          .addSwitches(hop)
+          .addOutPorts(2)
+          .addQueueIds(queueId)
+          .addRuleWrittenUs(ruleWrittenMillis * 1000);
     }
     return add(time, time + 1, Entry.newBuilder().setPacketTrace(trace));
   }

@@ -377,7 +377,10 @@ class HistoryCheckerTest {
   void ruleWithoutAQueueMayBeRewrittenOnce() {
     assertValid(createAudited().addTrace(20, DELIVERED, 3, 0, 0).addTrace(900, DELIVERED, 3, 500));
     assertViolated(
-        createAudited().addTrace(20, DELIVERED, 3, 0, 0).addTrace(600, DELIVERED, 3, 500).addTrace(900, DELIVERED, 3, 700),
+        createAudited()
+            .addTrace(20, DELIVERED, 3, 0, 0)
+            .addTrace(600, DELIVERED, 3, 500)
+            .addTrace(900, DELIVERED, 3, 700),
         "F3 no valid rule removed");
     assertViolated(createAudited().addTrace(900, DELIVERED, 3, 500, 0), "F3 no valid rule removed");
   }

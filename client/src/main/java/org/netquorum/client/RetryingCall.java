@@ -400,9 +400,7 @@ final class RetryingCall<Q, R> {
       // A failed connection is not an attempt yet, since a host may listen on only one address.
       Endpoint sibling =
           settings.pool().getGroup(endpoint.getUrl()).findHealthyEndpoint(0, endpoint);
-      if (!transmitted
-          && sibling != null
-          && deadlineNanos - System.nanoTime() > 0) {
+      if (!transmitted && sibling != null && deadlineNanos - System.nanoTime() > 0) {
         sendAttempt(sibling);
         return;
       }

@@ -52,13 +52,14 @@ final class TopologyChangeBuffer {
 
   /**
    * Waits for a message, and returns null after {@link #close}. A change that has passed the age
-   * bound waits for the next message, which renews it. Only the removal of the scope, which
-   * no message follows, is returned at any age.
+   * bound waits for the next message, which renews it. Only the removal of the scope, which no
+   * message follows, is returned at any age.
    */
   synchronized @Nullable TopologyView takeMessage() throws InterruptedException {
     while (true) {
       double heldMillis = (nanoClock.getAsLong() - receivedNanos) / 1e6;
-      if (lastMessage != null && (lastMessage.getAgeMs() + heldMillis <= MAX_AGE_MILLIS || hasFinalRemoval())) {
+      if (lastMessage != null
+          && (lastMessage.getAgeMs() + heldMillis <= MAX_AGE_MILLIS || hasFinalRemoval())) {
         return removeChanges(lastMessage, heldMillis);
       }
       if (isClosed) {
@@ -71,7 +72,8 @@ final class TopologyChangeBuffer {
   private boolean hasFinalRemoval() {
     return isClosed
         && !changedLinks.isEmpty()
-        && changedLinks.values().stream().allMatch(link -> link.getState() == LinkStatus.State.REMOVED);
+        && changedLinks.values().stream()
+            .allMatch(link -> link.getState() == LinkStatus.State.REMOVED);
   }
 
   private TopologyView removeChanges(TopologyView label, double heldMillis) {

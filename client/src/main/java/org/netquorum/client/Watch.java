@@ -10,8 +10,8 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,8 @@ public final class Watch implements AutoCloseable {
       BiFunction<Q, R, Q> resume,
       Consumer<R> consumer) {
     Watch watch = new Watch(settings);
-    return watch.startThread(() -> watch.receiveMessages(method, request, resume, consumer, watch::readOnWatchThread));
+    return watch.startThread(
+        () -> watch.receiveMessages(method, request, resume, consumer, watch::readOnWatchThread));
   }
 
   /** Starts a topology watch, which keeps receiving while its consumer blocks. */
@@ -51,14 +52,16 @@ public final class Watch implements AutoCloseable {
       RetryingCall.Settings settings, ViewRequest scope, Consumer<TopologyView> consumer) {
     TopologyChangeBuffer buffer = new TopologyChangeBuffer(System::nanoTime);
     Watch receiver = new Watch(settings);
-    receiver.startThread(() -> receiver.receiveMessages(
+    receiver.startThread(() ->
+        receiver.receiveMessages(
             ViewServiceGrpc.getWatchTopologyMethod(),
             scope,
             (request, view) ->
                 view.getSessionToken().isEmpty()
                     ? request
                     : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
-            buffer::addMessage, Watch::readOnIoThread));
+            buffer::addMessage,
+            Watch::readOnIoThread));
     receiver.termination.whenComplete((_, _) -> buffer.close());
     Watch watch = new Watch(settings);
     watch.context.addListener(_ -> receiver.close(), Runnable::run);
@@ -84,7 +87,8 @@ public final class Watch implements AutoCloseable {
     @Nullable Throwable readStream(ClientCall<Q, R> call, Q request, Consumer<R> handler);
   }
 
-  private <Q, R> @Nullable Throwable readOnWatchThread(ClientCall<Q, R> call, Q request, Consumer<R> handler) {
+  private <Q, R> @Nullable Throwable readOnWatchThread(
+      ClientCall<Q, R> call, Q request, Consumer<R> handler) {
     Iterator<R> messages = ClientCalls.blockingServerStreamingCall(call, request);
     while (true) {
       try {
@@ -99,7 +103,8 @@ public final class Watch implements AutoCloseable {
   }
 
   /** The application can keep a virtual thread from running, which would hide a message's age. */
-  private static <Q, R> @Nullable Throwable readOnIoThread(ClientCall<Q, R> call, Q request, Consumer<R> handler) {
+  private static <Q, R> @Nullable Throwable readOnIoThread(
+      ClientCall<Q, R> call, Q request, Consumer<R> handler) {
     CompletableFuture<@Nullable Throwable> end = new CompletableFuture<>();
     ClientCalls.asyncServerStreamingCall(
         call,

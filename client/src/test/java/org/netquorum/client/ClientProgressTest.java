@@ -1,6 +1,7 @@
 package org.netquorum.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,9 +10,7 @@ import static org.netquorum.client.FakeController.sendResponse;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -272,7 +272,8 @@ class ClientProgressTest {
     BlockingQueue<String> tokens = new LinkedBlockingQueue<>();
     ViewRequest scope = SCOPE.toBuilder().setSessionToken("first").build();
     addResource(
-        createClient(controller.url).watchTopology(scope, view -> tokens.add(view.getSessionToken())));
+        createClient(controller.url)
+            .watchTopology(scope, view -> tokens.add(view.getSessionToken())));
     stream.get();
     AtomicBoolean isBusy = new AtomicBoolean(true);
     Semaphore started = new Semaphore(0);

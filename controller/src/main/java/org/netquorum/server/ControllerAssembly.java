@@ -303,7 +303,10 @@ public final class ControllerAssembly {
 
     DrainAnnouncer drains =
         new DrainAnnouncer(
-            log, network.openChannel(stateThread, DRAIN_TOPIC), network.getHealth(), ownership::isDraining);
+            log,
+            network.openChannel(stateThread, DRAIN_TOPIC),
+            network.getHealth(),
+            ownership::isDraining);
     drains.start(stateThread);
     Lifecycle lifecycle =
         new Lifecycle(

@@ -1,7 +1,6 @@
 package org.netquorum.transport;
 
 import io.netty.channel.Channel;
-import java.io.IOException;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -15,6 +14,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
 
 /** The Netty transport of this platform: epoll on Linux, NIO elsewhere. */
 public final class SocketTransport {
@@ -30,7 +30,8 @@ public final class SocketTransport {
           "cannot load Netty's epoll library (%s); it is unpacked into %s, so if that is mounted noexec or read-only, add -Dio.netty.native.workdir=DIRECTORY to NETQUORUM_JAVA_OPTIONS"
               .formatted(
                   Epoll.unavailabilityCause().getMessage(),
-                  System.getProperty("io.netty.native.workdir", System.getProperty("java.io.tmpdir"))));
+                  System.getProperty(
+                      "io.netty.native.workdir", System.getProperty("java.io.tmpdir"))));
     }
   }
 

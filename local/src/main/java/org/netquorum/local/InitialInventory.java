@@ -20,7 +20,8 @@ import org.netquorum.topologyfile.TopologyFiles;
  * Loads the topology file of {@code local up}. Each content of that file is loaded once, so a
  * restart undoes no later change of the inventory.
  *
- * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did not keep
+ * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did
+ *     not keep
  */
 record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedFile) {
   /** Returns the inventory of the cluster after the load. */
@@ -28,7 +29,8 @@ record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedF
     Topology stored = client.getInventory();
     if (stored.getNodesCount() > 0 && !Files.exists(loadedFile)) {
       progress.accept(
-          "keeping the stored inventory; \"netquorum topology load\" applies changes of " + topologyFile);
+          "keeping the stored inventory; \"netquorum topology load\" applies changes of "
+              + topologyFile);
       Files.copy(topologyFile, loadedFile);
     }
     if (stored.getNodesCount() > 0 && Files.mismatch(topologyFile, loadedFile) < 0) {

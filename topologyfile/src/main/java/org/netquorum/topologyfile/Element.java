@@ -54,7 +54,9 @@ final class Element {
       return;
     }
     hasNumericDpid |= attribute == Attribute.DPID && isNumeric;
-    if (attribute == Attribute.LABEL || attribute == Attribute.LINK_LABEL || attribute == Attribute.LINK_TYPE) {
+    if (attribute == Attribute.LABEL
+        || attribute == Attribute.LINK_LABEL
+        || attribute == Attribute.LINK_TYPE) {
       labelFields.add(field);
     }
     String first = values.putIfAbsent(attribute, field.value());

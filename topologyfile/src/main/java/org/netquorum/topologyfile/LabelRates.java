@@ -21,7 +21,8 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   private static final String BIT_UNIT = "[bB](?:ps|/?s|its?(?:/s)?)?";
 
   /** Joins numbers that share a unit, as in "2-34 Mbit/s" or "10/100/1000 Mbps". */
-  private static final String SEPARATOR = "\\h?(?:[\\p{Pd}\\u2212\\u2026~/|&+]|\\.{2,3}|(?i:to|or|and|bis))\\h?";
+  private static final String SEPARATOR =
+      "\\h?(?:[\\p{Pd}\\u2212\\u2026~/|&+]|\\.{2,3}|(?i:to|or|and|bis))\\h?";
 
   /** A rate, a range of rates, an Ethernet type, or a SONET, SDH or PDH level. */
   private static final Pattern RATE =
@@ -103,8 +104,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     if (rate.group("number") != null) {
       String prefix = rate.group("prefix");
       int exponent = prefix == null ? 0 : 3 + 3 * "kmgt".indexOf(prefix.toLowerCase(Locale.ROOT));
-      return getLowestNumber(rate)
-          .scaleByPowerOfTen(exponent - 6);
+      return getLowestNumber(rate).scaleByPowerOfTen(exponent - 6);
     }
     if (rate.group("ethernet") != null) {
       return BigDecimal.valueOf(rate.group().equals("FE") ? 100 : 1000);

@@ -177,7 +177,8 @@ final class LinkImporter {
       mbps = Math.min(mbps, rates.requireMbps());
     }
     edge.link.setCapacityMbps(mbps);
-    summary.count("links with capacity from " + Attribute.find(edge.labelRates.getFirst().field().key()));
+    summary.count(
+        "links with capacity from " + Attribute.find(edge.labelRates.getFirst().field().key()));
   }
 
   private void applyDefaults(Link.Builder link) {

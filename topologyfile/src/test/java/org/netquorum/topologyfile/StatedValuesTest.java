@@ -75,7 +75,10 @@ class StatedValuesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"'LinkType': '10GE', 'label': 'CIR 100 Mbps'", "'label': 'uplink', 'name': '100 Mbps'"})
+      strings = {
+        "'LinkType': '10GE', 'label': 'CIR 100 Mbps'",
+        "'label': 'uplink', 'name': '100 Mbps'"
+      })
   void lowestRateOfAllLabelsCounts(String fields) throws IOException {
     assertEquals(100, readLinks("{A_B, " + fields + "}").getFirst().getCapacityMbps());
   }

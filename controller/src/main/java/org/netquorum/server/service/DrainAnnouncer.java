@@ -2,13 +2,13 @@ package org.netquorum.server.service;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.netquorum.runtime.PeerHealth;
-import org.netquorum.server.wire.DrainAnnouncement;
 import java.util.function.BooleanSupplier;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
+import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.server.wire.DrainAnnouncement;
 
 /**
  * Tells the members whether this controller is draining and which of them it cannot reach, and
@@ -26,7 +26,8 @@ public final class DrainAnnouncer {
   private final BooleanSupplier draining;
   private final Map<Integer, DrainAnnouncement> announcementsById = new HashMap<>();
 
-  public DrainAnnouncer(ReplicatedLog log, PeerChannel channel, PeerHealth health, BooleanSupplier draining) {
+  public DrainAnnouncer(
+      ReplicatedLog log, PeerChannel channel, PeerHealth health, BooleanSupplier draining) {
     this.log = log;
     this.channel = channel;
     this.health = health;
@@ -39,11 +40,13 @@ public final class DrainAnnouncer {
       channel.setReceiver((senderId, message) ->
           announcementsById.put(senderId, DrainAnnouncement.parseFrom(message)));
       scheduler.repeat(INTERVAL_NANOS, this::announceState);
-      scheduler.repeat(CHANGE_POLL_INTERVAL_NANOS, () -> {
-        if (!createAnnouncement().equals(getAnnouncement(log.getLocalId()))) {
-          announceState();
-        }
-      });
+      scheduler.repeat(
+          CHANGE_POLL_INTERVAL_NANOS,
+          () -> {
+            if (!createAnnouncement().equals(getAnnouncement(log.getLocalId()))) {
+              announceState();
+            }
+          });
       // A restart ends a drain, and the new process learns of a leader before it is ready.
       log.addListener(
           new ReplicatedLog.Listener() {
@@ -72,7 +75,8 @@ public final class DrainAnnouncer {
   private DrainAnnouncement createAnnouncement() {
     return DrainAnnouncement.newBuilder()
         .setDraining(draining.getAsBoolean())
-        .addAllUnreachableIds(log.getMembers().stream().map(Member::id).filter(id -> !health.isAlive(id)).toList())
+        .addAllUnreachableIds(
+            log.getMembers().stream().map(Member::id).filter(id -> !health.isAlive(id)).toList())
         .build();
   }
 

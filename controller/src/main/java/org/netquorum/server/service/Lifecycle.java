@@ -165,7 +165,8 @@ public final class Lifecycle {
     // The next leader must reach a majority itself.
     long liveCount =
         workingIds.stream()
-            .mapToLong(leaderId -> workingIds.stream().filter(peerId -> drains.areConnected(leaderId, peerId)).count())
+            .mapToLong(leaderId ->
+                workingIds.stream().filter(peerId -> drains.areConnected(leaderId, peerId)).count())
             .max()
             .orElse(0);
     if (liveCount <= memberCount / 2) {
