@@ -274,7 +274,7 @@ final class ConsensusCore {
     return new LogView(
         getLeaderId(),
         targetId,
-        replica.hasCaughtUp() && targetId != 0 && !isDiskStalled(),
+        replica.hasCaughtUp() && targetId != 0 && !isStalled(),
         StrongClasses.ALL.stream()
             .map(stateClass -> replica.commitTracker().getVisibleIndex(stateClass.ordinal()))
             .toList(),
@@ -316,11 +316,14 @@ final class ConsensusCore {
         && replica.blocks().getProbeAgeNanos() >= Timing.STALL_TIMEOUT_NANOS;
   }
 
-  /** A new leader has measured no stall yet, but a quorum has stored its term. */
-  private boolean isDiskStalled() {
-    return replica.log().isDiskSlow()
-        && (roles.getRole().getStalledIds().get(replica.getLocalId())
-            || !replica.log().isVoteDurable());
+  /**
+   * Returns whether this controller does not keep up with the log, because of its disk, its network
+   * or its state thread. A new leader has measured no stall yet, but a quorum has stored its term.
+   */
+  private boolean isStalled() {
+    return roles.getRole().getStalledIds().get(replica.getLocalId())
+        || (roles.getRole() instanceof FollowerRole follower && follower.isApplyingLate())
+        || (replica.log().isDiskSlow() && !replica.log().isVoteDurable());
   }
 
   /** Until it has caught up, the log may hold members so old that they exclude the leader. */

@@ -7,6 +7,7 @@ import java.util.List;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.replication.AckTable;
+import org.netquorum.consensus.replication.LagTimer;
 import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.replication.RegionRelay;
 import org.netquorum.consensus.replication.RelayPlanner;
@@ -36,6 +37,7 @@ final class FollowerRole implements Role {
   private final RegionRelay relay;
   private final ProposalQueue proposals;
   private final Pacer proposalPacer;
+  private final LagTimer applyLag = new LagTimer(Timing.SHARED_STALL_TIMEOUT_NANOS);
   private ByteString confirmedIds = ByteString.EMPTY;
   private ByteString stalledIds = ByteString.EMPTY;
 
@@ -55,6 +57,7 @@ final class FollowerRole implements Role {
 
   private long announcedCommitIndex;
   private long lastContactNanos;
+  private int incompleteMessageBytes;
   private Ack lastAck = Ack.getDefaultInstance();
 
   FollowerRole(
@@ -172,9 +175,16 @@ final class FollowerRole implements Role {
     return BitSet.valueOf(stalledIds.toByteArray());
   }
 
+  /** Returns whether the state thread is so far behind that writes through it time out. */
+  boolean isApplyingLate() {
+    return applyLag.isLate();
+  }
+
   @Override
   public void onTick(boolean timeoutsEnabled) {
     divergedTickCount += diverged ? 1 : 0;
+    applyLag.onTick(replica.commitTracker().getAppliedIndex(), announcedCommitIndex);
+    checkIncompleteMessage();
     if (timeoutsEnabled && replica.getNanos() - lastContactNanos >= getTimeoutNanos()) {
       transitions.becomeCandidate(0);
     }
@@ -196,6 +206,19 @@ final class FollowerRole implements Role {
   public void close() {
     relay.close();
     proposalPacer.close();
+  }
+
+  /**
+   * On a slow link, one large message can take longer than any timeout, and heartbeats wait behind
+   * it. Its bytes show that the leader is alive, and the acknowledgement that this follower is.
+   */
+  private void checkIncompleteMessage() {
+    int previousBytes = incompleteMessageBytes;
+    incompleteMessageBytes = replica.channel().getIncompleteMessageBytes(leaderId);
+    if (incompleteMessageBytes > 0 && incompleteMessageBytes != previousBytes) {
+      lastContactNanos = replica.getNanos();
+      sendAck();
+    }
   }
 
   /** An append refutes an earlier report of death: the detector may not have reconnected yet. */

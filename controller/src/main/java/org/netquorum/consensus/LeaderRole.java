@@ -1,5 +1,7 @@
 package org.netquorum.consensus;
 
+import org.netquorum.consensus.replication.CommitTracker;
+import org.netquorum.consensus.replication.ThroughputWindow;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class LeaderRole implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRole.class);
 
+  /** About 1,000 writes. */
+  private static final int BASE_COMMIT_WINDOW_BYTES = 128 << 10;
+
   private final Replica replica;
   private final Transitions transitions;
   private final AckTable acks;
@@ -56,6 +61,8 @@ public final class LeaderRole implements Role {
   private final ProposalQueue proposals;
   private final BlockQueue blocks;
   private final Pacer batchPacer;
+  private final ThroughputWindow commitWindow;
+  private long deliveredBytes;
   private final long electedNanos;
   private List<Member> replicas = List.of();
   private int toleratedRollbacks;
@@ -85,6 +92,8 @@ public final class LeaderRole implements Role {
     stalls = new StallDetector(replica, acks);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
     blocks = new BlockQueue(replica);
+    commitWindow = new ThroughputWindow(BASE_COMMIT_WINDOW_BYTES, electedNanos);
+    deliveredBytes = replica.commitTracker().getDeliveredBytes();
     batchPacer = new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
 
@@ -323,9 +332,18 @@ public final class LeaderRole implements Role {
     }
   }
 
+  /** An excess stays in admission's queue, where it is shed, and not in the connections. */
   private void grantCredit() {
-    long windowBytes = replica.options().limits().getAdmissionWindowBytes();
-    blocks.grantCredit(transfer.isLogClosed() ? 0 : windowBytes - getUnsettledBytes());
+    CommitTracker commitTracker = replica.commitTracker();
+    long windowBytes = commitWindow.computeSizeBytes(replica.getNanos(), /* roundTripNanos= */ 0);
+    long newBytes = commitTracker.getDeliveredBytes() - deliveredBytes;
+    deliveredBytes += newBytes;
+    commitWindow.addDeliveredBytes(newBytes);
+    long maxBytes = replica.options().limits().getAdmissionWindowBytes();
+    windowBytes = Math.min(windowBytes + newBytes, maxBytes);
+    long uncommittedBytes = replica.log().getCache().getBytesAfter(commitTracker.getCommitIndex());
+    long freeBytes = Math.min(windowBytes - uncommittedBytes, maxBytes - getUnsettledBytes());
+    blocks.grantCredit(transfer.isLogClosed() ? 0 : freeBytes, windowBytes);
   }
 
   private boolean canAppendProposals() {

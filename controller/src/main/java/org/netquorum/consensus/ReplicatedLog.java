@@ -48,7 +48,7 @@ public interface ReplicatedLog {
 
   /**
    * Returns whether this controller is confirmed, has caught up since boot, has a live leader, and
-   * is not stalled by its disk or its admission thread.
+   * keeps up with the log, and its admission thread is not stalled.
    */
   boolean isReady();
 

@@ -34,6 +34,8 @@ final class AssignmentPlanner {
   private Int2LongOpenHashMap settlingSinceNanos = new Int2LongOpenHashMap();
 
   private Int2LongOpenHashMap orphanedSinceNanos = new Int2LongOpenHashMap();
+  private final OwnerBackoffs backoffs = new OwnerBackoffs();
+  private long nextBackoffEndNanos = Long.MAX_VALUE;
   private long nextRebalanceNanos;
   private boolean rebalancing;
 
@@ -49,13 +51,15 @@ final class AssignmentPlanner {
    * round delays the leader's commits by tens of milliseconds at 30,000 switches.
    */
   boolean isDue(Inventory inventory, long nowNanos) {
-    return (nowNanos >= nextRebalanceNanos && inventory.getRevision() != balancedRevision)
+    return (nowNanos >= nextRebalanceNanos
+ && (inventory.getRevision() != balancedRevision || nowNanos >= nextBackoffEndNanos))
         || !settlingSinceNanos.isEmpty()
         || !orphanedSinceNanos.isEmpty();
   }
 
   AssignmentRound planRound(Inventory inventory, List<ControllerStatus> statuses, long nowNanos) {
-    var round = new AssignmentRound(inventory, owners, statuses);
+    backoffs.removeExpiredLosses(nowNanos);
+    var round = new AssignmentRound(inventory, owners, statuses, backoffs, nowNanos);
     bulkConnections.updateConnections(statuses, inventory.getSwitchCount(), nowNanos);
     replaceOwners(round, inventory.getSwitchCount(), nowNanos);
     balancedRevision = -1;
@@ -63,6 +67,7 @@ final class AssignmentPlanner {
       nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
       if (round.getChangeCount() == 0) {
         rebalanceOwners(round, inventory.getSwitchCount());
+        nextBackoffEndNanos = backoffs.findNextEndNanos(nowNanos);
         rebalancing = round.getChangeCount() > 0;
         balancedRevision = rebalancing ? -1 : inventory.getRevision();
       }
@@ -105,6 +110,10 @@ final class AssignmentPlanner {
       }
       if (successor != null && !round.isFull()) {
         round.assignSwitch(switchIndex, successor);
+        if (owner != null && retained) {
+          backoffs.recordLoss(
+              switchIndex, owner.member().id(), owners.getOwner(switchIndex).epoch(), nowNanos);
+        }
       }
     }
     settlingSinceNanos = settling;
@@ -122,6 +131,7 @@ final class AssignmentPlanner {
           && owner.isEligible()
           && best != null
           && best.state() == State.STABLE
+          && !round.isInBackoff(best, switchIndex)
           && isImprovement(round, switchIndex, owner, best)) {
         round.assignSwitch(switchIndex, best);
       }

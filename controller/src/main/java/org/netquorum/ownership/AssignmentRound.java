@@ -26,6 +26,8 @@ final class AssignmentRound {
   private static final long REPLACEMENT_EPOCH_MARGIN = 1 << 20;
 
   private final Inventory inventory;
+  private final OwnerBackoffs backoffs;
+  private final long nowNanos;
   private final OwnerTable owners;
   private final @Nullable ControllerStatus[] statusById = new ControllerStatus[Member.MAX_ID + 1];
   private final ControllerStatus[] eligibleControllers;
@@ -34,7 +36,9 @@ final class AssignmentRound {
   private final Map<Integer, Long> epochFloors = new TreeMap<>();
   private final LongArrayList keys = new LongArrayList();
 
-  AssignmentRound(Inventory inventory, OwnerTable owners, List<ControllerStatus> statuses) {
+  AssignmentRound(Inventory inventory, OwnerTable owners, List<ControllerStatus> statuses, OwnerBackoffs backoffs, long nowNanos) {
+    this.backoffs = backoffs;
+    this.nowNanos = nowNanos;
     this.inventory = inventory;
     this.owners = owners;
     statuses.forEach(status -> statusById[status.member().id()] = status);
@@ -75,13 +79,17 @@ final class AssignmentRound {
     return controller.member().region().equals(inventory.getSwitch(switchIndex).region());
   }
 
-  /** Prefers the switch's region, then the fewest switches. */
+  boolean isInBackoff(ControllerStatus controller, int switchIndex) {
+    return backoffs.isInBackoff(switchIndex, controller.member().id(), nowNanos);
+  }
+
+  /** Prefers controllers without a backoff, then the switch's region, then the fewest switches. */
   @Nullable ControllerStatus findBestController(int switchIndex, boolean requireConnection) {
     ControllerStatus best = null;
     long bestCost = Long.MAX_VALUE;
     for (ControllerStatus candidate : eligibleControllers) {
       if (!requireConnection || candidate.connectedSwitches().get(switchIndex)) {
-        long cost = getSwitchCount(candidate) + (isInRegion(candidate, switchIndex) ? 0 : 1L << 32);
+        long cost = getSwitchCount(candidate) + (isInRegion(candidate, switchIndex) ? 0 : 1L << 32) + (isInBackoff(candidate, switchIndex) ? 1L << 33 : 0);
         if (cost < bestCost) {
           best = candidate;
           bestCost = cost;

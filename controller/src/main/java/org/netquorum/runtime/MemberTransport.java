@@ -28,6 +28,11 @@ public final class MemberTransport implements PeerTransport {
       }
 
       @Override
+      public int getIncompleteMessageBytes(int controllerId) {
+        return channel.getIncompleteMessageBytes(controllerId);
+      }
+
+      @Override
       public void setReceiver(Receiver receiver) {
         channel.setReceiver((senderId, message) -> {
           if (admittedPeer.test(senderId)) {

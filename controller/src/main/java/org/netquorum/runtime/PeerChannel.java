@@ -16,6 +16,14 @@ public interface PeerChannel {
 
   void setReceiver(Receiver receiver);
 
+  /**
+   * Returns how much of its next message the connection with {@code controllerId} has received; 0
+   * between messages, and on a transport whose messages arrive at once.
+   */
+  default int getIncompleteMessageBytes(int controllerId) {
+    return 0;
+  }
+
   /** Handles messages on the channel's thread. */
   interface Receiver {
     /** Throws {@link IOException} for a malformed message, which closes the connection. */

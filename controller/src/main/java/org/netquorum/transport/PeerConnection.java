@@ -96,6 +96,10 @@ final class PeerConnection extends ByteToMessageDecoder {
     return state == State.AWAITING_HELLO;
   }
 
+  int getIncompleteFrameBytes() {
+    return actualReadableBytes();
+  }
+
   void send(int topic, byte[] message) {
     writer.write(topic, message);
   }

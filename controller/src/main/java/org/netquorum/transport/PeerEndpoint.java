@@ -171,6 +171,11 @@ final class PeerEndpoint {
     }
   }
 
+  int getIncompleteFrameBytes(int peerId) {
+    PeerConnection connection = peers[peerId].established;
+    return connection == null ? 0 : connection.getIncompleteFrameBytes();
+  }
+
   void disconnect(int peerId) {
     PeerConnection connection = peers[peerId].established;
     if (connection != null) {

@@ -54,6 +54,11 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
     }
 
     @Override
+    public int getIncompleteMessageBytes(int controllerId) {
+      return endpoint.getIncompleteFrameBytes(controllerId);
+    }
+
+    @Override
     public void setReceiver(Receiver receiver) {
       endpoint.getScheduler().execute(() -> endpoint.setReceiver(topic, receiver));
     }

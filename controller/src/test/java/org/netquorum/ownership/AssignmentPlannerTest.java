@@ -1,6 +1,7 @@
 package org.netquorum.ownership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -59,6 +60,30 @@ class AssignmentPlannerTest {
 
     setSecondRegion(ControllerStatus.State.STABLE);
     assertTrue(Collections.max(applyRounds(35)) <= 150);
+    assertBalancedRegionalAndStable();
+  }
+
+  @Test
+  void switchDoesNotKeepReturningToControllersThatLoseItsConnection() {
+    applyRounds(10);
+    List<ControllerStatus> faultyControllers =
+        statuses.subList(0, REGION_SIZE).stream()
+            .filter(status -> status.connectedSwitches().get(0))
+            .toList();
+    for (int second = 0; second < 170; second++) {
+      // Both controllers of the region reconnect as soon as they no longer own the switch.
+      faultyControllers.forEach(
+          status -> status.connectedSwitches().set(0, status.member().id() != owners.getOwner(0).controllerId()));
+      applyRounds(1);
+    }
+    // Each gets it at once after the first loss, and 60 s after the second.
+    assertTrue(owners.getOwner(0).epoch() <= 11, "epoch " + owners.getOwner(0).epoch());
+    assertEquals("r1", getOwnerStatus(0).member().region());
+
+    assertFalse(planner.isDue(inventory, (roundCount + 1) * 1_000_000_000L));
+    roundCount += 120;
+    assertTrue(planner.isDue(inventory, roundCount * 1_000_000_000L));
+    applyRounds(1);
     assertBalancedRegionalAndStable();
   }
 

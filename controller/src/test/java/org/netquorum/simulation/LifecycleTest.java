@@ -78,6 +78,16 @@ class LifecycleTest {
   }
 
   @Test
+  void memberWithAHungStateThreadIsUnready() {
+    deployment.runUntil(10_000, "the follower is ready", deployment.getHost(followerId)::isReady);
+    deployment.getHost(followerId).getThread(ControllerThread.STATE).pause();
+    advanceMillis(4_000);
+    assertTrue(deployment.getHost(followerId).isReady());
+    advanceMillis(1_100);
+    assertFalse(deployment.getHost(followerId).isReady());
+  }
+
+  @Test
   void unreachableJoiningControllerDoesNotCountAgainstTheMajority() {
     deployment.getHost(4).killProcess();
     deployment.getHost(otherFollowerId).killProcess();

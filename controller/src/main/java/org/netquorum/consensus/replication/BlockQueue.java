@@ -94,13 +94,12 @@ public final class BlockQueue {
   }
 
   /**
-   * Allows the producer {@code freeBytes} of blocks beyond those in the log. A small change is not
-   * worth a wake-up of the admission thread; a paused producer gets a large one when the log
-   * drains.
+   * Allows the producer {@code freeBytes} of blocks beyond those in the log. A small fraction of
+   * {@code windowBytes} is not worth a wake-up of the admission thread; a paused producer gets a
+   * large change when the log drains.
    */
-  public void grantCredit(long freeBytes) {
-    long minChangeBytes = replica.options().limits().getAdmissionWindowBytes() / 8;
-    if (Math.abs(removedBytes + freeBytes - creditBytes) >= minChangeBytes) {
+  public void grantCredit(long freeBytes, long windowBytes) {
+    if (Math.abs(removedBytes + freeBytes - creditBytes) >= windowBytes / 8) {
       creditBytes = removedBytes + freeBytes;
       channel.setCredit(creditBytes);
     }

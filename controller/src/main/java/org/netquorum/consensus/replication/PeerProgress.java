@@ -11,7 +11,13 @@ public final class PeerProgress {
   private static final long UNREACHABLE_NANOS = 1000 * Timing.MILLISECOND;
   private static final long RESPONSE_TIMEOUT_NANOS = 100 * Timing.MILLISECOND;
   private static final long BYPASS_NANOS = 1000 * Timing.MILLISECOND;
+
+  /** The catch-up batches of the largest size that a follower may have left to store. */
   private static final int MAX_CATCH_UP_BATCHES = 4;
+
+  private static final int BASE_WINDOW_BYTES = 64 << 10;
+
+  private record Batch(long endIndex, long sizeBytes) {}
 
   final Member member;
 
@@ -28,7 +34,13 @@ public final class PeerProgress {
 
   boolean readingDisk;
 
-  private final ArrayDeque<Long> catchUpEndIndexes = new ArrayDeque<>();
+  /** The end of the prefix that has reached the follower, durably or not. */
+  long receivedIndex;
+
+  /** The catch-up batches that the follower has not stored. */
+  private final ArrayDeque<Batch> catchUpBatches = new ArrayDeque<>();
+
+  private final ThroughputWindow window;
   private final long startIndex;
   private long incarnation;
   private long rewindIndex;
@@ -43,6 +55,7 @@ public final class PeerProgress {
     this.member = member;
     this.nextIndex = nextIndex;
     startIndex = nextIndex - 1;
+    window = new ThroughputWindow(BASE_WINDOW_BYTES, nowNanos);
     lastSentNanos = nowNanos - Timing.HEARTBEAT_NANOS;
     lastReceivedNanos = nowNanos;
     bypassUntilNanos = nowNanos;
@@ -85,8 +98,23 @@ public final class PeerProgress {
     return nowNanos >= bypassUntilNanos;
   }
 
-  boolean canSendCatchUpBatch() {
-    return !readingDisk && catchUpEndIndexes.size() < MAX_CATCH_UP_BATCHES;
+  /** Returns the bound on the bytes that are on their way to the follower. */
+  long computeWindowBytes(long nowNanos, PeerHealth health) {
+    return window.computeSizeBytes(nowNanos, health.getRoundTripNanos(member.id()));
+  }
+
+  boolean canSendCatchUpBatch(long maxInFlightBytes, int maxBatchBytes) {
+    return !readingDisk
+        && countBytesAfter(receivedIndex) <= maxInFlightBytes
+        && countBytesAfter(matchIndex) < (long) MAX_CATCH_UP_BATCHES * maxBatchBytes;
+  }
+
+  private long countBytesAfter(long index) {
+    long byteCount = 0;
+    for (Batch batch : catchUpBatches) {
+      byteCount += batch.endIndex() > index ? batch.sizeBytes() : 0;
+    }
+    return byteCount;
   }
 
   void recordSend(long nowNanos) {
@@ -97,8 +125,8 @@ public final class PeerProgress {
     }
   }
 
-  void recordCatchUpBatch(long endIndex) {
-    catchUpEndIndexes.add(endIndex);
+  void recordCatchUpBatch(long endIndex, long sizeBytes) {
+    catchUpBatches.add(new Batch(endIndex, sizeBytes));
     nextIndex = endIndex + 1;
   }
 
@@ -108,10 +136,14 @@ public final class PeerProgress {
     if (ack.getStatus().getIncarnation() != incarnation) {
       incarnation = ack.getStatus().getIncarnation();
       matchIndex = 0;
+      receivedIndex = 0;
       confirmationIndex = 0;
     }
     matchIndex = Math.max(matchIndex, ack.getMatchIndex());
-    catchUpEndIndexes.removeIf(endIndex -> endIndex <= matchIndex);
+    long inFlightBytes = countBytesAfter(receivedIndex);
+    receivedIndex = Math.max(receivedIndex, ack.getVerifiedIndex());
+    window.addDeliveredBytes(inFlightBytes - countBytesAfter(receivedIndex));
+    catchUpBatches.removeIf(batch -> batch.endIndex() <= matchIndex);
   }
 
   /**
@@ -128,6 +160,7 @@ public final class PeerProgress {
     nextIndex = index;
     rewindIndex = index;
     rewindRound = round;
-    catchUpEndIndexes.clear();
+    receivedIndex = Math.min(receivedIndex, index - 1);
+    catchUpBatches.clear();
   }
 }

@@ -23,8 +23,14 @@ import org.netquorum.model.Member;
 /**
  * Sends the leader's log to the followers. Those that keep up share one message per batch, through
  * the relays. Each of the others gets its own batches from memory or disk, or a snapshot offer.
+ *
+ * <p>Heartbeats wait behind entries, so the entries in flight must drain quickly. The leader's
+ * admission keeps the shared batches within the throughput of a majority. A follower that is slower
+ * gets entries only within its own {@link ThroughputWindow}.
  */
 public final class Replicator {
+  private static final int BATCHES_PER_WINDOW = 4;
+
   private final Replica replica;
   private final SnapshotManager snapshots;
   private final RegionRelay relay;
@@ -77,13 +83,16 @@ public final class Replicator {
         cache.getEntries(previousIndex + 1, cache.getLastIndex(), limits.batchBytes());
     broadcastIndex = previousIndex + entries.size();
     long nowNanos = replica.getNanos();
+    BitSet stalledIds = BitSet.valueOf(header.getStalledIds().asReadOnlyByteBuffer());
     List<PeerProgress> currentPeers = new ArrayList<>();
     for (PeerProgress peer : peers.values()) {
       if (!peer.isReachable(nowNanos, replica.health())) {
         // Its answer to a heartbeat will say where to continue.
         peer.rewindTo(broadcastIndex + 1, 0);
       } else if (peer.nextIndex == previousIndex + 1
-          && cache.getBytesAfter(peer.getWindowStartIndex()) <= 2 * limits.getWindowBytes()) {
+          && cache.getBytesAfter(peer.getWindowStartIndex()) <= 2 * limits.getWindowBytes()
+          && (!stalledIds.get(peer.member.id())
+              || cache.getBytesAfter(peer.receivedIndex) <= computeWindowBytes(peer))) {
         currentPeers.add(peer);
         peer.nextIndex = broadcastIndex + 1;
         continue;
@@ -147,8 +156,13 @@ public final class Replicator {
 
   private void sendCatchUpBatches(PeerProgress peer) {
     LocalLog log = replica.log();
-    int batchBytes = replica.options().limits().batchBytes();
-    while (peer.nextIndex <= broadcastIndex && peer.canSendCatchUpBatch() && !needsSnapshot(peer)) {
+    int maxBatchBytes = replica.options().limits().batchBytes();
+    while (peer.nextIndex <= broadcastIndex && !needsSnapshot(peer)) {
+      long windowBytes = computeWindowBytes(peer);
+      int batchBytes = (int) Math.min(maxBatchBytes, windowBytes / BATCHES_PER_WINDOW);
+      if (!peer.canSendCatchUpBatch(windowBytes - batchBytes, maxBatchBytes)) {
+        return;
+      }
       long fromIndex = peer.nextIndex;
       if (fromIndex >= log.getCache().getFirstIndex()) {
         sendEntries(peer, log.getCache().getEntries(fromIndex, broadcastIndex, batchBytes));
@@ -158,6 +172,10 @@ public final class Replicator {
             fromIndex, batchBytes, entries -> sendEntriesFromDisk(peer, fromIndex, entries));
       }
     }
+  }
+
+  private long computeWindowBytes(PeerProgress peer) {
+    return peer.computeWindowBytes(replica.getNanos(), replica.health());
   }
 
   private void sendEntriesFromDisk(PeerProgress peer, long fromIndex, List<LogEntry> entries) {
@@ -175,7 +193,7 @@ public final class Replicator {
 
   private void sendEntries(PeerProgress peer, List<LogEntry> entries) {
     send(peer, createAppend(peer.nextIndex - 1, entries));
-    peer.recordCatchUpBatch(entries.getLast().index());
+    peer.recordCatchUpBatch(entries.getLast().index(), entries.stream().mapToLong(EntryCache::getSizeBytes).sum());
   }
 
   private void sendHeartbeat(PeerProgress peer) {

@@ -1,5 +1,6 @@
 package org.netquorum.consensus.replication;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.netquorum.consensus.Replica;
@@ -14,26 +15,18 @@ import org.netquorum.quorum.QuorumRules;
 public final class StallDetector {
   /** Finds the voters that need longer than a timeout to store the log through a target index. */
   private final class LagTracker {
-    private final long timeoutTicks;
-    private final long[] awaitedIndexes = new long[Member.MAX_ID + 1];
-    private final long[] waitedTicks = new long[Member.MAX_ID + 1];
-    private BitSet lateIds = new BitSet();
+    private final LagTimer[] timers = new LagTimer[Member.MAX_ID + 1];
+    private final BitSet lateIds = new BitSet();
 
     LagTracker(long timeoutNanos) {
-      timeoutTicks = timeoutNanos / Timing.TICK_NANOS;
+      Arrays.setAll(timers, _ -> new LagTimer(timeoutNanos));
     }
 
-    /** A late voter stays late until it reaches a target within the timeout. */
     void onTick(long targetIndex) {
-      BitSet previousIds = lateIds;
-      lateIds = new BitSet();
+      lateIds.clear();
       for (int id : replica.configurations().getNewest().voterIds()) {
-        boolean reached = acks.getAck(id).getMatchIndex() >= awaitedIndexes[id];
-        lateIds.set(id, ++waitedTicks[id] >= timeoutTicks || (previousIds.get(id) && !reached));
-        if (reached) {
-          awaitedIndexes[id] = targetIndex;
-          waitedTicks[id] = 0;
-        }
+        timers[id].onTick(acks.getAck(id).getMatchIndex(), targetIndex);
+        lateIds.set(id, timers[id].isLate());
       }
     }
   }

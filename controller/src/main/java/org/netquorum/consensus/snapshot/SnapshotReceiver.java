@@ -61,6 +61,10 @@ public final class SnapshotReceiver {
   }
 
   public void receiveChunk(int senderId, ChunkReply chunk) {
+    if (senderId == sourceId) {
+      // The requested chunk may be queued behind this one, if that is a duplicate.
+      requestedNanos = replica.getNanos();
+    }
     if (phase != Phase.REQUESTING
         || senderId != sourceId
         || chunk.getOffset() != offset

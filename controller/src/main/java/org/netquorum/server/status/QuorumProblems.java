@@ -73,7 +73,7 @@ public final class QuorumProblems {
       problems.add(
           "the log is not stored in time by "
               + formatIds(stalledIds)
-              + "; check for a hung or slow disk");
+              + "; check for a hung or slow disk, or a slow network");
     }
     int memberCount = log.getVoterIds().size();
     int liveCount = countVoters(health::isAlive);

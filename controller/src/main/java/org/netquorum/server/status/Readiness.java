@@ -2,6 +2,7 @@ package org.netquorum.server.status;
 
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.Timing;
 import org.netquorum.runtime.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,10 +11,14 @@ import org.slf4j.LoggerFactory;
 public final class Readiness {
   private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
 
+  private final Scheduler stateThread;
+  private volatile long updateNanos;
   private volatile boolean ready;
   private volatile boolean caughtUp;
 
   public Readiness(ConsensusModule log, QuorumProblems quorum, Scheduler stateThread) {
+    this.stateThread = stateThread;
+    updateNanos = stateThread.getNanos();
     stateThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
     log.addListener(
         new ReplicatedLog.Listener() {
@@ -25,8 +30,9 @@ public final class Readiness {
         });
   }
 
+  /** Is false while the state thread hangs, although that thread cannot report it. */
   public boolean isReady() {
-    return ready;
+    return ready && stateThread.getNanos() - updateNanos < Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 
   /** Returns whether the log has been ready since boot. */
@@ -35,12 +41,13 @@ public final class Readiness {
   }
 
   private void update(ConsensusModule log, boolean isReady) {
+    updateNanos = stateThread.getNanos();
     if (!caughtUp && log.isReady()) {
       caughtUp = true;
     }
     if (isReady != ready) {
       ready = isReady;
-      String localCause = log.isAdmissionStalled() ? "the admission thread" : "the local disk";
+      String localCause = log.isAdmissionStalled() ? "the admission thread" : "the local disk, network or CPU";
       String stallCause = log.isReady() ? "the pinned write quorum" : localCause;
       String problem = log.getLeaderId() == 0 ? "not ready" : "stalled by " + stallCause;
       LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());

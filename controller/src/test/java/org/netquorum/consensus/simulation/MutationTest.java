@@ -134,7 +134,7 @@ class MutationTest {
           ~ RestartScenarioTest.restartedProcessIsNotReadyBeforeItHasCaughtUp ~ but was: <false>
           ignore the membership record ~ configuration/MembershipFloor \
           ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
-          ~ SimulationTest.rollbacksAcrossMembershipChangesKeepEveryInvariant ~ NoFalseAlarms|SingleLeader|CommittedLogAgreement|RegisterMachine
+          ~ EarlierMembershipScenarioTest.restoredFoundersElectNoLeaderBehindAPartition ~ SingleLeader|a leader was elected
           vote below the floor ~ Replica \
           ~ floor.isReachedBy(lastEntry) ~ true \
           ~ EarlierMembershipScenarioTest.candidateThatMissedTheChangeGetsNoVote ~ SingleLeader|a leader was elected

@@ -36,8 +36,8 @@ final class RegisterProducer implements BlockLog.Producer<Long> {
   }
 
   /** Appends a block that writes {@code key}, and returns its body. */
-  ByteString appendBlock(long key, long uniqueNumber) {
-    ByteString body = RegisterMachine.createBlock(key, uniqueNumber, stateHash);
+  ByteString appendBlock(long key, long uniqueNumber, int paddingBytes) {
+    ByteString body = RegisterMachine.createBlock(key, uniqueNumber, paddingBytes, stateHash);
     stateHash = RegisterMachine.extendHash(stateHash, body);
     predecessorId = log.append(term, predecessorId, new long[] {key}, body);
     return body;

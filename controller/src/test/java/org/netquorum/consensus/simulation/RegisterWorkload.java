@@ -111,10 +111,14 @@ public final class RegisterWorkload implements Workload {
 
   /** Like {@link #write}, but through the started producer of {@code controller}. */
   CompletableFuture<Long> appendBlock(SimulatedController controller, long key) {
+    return appendBlock(controller, key, /* paddingBytes= */ 0);
+  }
+
+  CompletableFuture<Long> appendBlock(SimulatedController controller, long key, int paddingBytes) {
     CompletableFuture<Long> result = new CompletableFuture<>();
     getMachine(controller, StateClass.RESERVATION)
         .runWhenApplied(
-            getProducer(controller).appendBlock(key, commandCount++),
+            getProducer(controller).appendBlock(key, commandCount++, paddingBytes),
             beginOperation(controller, StateClass.RESERVATION, key, "block", result));
     return result;
   }

@@ -31,9 +31,15 @@ class RestartScenarioTest {
 
   @Test
   void restartedProcessIsNotReadyBeforeItHasCaughtUp() {
+    // After the longer downtime, the leader also reports the process as stalled.
+    assertCatchesUpBeforeItIsReady(500);
+    assertCatchesUpBeforeItIsReady(1000);
+  }
+
+  private static void assertCatchesUpBeforeItIsReady(long downtimeMillis) {
     Scenario scenario = new Scenario(3);
     scenario.getController(3).killProcess();
-    scenario.runTraffic(1, 2, 1000);
+    scenario.runTraffic(1, 2, downtimeMillis);
     long version = scenario.write(1);
     scenario.getController(3).start();
     scenario.waitUntil(scenario.getController(3).getLog()::isReady);

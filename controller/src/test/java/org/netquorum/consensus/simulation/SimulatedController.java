@@ -341,6 +341,11 @@ public final class SimulatedController {
     }
 
     @Override
+    public int getIncompleteMessageBytes(int controllerId) {
+      return cluster.getNetwork().getIncompleteMessageBytes(controllerId, getId());
+    }
+
+    @Override
     public void setReceiver(Receiver newReceiver) {
       receiver = newReceiver;
     }

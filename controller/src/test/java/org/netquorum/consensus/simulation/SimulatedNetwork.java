@@ -1,5 +1,7 @@
 package org.netquorum.consensus.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -39,6 +41,11 @@ public final class SimulatedNetwork {
 
   private long trafficHash;
 
+  /** The FIFO links that limit all that a controller sends, or receives, by its id. */
+  private final Map<Integer, SlowLink> uplinks = new HashMap<>();
+
+  private final Map<Integer, SlowLink> downlinks = new HashMap<>();
+
   SimulatedNetwork(SimulatedCluster cluster, int controllerCount) {
     this.cluster = cluster;
     this.controllerCount = controllerCount;
@@ -72,6 +79,25 @@ public final class SimulatedNetwork {
   /** Replaces the line of regions with the round-trip times between pairs of regions. */
   void setRoundTripMillis(IntBinaryOperator millis) {
     roundTripMillis = millis;
+  }
+
+  SlowLink limitUplink(int id, double rateMbps) {
+    uplinks.put(id, new SlowLink(cluster.getEvents(), rateMbps));
+    return uplinks.get(id);
+  }
+
+  SlowLink limitDownlink(int id, double rateMbps) {
+    downlinks.put(id, new SlowLink(cluster.getEvents(), rateMbps));
+    return downlinks.get(id);
+  }
+
+  int getIncompleteMessageBytes(int senderId, int receiverId) {
+    SlowLink link = findSlowLink(senderId, receiverId);
+    return link == null ? 0 : link.getTransmittedBytes(senderId, receiverId);
+  }
+
+  private SlowLink findSlowLink(int senderId, int receiverId) {
+    return downlinks.getOrDefault(receiverId, uplinks.get(senderId));
   }
 
   public void blockOneWay(int senderId, int receiverId) {
@@ -155,7 +181,14 @@ public final class SimulatedNetwork {
     PeerMessage message = parseMessage(bytes);
     cluster.getInvariants().forEach(invariant -> invariant.onSend(sender, message));
     if (dropFilter == null || !dropFilter.matches(senderId, receiverId, message)) {
-      scheduleDelivery(sender, receiver, () -> receiver.receive(senderId, bytes));
+      Runnable transmission =
+          () -> scheduleDelivery(sender, receiver, () -> receiver.receive(senderId, bytes));
+      SlowLink link = findSlowLink(senderId, receiverId);
+      if (link == null) {
+        transmission.run();
+      } else {
+        link.addMessage(senderId, receiverId, bytes.length, transmission);
+      }
     }
   }
 

@@ -47,6 +47,18 @@ class StallScenarioTest {
   }
 
   @Test
+  void followerWhoseDiskHangsWhileItNeedsASnapshotIsUnready() {
+    Scenario scenario = new Scenario(3);
+    scenario.network.partition(List.of(3));
+    scenario.runTraffic(1, 2, 3000);
+    degradeDisks(scenario, HANG_MILLIS, 3);
+    scenario.network.heal();
+    scenario.runTraffic(1, 2, 3000);
+    assertEquals(List.of(3), listUnreadyIds(scenario));
+    assertRecoversAfterRepair(scenario);
+  }
+
+  @Test
   void leaderWithAHungDiskIsReplacedAndStaysUnready() {
     Scenario scenario = new Scenario(5);
     degradeDisks(scenario, HANG_MILLIS, 1, 2);

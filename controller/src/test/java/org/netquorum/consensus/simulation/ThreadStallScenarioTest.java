@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.model.EventQueue;
 
@@ -43,6 +44,28 @@ class ThreadStallScenarioTest {
     scenario.resize(3, 1);
     stallStateThread(3, 60_000);
     assertEquals(scenario.write(1), scenario.read(2));
+  }
+
+  @Test
+  void followerThatAppliesTooLateIsUnreadyUntilItHasCaughtUp() {
+    SimulatedController follower = scenario.getController(3);
+    boolean[] wasUnready = {false};
+    follower
+        .getLog()
+        .addListener(
+            new ReplicatedLog.Listener() {
+              @Override
+              public void onProgress() {
+                wasUnready[0] |= !follower.getLog().isReady();
+              }
+            });
+    for (int stallMillis : new int[] {4000, 6000}) {
+      stallStateThread(3, stallMillis);
+      scenario.write(1);
+      scenario.runFor(stallMillis + 500);
+      assertEquals(stallMillis > 5000, wasUnready[0]);
+      assertTrue(follower.getLog().isReady());
+    }
   }
 
   @Test

@@ -1,0 +1,97 @@
+package org.netquorum.consensus.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Links that are slower than the offered load, with the default limits. Controller 1 leads. */
+class BandwidthScenarioTest {
+  private static final int BLOCK_BYTES = 10_000;
+
+  @Test
+  void messageThatOutlastsEveryTimeoutCausesNoElection() {
+    Scenario scenario = createScenario(3);
+    long term = scenario.getStatus(1).term();
+    scenario.getController(2).killProcess();
+    scenario.network.limitDownlink(3, 2);
+    scenario.await(scenario.workload.appendBlock(scenario.getController(1), 1, 1_000_000));
+    assertEquals(term, scenario.getStatus(1).term());
+    assertTrue(scenario.getController(1).isLeader());
+  }
+
+  @Test
+  void followerCatchesUpOverASlowLinkWithoutAQueue() {
+    Scenario scenario = createScenario(3);
+    scenario.getController(3).killProcess();
+    runLoad(scenario, 1, 4000);
+    SlowLink link = scenario.network.limitDownlink(3, 5);
+    scenario.getController(3).start();
+    // The 4 MB take 6.4 s.
+    scenario.runFor(8000);
+    assertEquals(scenario.write(1), scenario.read(3));
+    assertDelayBelow(500, link);
+  }
+
+  @Test
+  void followerThatIsSlowerThanTheLogIsUnreadyUntilItHasCaughtUp() {
+    Scenario scenario = createScenario(3);
+    SlowLink link = scenario.network.limitDownlink(3, 4);
+    runLoad(scenario, 1, 5000);
+    link.pollMaxDelayMillis();
+    for (int count = 0; count < 50; count++) {
+      assertFalse(scenario.getController(3).getLog().isReady(), "the follower is ready");
+      assertEquals(100 / 10, runLoad(scenario, 1, 100), 1);
+    }
+    assertDelayBelow(500, link);
+    scenario.runFor(11_000);
+    assertTrue(scenario.getController(3).getLog().isReady());
+  }
+
+  @Test
+  void overloadOfTheLeadersUplinkKeepsItsThroughputAndEndsAtOnce() {
+    Scenario scenario = new Scenario(ClusterSettings.createReference());
+    long term = scenario.getStatus(1).term();
+    SlowLink link = scenario.network.limitUplink(1, 100);
+    // With one copy per region, the link carries 156 blocks per second.
+    long completedCount = runLoad(scenario, 20, 5000);
+    assertDelayBelow(800, link);
+    assertTrue(completedCount > 5 * 125, "completedCount " + completedCount);
+    scenario.runFor(1000);
+    assertTrue(scenario.measureWriteGapMillis(48) < 200);
+    assertEquals(term, scenario.getStatus(1).term());
+    assertEquals(List.of(), scenario.getAdministration(1).getStalledIds());
+  }
+
+  @Test
+  void burstOnFastLinksReachesTheFullWindowWithinASecond() {
+    Scenario scenario = new Scenario(ClusterSettings.createReference());
+    long completedCount = runLoad(scenario, 5, 1000);
+    assertTrue(completedCount > 400, "completedCount " + completedCount);
+  }
+
+  private static Scenario createScenario(int memberCount) {
+    return new Scenario(ClusterSettings.create(memberCount).withOptions(UnaryOperator.identity()));
+  }
+
+  /** Offers {@code blockCount} blocks every 10 ms, and returns the number that completed. */
+  private static long runLoad(Scenario scenario, int blockCount, long durationMillis) {
+    SimulatedController leader = scenario.getController(1);
+    long startCount = scenario.workload.getCompletedCount();
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      for (int count = 0; count < blockCount && leader.getBlockLog().isWritable(); count++) {
+        var _ = scenario.workload.appendBlock(leader, Scenario.KEY, BLOCK_BYTES);
+      }
+      scenario.runFor(10);
+    }
+    return scenario.workload.getCompletedCount() - startCount;
+  }
+
+  private static void assertDelayBelow(long limitMillis, SlowLink link) {
+    long delayMillis = link.pollMaxDelayMillis();
+    assertTrue(delayMillis < limitMillis, "a message was queued for " + delayMillis + " ms");
+  }
+}
