@@ -12,6 +12,7 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.server.ControllerAssembly;
 
 /**
  * A retry reaches the controller of its first attempt before that controller has applied the
@@ -35,8 +36,9 @@ class LaggingOriginTest {
     }
     deployment.getEvents().runFor(5_000);
 
-    deployment.setDropFilter((_, receiverId, topic, message) ->
-        receiverId == origin.getId() && PeerMessages.carriesEntries(topic, message));
+    // An origin that lags for 1 s refuses the retry, so the first attempt is decided shortly before
+    // its timeout.
+    deployment.setDropFilter((senderId, _, topic, _) -> senderId == origin.getId() && topic != ControllerAssembly.CONSENSUS_TOPIC);
     ReserveRequest request =
         ReserveRequest.newBuilder()
             .setId("r")
@@ -49,7 +51,10 @@ class LaggingOriginTest {
             .build();
     var firstAttempt =
         deployment.startCall(origin.getId(), ReservationServiceGrpc.getReserveMethod(), request);
-    deployment.getEvents().runFor(50);
+    deployment.getEvents().runFor(3_900);
+    deployment.setDropFilter((_, receiverId, topic, message) ->
+        receiverId == origin.getId() && PeerMessages.carriesEntries(topic, message));
+    deployment.getEvents().runFor(700);
     Reservation resized =
         deployment
             .startCall(
