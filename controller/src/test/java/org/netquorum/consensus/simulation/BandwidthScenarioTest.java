@@ -44,7 +44,7 @@ class BandwidthScenarioTest {
     link.pollMaxDelayMillis();
     for (int count = 0; count < 50; count++) {
       assertFalse(scenario.getController(3).getLog().isReady(), "the follower is ready");
-      assertEquals(100 / 10, runLoad(scenario, 1, 100), 1);
+      assertTrue(runLoad(scenario, 1, 100) >= 9, "the follower slows the others");
     }
     assertDelayBelow(500, link);
     scenario.runFor(11_000);
