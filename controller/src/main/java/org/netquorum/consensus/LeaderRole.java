@@ -1,7 +1,5 @@
 package org.netquorum.consensus;
 
-import org.netquorum.consensus.replication.CommitTracker;
-import org.netquorum.consensus.replication.ThroughputWindow;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,12 +16,14 @@ import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.consensus.read.LeaseGrantor;
 import org.netquorum.consensus.replication.AckTable;
 import org.netquorum.consensus.replication.BlockQueue;
+import org.netquorum.consensus.replication.CommitTracker;
 import org.netquorum.consensus.replication.PeerProgress;
 import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.replication.RegionRelay;
 import org.netquorum.consensus.replication.RelayPlanner;
 import org.netquorum.consensus.replication.Replicator;
 import org.netquorum.consensus.replication.StallDetector;
+import org.netquorum.consensus.replication.ThroughputWindow;
 import org.netquorum.consensus.snapshot.SnapshotManager;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.Append;

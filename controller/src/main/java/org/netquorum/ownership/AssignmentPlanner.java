@@ -52,7 +52,7 @@ final class AssignmentPlanner {
    */
   boolean isDue(Inventory inventory, long nowNanos) {
     return (nowNanos >= nextRebalanceNanos
- && (inventory.getRevision() != balancedRevision || nowNanos >= nextBackoffEndNanos))
+            && (inventory.getRevision() != balancedRevision || nowNanos >= nextBackoffEndNanos))
         || !settlingSinceNanos.isEmpty()
         || !orphanedSinceNanos.isEmpty();
   }

@@ -36,7 +36,12 @@ final class AssignmentRound {
   private final Map<Integer, Long> epochFloors = new TreeMap<>();
   private final LongArrayList keys = new LongArrayList();
 
-  AssignmentRound(Inventory inventory, OwnerTable owners, List<ControllerStatus> statuses, OwnerBackoffs backoffs, long nowNanos) {
+  AssignmentRound(
+      Inventory inventory,
+      OwnerTable owners,
+      List<ControllerStatus> statuses,
+      OwnerBackoffs backoffs,
+      long nowNanos) {
     this.backoffs = backoffs;
     this.nowNanos = nowNanos;
     this.inventory = inventory;
@@ -89,7 +94,10 @@ final class AssignmentRound {
     long bestCost = Long.MAX_VALUE;
     for (ControllerStatus candidate : eligibleControllers) {
       if (!requireConnection || candidate.connectedSwitches().get(switchIndex)) {
-        long cost = getSwitchCount(candidate) + (isInRegion(candidate, switchIndex) ? 0 : 1L << 32) + (isInBackoff(candidate, switchIndex) ? 1L << 33 : 0);
+        long cost =
+            getSwitchCount(candidate)
+                + (isInRegion(candidate, switchIndex) ? 0 : 1L << 32)
+                + (isInBackoff(candidate, switchIndex) ? 1L << 33 : 0);
         if (cost < bestCost) {
           best = candidate;
           bestCost = cost;

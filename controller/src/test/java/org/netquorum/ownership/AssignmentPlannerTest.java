@@ -72,8 +72,10 @@ class AssignmentPlannerTest {
             .toList();
     for (int second = 0; second < 170; second++) {
       // Both controllers of the region reconnect as soon as they no longer own the switch.
-      faultyControllers.forEach(
-          status -> status.connectedSwitches().set(0, status.member().id() != owners.getOwner(0).controllerId()));
+      faultyControllers.forEach(status ->
+          status
+              .connectedSwitches()
+              .set(0, status.member().id() != owners.getOwner(0).controllerId()));
       applyRounds(1);
     }
     // Each gets it at once after the first loss, and 60 s after the second.

@@ -34,7 +34,8 @@ class ReplacedSwitchTest {
               new int[0],
               removed,
               new BitSet());
-      var round = new AssignmentRound(inventory, owners, List.of(controller), new OwnerBackoffs(), 0);
+      var round =
+          new AssignmentRound(inventory, owners, List.of(controller), new OwnerBackoffs(), 0);
       if (round.findRunningOwner(presentIndex) == null) {
         round.assignSwitch(presentIndex, controller);
       }

@@ -38,7 +38,8 @@ class LaggingOriginTest {
 
     // An origin that lags for 1 s refuses the retry, so the first attempt is decided shortly before
     // its timeout.
-    deployment.setDropFilter((senderId, _, topic, _) -> senderId == origin.getId() && topic != ControllerAssembly.CONSENSUS_TOPIC);
+    deployment.setDropFilter((senderId, _, topic, _) ->
+        senderId == origin.getId() && topic != ControllerAssembly.CONSENSUS_TOPIC);
     ReserveRequest request =
         ReserveRequest.newBuilder()
             .setId("r")

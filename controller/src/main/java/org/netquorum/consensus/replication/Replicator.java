@@ -193,7 +193,8 @@ public final class Replicator {
 
   private void sendEntries(PeerProgress peer, List<LogEntry> entries) {
     send(peer, createAppend(peer.nextIndex - 1, entries));
-    peer.recordCatchUpBatch(entries.getLast().index(), entries.stream().mapToLong(EntryCache::getSizeBytes).sum());
+    peer.recordCatchUpBatch(
+        entries.getLast().index(), entries.stream().mapToLong(EntryCache::getSizeBytes).sum());
   }
 
   private void sendHeartbeat(PeerProgress peer) {

@@ -47,7 +47,8 @@ public final class Readiness {
     }
     if (isReady != ready) {
       ready = isReady;
-      String localCause = log.isAdmissionStalled() ? "the admission thread" : "the local disk, network or CPU";
+      String localCause =
+          log.isAdmissionStalled() ? "the admission thread" : "the local disk, network or CPU";
       String stallCause = log.isReady() ? "the pinned write quorum" : localCause;
       String problem = log.getLeaderId() == 0 ? "not ready" : "stalled by " + stallCause;
       LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());

@@ -35,7 +35,8 @@ final class RegisterMachine implements StateMachine {
 
   /** A block is a command that may only be applied to the state with {@code stateHash}. */
   static ByteString createBlock(long key, long uniqueNumber, int paddingBytes, long stateHash) {
-    return createCommand(key, uniqueNumber).concat(ByteString.copyFromUtf8(" ".repeat(paddingBytes) + "@" + stateHash));
+    return createCommand(key, uniqueNumber)
+        .concat(ByteString.copyFromUtf8(" ".repeat(paddingBytes) + "@" + stateHash));
   }
 
   static long extendHash(long stateHash, ByteString command) {

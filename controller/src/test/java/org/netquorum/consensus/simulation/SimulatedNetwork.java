@@ -1,12 +1,12 @@
 package org.netquorum.consensus.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
