@@ -223,7 +223,6 @@ abstract class DatapathContract {
     }
     reservePath(
         "narrow", 1, VLAN_7_TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
-    network.purgeFlowCaches();
     try (FrameStream stream = startConformingStream(createFrame(VLAN_7))) {
       // The table accepts only the first rule, so a wrong order would misdeliver persistently.
       limitRuleCount("s1", 1);
@@ -249,7 +248,6 @@ abstract class DatapathContract {
   void meterLimitsFramesToTheBandwidthOfADecrease() throws Exception {
     reservePath("metered", 30, H4_TO_H3);
     resizeReservation("metered", 1);
-    network.purgeFlowCaches();
     long startNanos = System.nanoTime();
     try (FrameStream stream =
         testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
@@ -262,7 +260,6 @@ abstract class DatapathContract {
   void conformingReservationLosesNothingToTheBurstAndResizesOfAnother() throws Exception {
     assertEquals(SHORT_PATH, listSwitches(reservePath("conforming", 1, VLAN_7_TO_H2)));
     assertEquals(SHORT_PATH, listSwitches(reservePath("excessive", 2, H4_TO_H3)));
-    network.purgeFlowCaches();
     long startNanos = System.nanoTime();
     try (FrameStream conforming = startConformingStream(createFrame(VLAN_7));
         FrameStream excessive =
@@ -284,7 +281,6 @@ abstract class DatapathContract {
   void conformingReservationLosesNothingToUnreservedTraffic() throws Exception {
     long revision = reservePath("conforming", 1, VLAN_7_TO_H2).getRevision();
     addForeignRule("s1", "in_port=%d,actions=output:1".formatted(H4_PORT));
-    network.purgeFlowCaches();
     try (FrameStream conforming = startConformingStream(createFrame(VLAN_7));
         FrameStream _ = testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
       waitUntil(
@@ -298,7 +294,6 @@ abstract class DatapathContract {
   @Test
   void moveLosesNoFrameAndKeepsTheOldPathUntilFlowCachesAreUpdated() throws Exception {
     assertEquals(SHORT_PATH, listSwitches(reservePath("moved", 3, TO_H2)));
-    network.purgeFlowCaches();
     try (FrameStream stream =
         testbed.startStream("h1", createFrame(), 2 * CONFORMING_FRAMES_PER_SECOND)) {
       waitUntilSent(stream, 50);
@@ -386,7 +381,6 @@ abstract class DatapathContract {
       SWITCHES.forEach(id -> LegacyTables.revertTables(network, id));
       assertEquals(
           List.of(), network.listAllRules().stream().filter(currentRules::contains).toList());
-      network.purgeFlowCaches();
       stream = startConformingStream(createFrame());
       repairs.add(stream::stop);
       waitUntilSent(stream, 20);
@@ -438,7 +432,6 @@ abstract class DatapathContract {
   }
 
   void assertDelivered(String host, byte[] frame) throws Exception {
-    network.purgeFlowCaches();
     try (FrameStream stream = startConformingStream(frame)) {
       waitUntilSent(stream, 10);
       stopAndAssertDelivered(host, stream);
@@ -460,7 +453,6 @@ abstract class DatapathContract {
   }
 
   private void assertDropped(byte[] frame) throws Exception {
-    network.purgeFlowCaches();
     try (FrameStream stream = startConformingStream(frame)) {
       waitUntilSent(stream, 30);
       assertEquals(Map.of(), stream.countFrames().receivedCounts());

@@ -114,13 +114,6 @@ final class DiamondNetwork {
     return SWITCHES.stream().flatMap(id -> listRules(id).stream().sorted()).toList();
   }
 
-  /** Empties the flow caches, which keep old actions for a while after a barrier reply. */
-  void purgeFlowCaches() {
-    testbed.runScript(
-        "s1",
-        "for socket in ../*/control.sock; do ovs-appctl -t \"$PWD/$socket\" revalidator/purge; done");
-  }
-
   private static Link.Builder createLink(
       String source, int sourcePort, String target, int targetPort) {
     return Link.newBuilder()

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 
@@ -93,6 +94,7 @@ public final class ConfigFile {
       @Nullable Integer writeBudgetMs,
       @Nullable Integer meterBurstMs,
       @Nullable Integer meterMinBurstKbit,
+      @Nullable Integer flowCacheLagMs,
       List<MemberJson> members) {
     ConfigJson {
       requireField("cluster_id", clusterId);
@@ -129,6 +131,7 @@ public final class ConfigFile {
             "tolerated_rollbacks " + toleratedRollbacks + " must not be negative");
       }
       createMeterBurst(meterBurstMs, meterMinBurstKbit); // Validates both values.
+      createFlowCacheLag(flowCacheLagMs); // Validates the value.
       if (writeBudgetMs != null && writeBudgetMs < 1) {
         throw new IllegalArgumentException(
             "write_budget_ms " + writeBudgetMs + " must be positive");
@@ -161,7 +164,8 @@ public final class ConfigFile {
         json.credentials() == null ? null : json.credentials().toCredentials(directory),
         json.toleratedRollbacks(),
         Objects.requireNonNullElse(json.writeBudgetMs(), DEFAULT_WRITE_BUDGET_MILLIS),
-        createMeterBurst(json.meterBurstMs(), json.meterMinBurstKbit()));
+        createMeterBurst(json.meterBurstMs(), json.meterMinBurstKbit()),
+        createFlowCacheLag(json.flowCacheLagMs()));
   }
 
   /** Writes {@code config}; without credentials and beyond loopback, it is marked insecure. */
@@ -181,6 +185,7 @@ public final class ConfigFile {
             config.writeBudgetMillis(),
             config.meterBurst().millis(),
             config.meterBurst().minKilobits(),
+            config.flowCacheLag().millis(),
             config.members().stream().map(MemberJson::from).toList()),
         file);
   }
@@ -190,6 +195,10 @@ public final class ConfigFile {
     return new MeterBurst(
         Objects.requireNonNullElse(millis, MeterBurst.DEFAULT.millis()),
         Objects.requireNonNullElse(minKilobits, MeterBurst.DEFAULT.minKilobits()));
+  }
+
+  private static FlowCacheLag createFlowCacheLag(@Nullable Integer millis) {
+    return millis == null ? FlowCacheLag.DEFAULT : new FlowCacheLag(millis);
   }
 
   private static Path getDirectory(Path file) {

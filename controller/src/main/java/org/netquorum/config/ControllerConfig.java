@@ -3,6 +3,7 @@ package org.netquorum.config;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 
@@ -27,7 +28,8 @@ public record ControllerConfig(
     @Nullable Credentials credentials,
     @Nullable Integer toleratedRollbacks,
     int writeBudgetMillis,
-    MeterBurst meterBurst) {
+    MeterBurst meterBurst,
+    FlowCacheLag flowCacheLag) {
   /**
    * PEM files for mutual TLS, and the file of API tokens.
    *

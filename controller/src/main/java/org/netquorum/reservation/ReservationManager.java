@@ -10,6 +10,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
@@ -87,6 +88,7 @@ public final class ReservationManager {
       Scheduler scheduler,
       PeerHealth health,
       Routing routing,
+      FlowCacheLag flowCacheLag,
       Supplier<Heap> smallestHeap,
       Executor backgroundPool,
       RandomGenerator random) {
@@ -127,6 +129,7 @@ public final class ReservationManager {
                 planner,
                 stateLimit,
                 installs,
+                flowCacheLag,
                 counters),
             () -> replicatedLog.getMembers().size(),
             random);
@@ -150,6 +153,7 @@ public final class ReservationManager {
             pathHealth,
             counters,
             stateLimit,
+            flowCacheLag,
             sink ->
                 new FailureScanner(
                     replicatedLog,

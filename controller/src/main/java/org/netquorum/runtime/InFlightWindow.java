@@ -28,7 +28,9 @@ public final class InFlightWindow {
   private static final int MAX_GAP_BUCKET_COUNT = BUCKET_COUNT / 4;
 
   private final IntSupplier baseSize;
-  private final int[] completionCounts = new int[BUCKET_COUNT];
+  
+  /** Each completion adds the target latency and its fixed delay. */
+  private final long[] creditNanos = new long[BUCKET_COUNT];
 
   /** The late items minus the items that completed in time. */
   private final int[] lateSurpluses = new int[BUCKET_COUNT];
@@ -36,7 +38,7 @@ public final class InFlightWindow {
   private long currentBucket = Long.MIN_VALUE;
   private int position;
   private int gapBucketCount;
-  private int recentCompletionCount;
+  private long recentCreditNanos;
   private int recentLateSurplus;
   private int inFlightCount;
 
@@ -48,6 +50,7 @@ public final class InFlightWindow {
   public int getFreeCount(long nowNanos) {
     expireBuckets(nowNanos);
     int factor = recentLateSurplus > 0 ? 1 : BURST_FACTOR;
+    int recentCompletionCount = (int) (recentCreditNanos / TARGET_LATENCY_NANOS);
     return factor * (baseSize.getAsInt() + recentCompletionCount) - inFlightCount;
   }
 
@@ -57,6 +60,14 @@ public final class InFlightWindow {
 
   /** {@code isCompleted} is false for work that was given up, which proves no capacity. */
   public void recordEnd(long startNanos, long nowNanos, boolean isCompleted) {
+    recordEnd(startNanos, nowNanos, isCompleted, /* fixedDelayNanos= */ 0);
+  }
+
+  /**
+   * {@code fixedDelayNanos} is a part of the latency that does not depend on the load. It does not
+   * make the item late, and the window grows by the items that such a delay keeps in flight.
+   */
+  public void recordEnd(long startNanos, long nowNanos, boolean isCompleted, long fixedDelayNanos) {
     if (inFlightCount == 0) {
       throw new IllegalStateException("recordEnd has no matching recordStart");
     }
@@ -64,9 +75,10 @@ public final class InFlightWindow {
     inFlightCount--;
     gapBucketCount = 0;
     int completionCount = isCompleted ? 1 : 0;
-    completionCounts[position] += completionCount;
-    recentCompletionCount += completionCount;
-    int lateSurplus = nowNanos - startNanos > LATE_NANOS ? 1 : -completionCount;
+    long addedNanos = completionCount * (TARGET_LATENCY_NANOS + fixedDelayNanos);
+    creditNanos[position] += addedNanos;
+    recentCreditNanos += addedNanos;
+    int lateSurplus = nowNanos - startNanos - fixedDelayNanos > LATE_NANOS ? 1 : -completionCount;
     lateSurpluses[position] += lateSurplus;
     recentLateSurplus += lateSurplus;
   }
@@ -77,8 +89,8 @@ public final class InFlightWindow {
     for (; currentBucket < bucket && gapBucketCount < gapLimit; currentBucket++) {
       gapBucketCount++;
       position = (position + 1) % BUCKET_COUNT;
-      recentCompletionCount -= completionCounts[position];
-      completionCounts[position] = 0;
+      recentCreditNanos -= creditNanos[position];
+      creditNanos[position] = 0;
       recentLateSurplus -= lateSurpluses[position];
       lateSurpluses[position] = 0;
     }

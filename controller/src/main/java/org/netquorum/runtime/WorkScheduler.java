@@ -104,12 +104,16 @@ public final class WorkScheduler<T> {
     return true;
   }
 
-  /** See {@link InFlightWindow#recordEnd}. */
   public void endWork(WorkClass workClass, long startNanos, boolean isCompleted) {
+    endWork(workClass, startNanos, isCompleted, /* fixedDelayNanos= */ 0);
+  }
+
+  /** See {@link InFlightWindow#recordEnd}. */
+  public void endWork(WorkClass workClass, long startNanos, boolean isCompleted, long fixedDelayNanos) {
     long nowNanos = timer.getNanos();
     boolean startsWorker;
     synchronized (this) {
-      Objects.requireNonNull(windows.get(workClass)).recordEnd(startNanos, nowNanos, isCompleted);
+      Objects.requireNonNull(windows.get(workClass)).recordEnd(startNanos, nowNanos, isCompleted, fixedDelayNanos);
       startsWorker = tryAddWorker(nowNanos);
     }
     startWorkerIf(startsWorker);

@@ -169,6 +169,7 @@ public final class ControllerAssembly {
                 view.getSwitchStates(),
                 environment.getPool(WorkerPool.SEARCH),
                 environment.getPool(WorkerPool.LONG_SEARCH)),
+            config.flowCacheLag(),
             heaps::getSmallestHeap,
             backgroundPool,
             environment.createRandom());
@@ -208,6 +209,7 @@ public final class ControllerAssembly {
             view.getObserver(),
             view.getSwitchStates()::getConditions,
             config.meterBurst(),
+            config.flowCacheLag(),
             new LocalRuleBudget(reservationState, new MemoryBudget(environment.getMaxHeapBytes())));
     policy =
         new PolicyRunner(

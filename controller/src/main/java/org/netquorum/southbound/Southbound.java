@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
@@ -26,6 +27,7 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.IngressGate;
+import org.netquorum.southbound.confirmation.IngressReporter;
 import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.rules.EarlyRuleFeed;
@@ -64,6 +66,7 @@ public final class Southbound {
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
       MeterBurst meterBurst,
+      FlowCacheLag flowCacheLag,
       RuleBudget ruleBudget) {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
@@ -80,8 +83,8 @@ public final class Southbound {
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,
-            (slot, revision) ->
-                toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
+            new IngressReporter(switchScheduler, flowCacheLag, (slot, revision) ->
+                toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision))),
             reservations::awaitsLostLabels,
             (switchIndex, labels) ->
                 toStateThread.execute(

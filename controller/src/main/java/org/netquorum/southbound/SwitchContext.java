@@ -4,13 +4,13 @@ import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.IngressGate;
+import org.netquorum.southbound.confirmation.IngressReporter;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
@@ -24,7 +24,7 @@ public record SwitchContext(
     FencingReads fencingReads,
     IngressGate ingressGate,
     HopExchange hopExchange,
-    InstallListener installListener,
+    IngressReporter ingressReporter,
     IntPredicate awaitsLostLabels,
     LostLabelListener lostLabelListener,
     SwitchObserver observer,

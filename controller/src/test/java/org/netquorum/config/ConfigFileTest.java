@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 
@@ -45,7 +46,8 @@ class ConfigFileTest {
             null,
             null,
             100,
-            MeterBurst.DEFAULT),
+            MeterBurst.DEFAULT,
+ FlowCacheLag.DEFAULT),
         ConfigFile.read(writeConfig("")));
   }
 

@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.netquorum.api.Quorum;
 import org.netquorum.config.ControllerConfig;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
@@ -186,7 +187,8 @@ final class SimulatedPolicies {
               null,
               null,
               writeBudgetMillis,
-              MeterBurst.DEFAULT);
+              MeterBurst.DEFAULT,
+ FlowCacheLag.DEFAULT);
       runner =
           new PolicyRunner(
               config,

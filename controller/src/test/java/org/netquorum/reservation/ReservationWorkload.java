@@ -28,6 +28,7 @@ import org.netquorum.consensus.simulation.RegisterWorkload;
 import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
 import org.netquorum.migration.MigratingStateMachine;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.StateClass;
@@ -101,7 +102,8 @@ final class ReservationWorkload implements Workload {
             thread,
             links,
             new ReservationManager.Routing(PathFinders::createUnindexed, links, links, pool, pool),
-            () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
+            FlowCacheLag.NONE,
+() -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
             pool,
             new SplittableRandom(log.getIncarnation()));
     managers.put(controller, manager);

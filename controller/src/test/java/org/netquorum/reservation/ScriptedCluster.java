@@ -23,6 +23,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Demand;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
@@ -131,7 +132,8 @@ final class ScriptedCluster {
                   linkStates,
                   stateThread,
                   task -> scheduler.schedule(longSearchDelayNanos, task)),
-              () -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
+              FlowCacheLag.NONE,
+() -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
               scheduler,
               new Random(id));
       writer = new FencedWriter(manager, state, stateThread);

@@ -6,6 +6,18 @@ import org.junit.jupiter.api.Test;
 
 class InFlightWindowTest {
   @Test
+  void fixedDelayMakesNoItemLateAndWidensTheWindow() {
+    long delayNanos = InFlightWindow.TARGET_LATENCY_NANOS;
+    InFlightWindow prompt = new InFlightWindow(() -> 0);
+    InFlightWindow delayed = new InFlightWindow(() -> 0);
+    prompt.recordStart();
+    delayed.recordStart();
+    prompt.recordEnd(delayNanos, delayNanos, /* isCompleted= */ true);
+    delayed.recordEnd(0, delayNanos, /* isCompleted= */ true, delayNanos);
+    assertEquals(2 * prompt.getFreeCount(delayNanos), delayed.getFreeCount(delayNanos));
+  }
+
+  @Test
   void clockReadingsThatArriveOutOfOrderExpireNoCompletion() {
     InFlightWindow window = new InFlightWindow(() -> 1);
     window.recordStart();

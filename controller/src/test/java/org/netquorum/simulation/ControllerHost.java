@@ -28,6 +28,7 @@ import org.netquorum.consensus.simulation.SimulatedStorage;
 import org.netquorum.consensus.simulation.StorageHost;
 import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
@@ -235,7 +236,8 @@ public final class ControllerHost {
               null,
               null,
               ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
-              MeterBurst.DEFAULT);
+              MeterBurst.DEFAULT,
+ FlowCacheLag.DEFAULT);
       try {
         assembly = new ControllerAssembly(config, this);
       } catch (IOException failure) {

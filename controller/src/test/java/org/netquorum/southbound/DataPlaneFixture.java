@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
@@ -40,6 +41,7 @@ public final class DataPlaneFixture {
   public final EventQueue events = new EventQueue();
   final SeededBug bug;
   final MeterBurst meterBurst;
+  final FlowCacheLag flowCacheLag;
   public final Inventory inventory = createInventory();
   public final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
   public final List<FakeSwitch> switches = new ArrayList<>();
@@ -65,7 +67,8 @@ public final class DataPlaneFixture {
 
   private long term;
 
-  DataPlaneFixture(SeededBug bug, MeterBurst meterBurst) {
+  DataPlaneFixture(SeededBug bug, MeterBurst meterBurst, FlowCacheLag flowCacheLag) {
+    this.flowCacheLag = flowCacheLag;
     this.bug = bug;
     this.meterBurst = meterBurst;
     Arrays.setAll(nextLabelByLink, DataPlaneFixture::getFirstLabel);
@@ -88,7 +91,14 @@ public final class DataPlaneFixture {
   }
 
   static DataPlaneFixture start(SeededBug bug, int firstMeterId, MeterBurst meterBurst) {
-    DataPlaneFixture fixture = new DataPlaneFixture(bug, meterBurst);
+    return start(new DataPlaneFixture(bug, meterBurst, FlowCacheLag.NONE), firstMeterId);
+  }
+
+  static DataPlaneFixture startWithFlowCacheLag() {
+    return start(new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT, FlowCacheLag.DEFAULT), MeterIds.DEFAULT_FIRST_ID);
+  }
+
+  private static DataPlaneFixture start(DataPlaneFixture fixture, int firstMeterId) {
     fixture.firstMeterId = firstMeterId;
     fixture.commitInventory();
     fixture.connectAll();

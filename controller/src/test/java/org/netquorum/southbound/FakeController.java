@@ -120,6 +120,7 @@ public final class FakeController
             this,
             this::findPublishedConditions,
             fixture.meterBurst,
+            fixture.flowCacheLag,
             this);
     southbound.start();
     scheduler.repeat((2 + id) * MILLISECOND, this::catchUp);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.openflow.Dialect;
@@ -232,7 +233,7 @@ class MonitoringTest {
 
   @Test
   void unknownSwitchIsReportedAndAdoptedWhenTheInventoryListsIt() {
-    DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT);
+    DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT, FlowCacheLag.NONE);
     FakeController controller = empty.getController(1);
     controller.partitioned = true;
     empty.getSwitch(4).connect(controller);

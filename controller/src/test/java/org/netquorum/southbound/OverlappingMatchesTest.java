@@ -2,7 +2,6 @@ package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.FlowRule;
 
 /**
@@ -112,7 +112,7 @@ class OverlappingMatchesTest {
     reserveVlan(7, 0, 1);
     int otherPort = fixture.reserve(new TrafficMatch(8, 0, 0, 0, 0, 0, 10), 100, 0, 2);
     fixture.events.runFor(1000);
-    assertNull(findRule(7));
+    assertTrue(findRule(7).isDropRule());
     assertTrue(fixture.records.get(otherPort).isSettled());
     source.refusal = _ -> false;
     awaitConvergence();
@@ -132,6 +132,58 @@ class OverlappingMatchesTest {
     fixture.reroute(otherPort, 100, 0, 3, 2);
     fixture.events.runFor(1000);
     assertTrue(fixture.records.get(otherPort).isSettled());
+  }
+
+  @Test
+  void enclosingMatchDropsWhileAFullTableRefusesANarrowMatch() {
+    int middle = reserveVlan(7, 0, 1);
+    awaitConvergence();
+    source.refusal =
+        command -> command instanceof AddRule add && !source.rules.containsKey(add.rule().match());
+    fixture.reserve(new TrafficMatch(9, 7, 0, 0, 1, 32, 10), 100, 0, 3);
+    fixture.events.runFor(50);
+    assertTrue(source.findRule(9, 7, 1).isDropRule());
+    assertFalse(findRule(UNTAGGED).isDropRule());
+
+    fixture.assignOwner(0, 2);
+    source.commandListener = () -> assertTrue(source.findRule(9, 7, 1).isDropRule());
+    fixture.events.runFor(1000);
+    source.commandListener = () -> {};
+    fixture.deactivate(middle, Phase.RELEASED);
+    fixture.events.runFor(50);
+    assertTrue(source.findRule(9, 7, 1).isDropRule());
+    source.refusal = _ -> false;
+    awaitConvergence();
+  }
+
+  @Test
+  void continuousNarrowReservesDoNotStarveAnEnclosingMatch() {
+    awaitConvergence();
+    int middle = -1;
+    for (int address = 1; address <= 300; address++) {
+      fixture.reserve(new TrafficMatch(9, 7, 0, 0, address, 32, 10), 1, 0, 1);
+      middle = address == 20 ? reserveVlan(7, 0, 3) : middle;
+      source.nanosPerCommand = 300_000;
+      fixture.events.runFor(1);
+    }
+    assertHandledBy(middle, 7);
+    assertTrue(fixture.records.get(middle).isSettled());
+    awaitConvergence();
+  }
+
+  @Test
+  void releaseIsUnconfirmedWhileAnEarlierRuleOfItsMatchForwards() {
+    int earlier = reserveVlan(7, 0, 1);
+    awaitConvergence();
+    source.refusal = command -> command instanceof DeleteRule;
+    fixture.deactivate(earlier, Phase.RELEASED);
+    int later = reserveVlan(7, 0, 3);
+    fixture.deactivate(later, Phase.RELEASED);
+    fixture.events.runFor(2000);
+    assertHandledBy(earlier, 7);
+    assertTrue(fixture.records.containsKey(later), "confirmed while its match is forwarded");
+    source.refusal = _ -> false;
+    awaitConvergence();
   }
 
   @Test

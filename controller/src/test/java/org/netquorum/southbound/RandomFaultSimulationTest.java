@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,11 @@ class RandomFaultSimulationTest {
     runSeeds(SeededBug.NONE, true);
   }
 
+  @Test
+  void invariantsHoldAndTablesConvergeWithDelayedConfirmations() {
+    runSeeds(DataPlaneFixture::startWithFlowCacheLag, true, SEED_COUNT / 2);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "INGRESS_FIRST, IngressLast",
@@ -47,17 +53,20 @@ class RandomFaultSimulationTest {
   }
 
   private static void runSeeds(SeededBug bug, boolean withEarlyRules) {
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    runSeeds(() -> DataPlaneFixture.start(bug), withEarlyRules, SEED_COUNT);
+  }
+
+  private static void runSeeds(Supplier<DataPlaneFixture> createFixture, boolean withEarlyRules, int seedCount) {
+    for (int seed = 0; seed < seedCount; seed++) {
       try {
-        runSeed(bug, withEarlyRules, new SplittableRandom(seed));
+        runSeed(createFixture.get(), withEarlyRules, new SplittableRandom(seed));
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("seed " + seed + ": " + failure, failure);
       }
     }
   }
 
-  private static void runSeed(SeededBug bug, boolean withEarlyRules, RandomGenerator random) {
-    DataPlaneFixture fixture = DataPlaneFixture.start(bug);
+  private static void runSeed(DataPlaneFixture fixture, boolean withEarlyRules, RandomGenerator random) {
     fixture.messageLoss = () -> random.nextInt(10) == 0;
     fixture.switches.forEach(fake -> fake.refusal = _ -> random.nextInt(50) == 0);
     for (int step = 0; step < STEP_COUNT; step++) {

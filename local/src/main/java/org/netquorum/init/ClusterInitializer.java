@@ -17,6 +17,7 @@ import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.inventory.RegionNames;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
@@ -143,7 +144,8 @@ public final class ClusterInitializer {
             secure ? ClusterCredentials.createForController(directory, member, output) : null,
             null,
             ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
-            MeterBurst.DEFAULT);
+            MeterBurst.DEFAULT,
+ FlowCacheLag.DEFAULT);
     if (state == null) {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {

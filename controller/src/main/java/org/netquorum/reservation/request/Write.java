@@ -97,6 +97,9 @@ final class Write implements ProposalTracker.Proposer {
 
   private long windowEntryNanos;
 
+  /** The part of the installation that waits for the flow cache of the source switch. */
+  private long flowCacheDelayNanos;
+
   /** The sequence number of the first rejected attempt, or 0. */
   private long firstAttemptSequence;
 
@@ -608,6 +611,7 @@ final class Write implements ProposalTracker.Proposer {
     }
     long deadlineNanos = arrivalNanos + INSTALL_TIMEOUT_NANOS;
     appliedRecord = record;
+    flowCacheDelayNanos = context.flowCacheLag().getDelayNanos(record);
     if (isUnreachable(record.demand().source())) {
       leaveWindow(/* isCompleted= */ false);
     }
@@ -739,7 +743,7 @@ final class Write implements ProposalTracker.Proposer {
   private void leaveWindow(boolean isCompleted) {
     if (occupiesWindow) {
       occupiesWindow = false;
-      context.searches().endWork(workClass, windowEntryNanos, isCompleted);
+      context.searches().endWork(workClass, windowEntryNanos, isCompleted, flowCacheDelayNanos);
     }
   }
 

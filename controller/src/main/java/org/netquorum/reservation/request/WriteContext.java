@@ -1,5 +1,6 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationLog;
@@ -26,4 +27,5 @@ public record WriteContext(
     PathPlanner planner,
     StateLimit stateLimit,
     InstallTracker installs,
+    FlowCacheLag flowCacheLag,
     ReservationCounters counters) {}

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -70,6 +71,7 @@ public final class Restorer
   private final ReservationCounters counters;
   private final InFlightWindow window;
   private final StateLimit stateLimit;
+  private final long lagNanos;
   private final DetourScanner detours;
   private final BlockerScanner blockers;
 
@@ -103,6 +105,7 @@ public final class Restorer
       PathHealth pathHealth,
       ReservationCounters counters,
       StateLimit stateLimit,
+      FlowCacheLag flowCacheLag,
       Function<FailureScanner.Sink, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
@@ -111,6 +114,7 @@ public final class Restorer
     this.pathHealth = pathHealth;
     this.counters = counters;
     this.stateLimit = stateLimit;
+    lagNanos = flowCacheLag.toNanos();
     detours = new DetourScanner(state);
     blockers = new BlockerScanner(state);
     brokenRecords =
@@ -450,7 +454,7 @@ public final class Restorer
   private void expireInstallations() {
     while (!installationsBySlot.isEmpty()) {
       int slot = installationsBySlot.firstIntKey();
-      if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS) {
+      if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS + lagNanos) {
         return;
       }
       // Only a late confirmation shows a saturated switch. A silent one must not narrow the window.
@@ -462,7 +466,7 @@ public final class Restorer
 
   private void endInstallation(int slot, boolean isCompleted) {
     if (installationsBySlot.containsKey(slot)) {
-      window.recordEnd(installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted);
+      window.recordEnd(installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, lagNanos);
     }
   }
 }

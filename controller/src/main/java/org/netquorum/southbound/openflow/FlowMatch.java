@@ -23,6 +23,15 @@ public record FlowMatch(
     return new FlowMatch(inPort, label, 0, 0, 0, 0, 0);
   }
 
+  /** Returns whether this IPv4 match selects every packet of {@code other}. */
+  public boolean contains(FlowMatch other) {
+    return overlaps(other)
+        && (inPort == 0 || other.inPort != 0)
+        && (vlan == 0 || other.vlan != 0)
+        && sourcePrefixLength <= other.sourcePrefixLength
+        && destinationPrefixLength <= other.destinationPrefixLength;
+  }
+
   public boolean isMpls() {
     return label != 0;
   }

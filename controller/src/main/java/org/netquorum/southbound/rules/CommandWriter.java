@@ -46,8 +46,8 @@ public final class CommandWriter {
   private static final int MAX_TIMEOUT_COUNT = 6;
 
   /**
-   * How long an unused rule or meter stays. Open vSwitch applies cached actions for up to 270 ms
-   * after a barrier reply, and those packets still have to cross the old path.
+   * The least time that an unused rule or meter stays. Packets that got cached actions still have
+   * to cross the old path.
    */
   private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -93,6 +93,7 @@ public final class CommandWriter {
 
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final RefusalTracker refusals;
+  private final long gracePeriodNanos;
   private int window = INITIAL_WINDOW;
 
   /**
@@ -126,6 +127,7 @@ public final class CommandWriter {
     this.session = session;
     this.monitor = monitor;
     this.rereadTables = rereadTables;
+    gracePeriodNanos = Math.max(GRACE_PERIOD_NANOS, owned.getRules().getContext().ingressReporter().getLagNanos());
     refusals =
         new RefusalTracker(
             owned,
@@ -144,7 +146,7 @@ public final class CommandWriter {
     if (entry.needsGracePeriod()) {
       if (entry.stage == Stage.IDLE || entry.stage == Stage.QUEUED) {
         entry.stage = Stage.DEFERRED;
-        entry.dueNanos = scheduler.getNanos() + GRACE_PERIOD_NANOS;
+        entry.dueNanos = scheduler.getNanos() + gracePeriodNanos;
         deferred.add(new Deferral(entry, entry.dueNanos));
       }
     } else if (entry.stage == Stage.IDLE || entry.stage == Stage.DEFERRED) {

@@ -30,6 +30,7 @@ import org.netquorum.southbound.openflow.FlowRule.Format;
  */
 public final class IngressEntry extends TableEntry {
   private static final long MAX_RATE_KBPS = 0xffffffffL;
+  private static final long NO_SEQUENCE_LIMIT = Long.MAX_VALUE;
 
   /** A record with this match, and its progress at this switch. */
   private static final class Claim {
@@ -54,6 +55,15 @@ public final class IngressEntry extends TableEntry {
 
   private boolean lastCommandRefused;
 
+  /** Whether the switch has no rule for the match, and has refused its drop rule. */
+  private boolean isDropRuleRefused;
+
+  /** See {@link IngressOrder#awaitNarrowerRules}. */
+  private long sequenceLimit = NO_SEQUENCE_LIMIT;
+
+  /** Starts at the creation, since an earlier entry of the match may just have deleted a rule. */
+  private long ruleChangeNanos;
+
   /** Null until the first rate change. */
   private @Nullable ResizePacer pacer;
 
@@ -64,6 +74,7 @@ public final class IngressEntry extends TableEntry {
     this.table = table;
     this.match = match;
     context = table.getContext();
+    ruleChangeNanos = context.scheduler().getNanos();
   }
 
   FlowMatch getMatch() {
@@ -79,6 +90,7 @@ public final class IngressEntry extends TableEntry {
       }
     }
     claims.add(new Claim(record));
+    sequenceLimit = NO_SEQUENCE_LIMIT;
     updateOrder();
   }
 
@@ -126,6 +138,8 @@ public final class IngressEntry extends TableEntry {
     installed = null;
     shadowsLegacyRule = false;
     lastCommandRefused = false;
+    isDropRuleRefused = false;
+    sequenceLimit = NO_SEQUENCE_LIMIT;
     nextMeterId = 0;
     updateOrder();
     for (Claim claim : claims) {
@@ -146,6 +160,9 @@ public final class IngressEntry extends TableEntry {
     }
     Claim unreleased = findUnreleasedClaim();
     boolean obsolete = settleInactiveClaims(unreleased != null);
+    if (unreleased != null && forwardsRefusedMatch()) {
+      return new AddRule(FlowRule.createDropRule(match, unreleased.record.createdRevision()));
+    }
     Command command = null;
     if (unreleased != null && unreleased.record.phase() == ReservationRecord.Phase.ACTIVE) {
       command = getForwardingCommand(unreleased);
@@ -167,6 +184,14 @@ public final class IngressEntry extends TableEntry {
     return command;
   }
 
+  private boolean forwardsRefusedMatch() {
+    return installed != null
+        && !match.isMpls()
+        && !hasDropRule()
+        && !hasLegacyPriority()
+        && !table.getRefusedMatches().awaitRefusedMatches(this);
+  }
+
   /** Returns null while {@code rule} could take packets from a narrower match. */
   private @Nullable AddRule getAddCommand(FlowRule rule) {
     boolean takesNoNewPackets =
@@ -175,7 +200,13 @@ public final class IngressEntry extends TableEntry {
             && (rule.isDropRule()
                 || (!installed.isDropRule()
                     && installed.createdRevision() == rule.createdRevision()));
-    return takesNoNewPackets || table.getIngressOrder().awaitNarrowerRules(this, hasDropRule())
+    if (takesNoNewPackets || match.isMpls()) {
+      return new AddRule(rule);
+    }
+    IngressOrder order = table.getIngressOrder();
+    sequenceLimit = Math.min(sequenceLimit, order.getNextSequence());
+    return order.awaitNarrowerRules(this, sequenceLimit, hasDropRule())
+            && (rule.isDropRule() || table.getRefusedMatches().awaitRefusedMatches(this))
         ? new AddRule(rule)
         : null;
   }
@@ -189,6 +220,9 @@ public final class IngressEntry extends TableEntry {
     boolean drops = hasDropRule();
     boolean unclaimed = drops ? !keepsDropRule : installed != null && holder == null;
     boolean obsolete = unclaimed;
+    // An earlier reservation with this match may still forward its packets.
+    boolean isStopped =
+        !unclaimed && (holder == null || holder.record.phase() == ReservationRecord.Phase.ACTIVE);
     for (Claim claim : claims) {
       if (claim.record.phase() == ReservationRecord.Phase.ACTIVE) {
         continue;
@@ -198,7 +232,7 @@ public final class IngressEntry extends TableEntry {
         obsolete &= !drops; // A read may still return the record as unreleased.
       } else if (claim.equals(holder)) {
         obsolete = true;
-      } else if (!unclaimed) {
+      } else if (isStopped) {
         report(claim);
       }
     }
@@ -287,6 +321,9 @@ public final class IngressEntry extends TableEntry {
   @Override
   void onSucceeded(Command command) {
     lastCommandRefused = false;
+    if (!(command instanceof AddMeter || command instanceof ModifyMeter)) {
+      ruleChangeNanos = context.scheduler().getNanos();
+    }
     switch (command) {
       case AddMeter add -> table.getMeters().setRate(add.meterId(), add.rateKbps());
       case ModifyMeter modify -> {
@@ -298,6 +335,8 @@ public final class IngressEntry extends TableEntry {
         table.getMeters().setRate(modify.meterId(), modify.rateKbps());
       }
       case AddRule add -> {
+        isDropRuleRefused = false;
+        sequenceLimit = NO_SEQUENCE_LIMIT;
         shadowsLegacyRule = hasLegacyPriority();
         replaceInstalled(add.rule());
         nextMeterId = add.rule().meterId() == nextMeterId ? 0 : nextMeterId;
@@ -311,6 +350,7 @@ public final class IngressEntry extends TableEntry {
   @Override
   boolean onRefused() {
     boolean triesDropRule = !lastCommandRefused && isUncovered();
+    isDropRuleRefused = lastCommandRefused && installed == null;
     lastCommandRefused = true;
     updateOrder();
     return triesDropRule;
@@ -343,7 +383,10 @@ public final class IngressEntry extends TableEntry {
 
   private void updateOrder() {
     if (!match.isMpls()) {
-      table.getIngressOrder().setUncovered(this, isUncovered());
+      boolean isUncovered = isUncovered();
+      table.getRefusedMatches().setCovered(this, !isUncovered && findUnreleasedClaim() != null);
+      table.getRefusedMatches().setRefused(this, isUncovered && isDropRuleRefused);
+      table.getIngressOrder().setUncovered(this, isUncovered && !isDropRuleRefused);
     }
   }
 
@@ -395,7 +438,7 @@ public final class IngressEntry extends TableEntry {
     ReservationRecord record = claim.record;
     if (!record.isSettled() && claim.reportedRevision != record.revision()) {
       claim.reportedRevision = record.revision();
-      context.installListener().onIngressConfirmed(record.slot(), record.revision());
+      context.ingressReporter().reportRevision(record.slot(), record.revision(), Math.max(ruleChangeNanos, table.getAttachNanos()));
     }
   }
 }

@@ -1,9 +1,8 @@
 package org.netquorum.southbound.rules;
 
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -11,18 +10,27 @@ import java.util.TreeMap;
  * Holds back an IPv4 ingress rule until each overlapping match of a higher priority has a rule, so
  * that it never takes the packets of another reservation. A match is <em>uncovered</em> while it
  * has an unreleased reservation, and the switch has confirmed no rule at the match's priority.
+ *
+ * <p>A rule waits only for the matches that were uncovered when its wait began, so a stream of new
+ * reservations cannot starve it. {@link RefusedMatchGuard} takes over a match that the switch
+ * refuses.
  */
 final class IngressOrder {
   /**
    * After a restart all matches are uncovered, and comparing each pair would take quadratic time.
    * Beyond this count an uncovered match is assumed to overlap. The replacement of a drop rule is
-   * exempt, because it succeeds in a full table, where unrelated matches stay uncovered.
+   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered.
    */
   private static final int MAX_COMPARISON_COUNT = 256;
 
-  /** By priority: the uncovered entries, oldest first, each with the entries that wait for it. */
-  private final TreeMap<Integer, SequencedMap<IngressEntry, Set<IngressEntry>>> uncovered =
-      new TreeMap<>();
+  private record Uncovered(IngressEntry entry, long sequence, Set<IngressEntry> waiters) {}
+
+  private final Map<IngressEntry, Uncovered> uncoveredByEntry = new HashMap<>();
+
+  /** By priority, and then by sequence number. */
+  private final TreeMap<Integer, TreeMap<Long, Uncovered>> uncovered = new TreeMap<>();
+
+  private long nextSequence;
 
   /** At most the priority of each IPv4 rule on the switch. */
   private int lowestPriority = Integer.MAX_VALUE;
@@ -40,38 +48,51 @@ final class IngressOrder {
     return entry.getMatch().getPriority() > lowestPriority;
   }
 
+  /** Returns a number above the sequence number of each match that is uncovered now. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
   private void addUncovered(IngressEntry entry) {
-    uncovered
-        .computeIfAbsent(entry.getMatch().getPriority(), _ -> new LinkedHashMap<>())
-        .computeIfAbsent(entry, _ -> new LinkedHashSet<>());
+    if (!uncoveredByEntry.containsKey(entry)) {
+      Uncovered added = new Uncovered(entry, nextSequence++, new LinkedHashSet<>());
+      uncoveredByEntry.put(entry, added);
+      uncovered
+          .computeIfAbsent(entry.getMatch().getPriority(), _ -> new TreeMap<>())
+          .put(added.sequence(), added);
+    }
   }
 
   private void removeUncovered(IngressEntry entry) {
-    int priority = entry.getMatch().getPriority();
-    Map<IngressEntry, Set<IngressEntry>> entries = uncovered.get(priority);
-    Set<IngressEntry> waiters = entries == null ? null : entries.remove(entry);
-    if (waiters != null) {
-      uncovered.remove(priority, Map.of());
-      waiters.forEach(IngressEntry::resumeUpdate);
+    Uncovered removed = uncoveredByEntry.remove(entry);
+    if (removed != null) {
+      uncovered.computeIfPresent(
+          entry.getMatch().getPriority(),
+          (_, entries) -> {
+            entries.remove(removed.sequence());
+            return entries.isEmpty() ? null : entries;
+          });
+      removed.waiters().forEach(IngressEntry::resumeUpdate);
     }
   }
 
   /**
    * Returns whether {@code entry} may add its rule; if not, wakes it when that may have changed.
+   *
+   * @param sequenceLimit the result of {@link #getNextSequence} when the wait began
    */
-  boolean awaitNarrowerRules(IngressEntry entry, boolean replacesDropRule) {
+  boolean awaitNarrowerRules(IngressEntry entry, long sequenceLimit, boolean replacesDropRule) {
     int comparisonCount = 0;
     // The entries that will be covered last come first, which keeps the number of wake-ups low.
     for (var entries : uncovered.tailMap(entry.getMatch().getPriority(), false).values()) {
-      for (var narrower : entries.reversed().entrySet()) {
+      for (Uncovered narrower : entries.headMap(sequenceLimit).reversed().values()) {
         if ((!replacesDropRule && ++comparisonCount > MAX_COMPARISON_COUNT)
-            || narrower.getKey().getMatch().overlaps(entry.getMatch())) {
-          if (narrower.getValue().isEmpty()) {
-            narrower
-                .getKey()
-                .resumeUpdate(); // It may have omitted its drop rule for lack of a wider match.
+            || narrower.entry().getMatch().overlaps(entry.getMatch())) {
+          if (narrower.waiters().isEmpty()) {
+            // It may have omitted its drop rule for lack of a wider match.
+            narrower.entry().resumeUpdate();
           }
-          narrower.getValue().add(entry);
+          narrower.waiters().add(entry);
           return false;
         }
       }

@@ -31,8 +31,10 @@ public final class RuleTable {
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private IngressOrder ingressOrder = new IngressOrder();
+  private RefusedMatchGuard refusedMatches = new RefusedMatchGuard();
   private MeterTable meters;
   private @Nullable CommandWriter writer;
+  private long attachNanos;
 
   public RuleTable(SwitchContext context) {
     this.context = context;
@@ -126,6 +128,7 @@ public final class RuleTable {
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   public void attach(CommandWriter newWriter, TableContents actual) {
     writer = newWriter;
+    attachNanos = context.scheduler().getNanos();
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
     IntSet unalteredRuleMeterIds = new IntOpenHashSet();
     IntSet usedMeterIds = new IntOpenHashSet();
@@ -174,6 +177,7 @@ public final class RuleTable {
   public void detach() {
     writer = null;
     ingressOrder = new IngressOrder();
+    refusedMatches = new RefusedMatchGuard();
     hops.values().forEach(HopEntry::reset);
     hops.values().removeIf(entry -> entry.getTarget() == null);
     ingresses.values().forEach(IngressEntry::reset);
@@ -207,12 +211,21 @@ public final class RuleTable {
     return hops.isEmpty() && ingresses.isEmpty();
   }
 
+  /** Until this time, an earlier owner or session may have changed any rule. */
+  long getAttachNanos() {
+    return attachNanos;
+  }
+
   SwitchContext getContext() {
     return context;
   }
 
   IngressOrder getIngressOrder() {
     return ingressOrder;
+  }
+
+  RefusedMatchGuard getRefusedMatches() {
+    return refusedMatches;
   }
 
   public MeterTable getMeters() {

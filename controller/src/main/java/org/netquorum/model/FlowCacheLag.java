@@ -1,0 +1,36 @@
+package org.netquorum.model;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time for which a switch may forward by its old rules after it has confirmed a rule change.
+ * OpenFlow does not report the end of it, so an ingress owner delays its confirmation this long.
+ */
+public record FlowCacheLag(int millis) {
+  /** 1.5 times the longest lag that was measured on Open vSwitch, with 64,000 cached flows. */
+  public static final FlowCacheLag DEFAULT = new FlowCacheLag(400);
+
+  public static final FlowCacheLag NONE = new FlowCacheLag(0);
+
+  /** A write waits 4.5 s for its confirmation. */
+  private static final int MAX_MILLIS = 3000;
+
+  public FlowCacheLag {
+    if (millis < 0 || millis > MAX_MILLIS) {
+      throw new IllegalArgumentException(
+          "flow_cache_lag_ms " + millis + " must be in the range 0 to " + MAX_MILLIS);
+    }
+  }
+
+  public long toNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  /** Returns the delay that the confirmation of {@code record} is expected to include. */
+  public long getDelayNanos(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    boolean changesRule =
+        path == null ? !record.isSettled() : path.revision() > record.retiredRevision();
+    return changesRule ? toNanos() : 0;
+  }
+}

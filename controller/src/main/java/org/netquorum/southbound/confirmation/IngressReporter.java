@@ -1,0 +1,55 @@
+package org.netquorum.southbound.confirmation;
+
+import java.util.ArrayDeque;
+import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.InstallListener;
+import org.netquorum.runtime.Scheduler;
+
+/**
+ * Reports that an ingress reflects a revision, once the flow cache of its switch does too. A
+ * delayed report is as valid as a delayed proposal, so later changes do not cancel it.
+ */
+public final class IngressReporter {
+  private record Report(int slot, long revision, long dueNanos) {}
+
+  private final Scheduler scheduler;
+  private final InstallListener listener;
+  private final long lagNanos;
+  private final ArrayDeque<Report> delayedReports = new ArrayDeque<>();
+
+  public IngressReporter(Scheduler scheduler, FlowCacheLag lag, InstallListener listener) {
+    this.scheduler = scheduler;
+    this.listener = listener;
+    lagNanos = lag.toNanos();
+  }
+
+  public long getLagNanos() {
+    return lagNanos;
+  }
+
+  /** {@code ruleChangeNanos} is the latest time at which the rule of the match may have changed. */
+  public void reportRevision(int slot, long revision, long ruleChangeNanos) {
+    long nowNanos = scheduler.getNanos();
+    if (nowNanos - ruleChangeNanos >= lagNanos) {
+      listener.onIngressConfirmed(slot, revision);
+      return;
+    }
+    if (delayedReports.isEmpty()) {
+      scheduler.schedule(lagNanos, this::sendDueReports);
+    }
+    delayedReports.add(new Report(slot, revision, nowNanos + lagNanos));
+  }
+
+  private void sendDueReports() {
+    long nowNanos = scheduler.getNanos();
+    while (!delayedReports.isEmpty()) {
+      long remainingNanos = delayedReports.element().dueNanos() - nowNanos;
+      if (remainingNanos > 0) {
+        scheduler.schedule(remainingNanos, this::sendDueReports);
+        return;
+      }
+      Report report = delayedReports.remove();
+      listener.onIngressConfirmed(report.slot(), report.revision());
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+
+/** A confirmation follows its rule change by the lag of the flow cache, in virtual time. */
+class FlowCacheLagTest {
+  private static final int LAG_MILLIS = FlowCacheLag.DEFAULT.millis();
+  private static final int WRITE_MILLIS = 30;
+
+  private final DataPlaneFixture fixture = DataPlaneFixture.startWithFlowCacheLag();
+  private final FakeSwitch source = fixture.getSwitch(0);
+  private final int slot = fixture.reserve(null, 100, 0, 1);
+
+  private boolean isConfirmed() {
+    ReservationRecord record = fixture.records.get(slot);
+    return record == null || record.isSettled();
+  }
+
+  private void assertConfirmedAfterLag() {
+    fixture.events.runFor(LAG_MILLIS - WRITE_MILLIS);
+    assertFalse(isConfirmed());
+    fixture.events.runFor(2 * WRITE_MILLIS);
+    assertTrue(isConfirmed());
+  }
+
+  @Test
+  void rulesChangeAtOnceAndAreConfirmedAfterTheLag() {
+    fixture.events.runFor(WRITE_MILLIS);
+    assertEquals(1, source.rules.size());
+    assertConfirmedAfterLag();
+
+    fixture.reroute(slot, 100, 0, 2, 1);
+    fixture.events.runFor(WRITE_MILLIS);
+    assertEquals(3, source.listRules().getFirst().outPort());
+    assertConfirmedAfterLag();
+
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(WRITE_MILLIS);
+    assertEquals(0, source.rules.size());
+    assertConfirmedAfterLag();
+  }
+
+  @Test
+  void resizeWaitsOnlyAfterARecentRuleChange() {
+    fixture.events.runFor(WRITE_MILLIS);
+    fixture.resize(slot, 50);
+    fixture.events.runFor(WRITE_MILLIS);
+    assertConfirmedAfterLag();
+    fixture.resize(slot, 20);
+    fixture.events.runFor(WRITE_MILLIS);
+    assertTrue(isConfirmed());
+  }
+
+  @Test
+  void newOwnerWaitsForTheRuleChangeOfItsPredecessor() {
+    fixture.events.runFor(WRITE_MILLIS);
+    fixture.getController(1).scheduler.setPaused(true);
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(WRITE_MILLIS);
+    assertConfirmedAfterLag();
+  }
+}
