@@ -21,8 +21,11 @@ public record ReservationView(
     return path == null ? 0 : inventory.getPathDelayMicros(path.links());
   }
 
-  /** Returns whether the ingress of a released record is known to forward none of its traffic. A restore
-   * discards the confirmation of a {@code DOWN} record, which may have had a path since the backup. */
+  /**
+   * Returns whether the ingress of a released record is known to forward none of its traffic. A
+   * restore discards the confirmation of a {@code DOWN} record, which may have had a path since the
+   * backup.
+   */
   public boolean isTrafficStopped() {
     return installed || (record.paths().isEmpty() && record.retiredRevision() != 0);
   }

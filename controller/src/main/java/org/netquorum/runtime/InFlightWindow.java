@@ -28,7 +28,7 @@ public final class InFlightWindow {
   private static final int MAX_GAP_BUCKET_COUNT = BUCKET_COUNT / 4;
 
   private final IntSupplier baseSize;
-  
+
   /** Each completion adds the target latency and its fixed delay. */
   private final long[] creditNanos = new long[BUCKET_COUNT];
 

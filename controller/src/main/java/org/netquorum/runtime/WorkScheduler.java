@@ -109,11 +109,13 @@ public final class WorkScheduler<T> {
   }
 
   /** See {@link InFlightWindow#recordEnd}. */
-  public void endWork(WorkClass workClass, long startNanos, boolean isCompleted, long fixedDelayNanos) {
+  public void endWork(
+      WorkClass workClass, long startNanos, boolean isCompleted, long fixedDelayNanos) {
     long nowNanos = timer.getNanos();
     boolean startsWorker;
     synchronized (this) {
-      Objects.requireNonNull(windows.get(workClass)).recordEnd(startNanos, nowNanos, isCompleted, fixedDelayNanos);
+      Objects.requireNonNull(windows.get(workClass))
+          .recordEnd(startNanos, nowNanos, isCompleted, fixedDelayNanos);
       startsWorker = tryAddWorker(nowNanos);
     }
     startWorkerIf(startsWorker);

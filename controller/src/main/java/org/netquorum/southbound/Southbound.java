@@ -83,8 +83,12 @@ public final class Southbound {
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
             hopExchange,
-            new IngressReporter(switchScheduler, flowCacheLag, (slot, revision) ->
-                toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision))),
+            new IngressReporter(
+                switchScheduler,
+                flowCacheLag,
+                (slot, revision) ->
+                    toStateThread.execute(
+                        () -> installListener.onIngressConfirmed(slot, revision))),
             reservations::awaitsLostLabels,
             (switchIndex, labels) ->
                 toStateThread.execute(

@@ -47,7 +47,7 @@ class ConfigFileTest {
             null,
             100,
             MeterBurst.DEFAULT,
- FlowCacheLag.DEFAULT),
+            FlowCacheLag.DEFAULT),
         ConfigFile.read(writeConfig("")));
   }
 

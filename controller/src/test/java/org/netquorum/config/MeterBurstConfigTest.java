@@ -34,7 +34,13 @@ class MeterBurstConfigTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"meter_burst_ms, 0", "meter_burst_ms, 1001", "meter_min_burst_kbit, 15", "flow_cache_lag_ms, -1", "flow_cache_lag_ms, 3001"})
+  @CsvSource({
+    "meter_burst_ms, 0",
+    "meter_burst_ms, 1001",
+    "meter_min_burst_kbit, 15",
+    "flow_cache_lag_ms, -1",
+    "flow_cache_lag_ms, 3001"
+  })
   void valueOutOfRangeIsNamed(String key, int value) {
     String message =
         assertThrows(InvalidFileException.class, () -> readBurst(key, value)).getMessage();

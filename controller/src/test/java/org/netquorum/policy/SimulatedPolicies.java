@@ -188,7 +188,7 @@ final class SimulatedPolicies {
               null,
               writeBudgetMillis,
               MeterBurst.DEFAULT,
- FlowCacheLag.DEFAULT);
+              FlowCacheLag.DEFAULT);
       runner =
           new PolicyRunner(
               config,

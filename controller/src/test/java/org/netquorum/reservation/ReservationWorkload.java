@@ -103,7 +103,7 @@ final class ReservationWorkload implements Workload {
             links,
             new ReservationManager.Routing(PathFinders::createUnindexed, links, links, pool, pool),
             FlowCacheLag.NONE,
-() -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
+            () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
             pool,
             new SplittableRandom(log.getIncarnation()));
     managers.put(controller, manager);

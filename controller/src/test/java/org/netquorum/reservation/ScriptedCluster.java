@@ -133,7 +133,7 @@ final class ScriptedCluster {
                   stateThread,
                   task -> scheduler.schedule(longSearchDelayNanos, task)),
               FlowCacheLag.NONE,
-() -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
+              () -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
               scheduler,
               new Random(id));
       writer = new FencedWriter(manager, state, stateThread);

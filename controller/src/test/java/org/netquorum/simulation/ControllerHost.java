@@ -237,7 +237,7 @@ public final class ControllerHost {
               null,
               ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
               MeterBurst.DEFAULT,
- FlowCacheLag.DEFAULT);
+              FlowCacheLag.DEFAULT);
       try {
         assembly = new ControllerAssembly(config, this);
       } catch (IOException failure) {

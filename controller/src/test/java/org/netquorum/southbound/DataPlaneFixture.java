@@ -95,7 +95,9 @@ public final class DataPlaneFixture {
   }
 
   static DataPlaneFixture startWithFlowCacheLag() {
-    return start(new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT, FlowCacheLag.DEFAULT), MeterIds.DEFAULT_FIRST_ID);
+    return start(
+        new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT, FlowCacheLag.DEFAULT),
+        MeterIds.DEFAULT_FIRST_ID);
   }
 
   private static DataPlaneFixture start(DataPlaneFixture fixture, int firstMeterId) {

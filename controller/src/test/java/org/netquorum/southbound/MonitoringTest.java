@@ -233,7 +233,8 @@ class MonitoringTest {
 
   @Test
   void unknownSwitchIsReportedAndAdoptedWhenTheInventoryListsIt() {
-    DataPlaneFixture empty = new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT, FlowCacheLag.NONE);
+    DataPlaneFixture empty =
+        new DataPlaneFixture(SeededBug.NONE, MeterBurst.DEFAULT, FlowCacheLag.NONE);
     FakeController controller = empty.getController(1);
     controller.partitioned = true;
     empty.getSwitch(4).connect(controller);

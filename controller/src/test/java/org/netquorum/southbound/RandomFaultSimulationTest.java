@@ -56,7 +56,8 @@ class RandomFaultSimulationTest {
     runSeeds(() -> DataPlaneFixture.start(bug), withEarlyRules, SEED_COUNT);
   }
 
-  private static void runSeeds(Supplier<DataPlaneFixture> createFixture, boolean withEarlyRules, int seedCount) {
+  private static void runSeeds(
+      Supplier<DataPlaneFixture> createFixture, boolean withEarlyRules, int seedCount) {
     for (int seed = 0; seed < seedCount; seed++) {
       try {
         runSeed(createFixture.get(), withEarlyRules, new SplittableRandom(seed));
@@ -66,7 +67,8 @@ class RandomFaultSimulationTest {
     }
   }
 
-  private static void runSeed(DataPlaneFixture fixture, boolean withEarlyRules, RandomGenerator random) {
+  private static void runSeed(
+      DataPlaneFixture fixture, boolean withEarlyRules, RandomGenerator random) {
     fixture.messageLoss = () -> random.nextInt(10) == 0;
     fixture.switches.forEach(fake -> fake.refusal = _ -> random.nextInt(50) == 0);
     for (int step = 0; step < STEP_COUNT; step++) {

@@ -145,7 +145,7 @@ public final class ClusterInitializer {
             null,
             ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
             MeterBurst.DEFAULT,
- FlowCacheLag.DEFAULT);
+            FlowCacheLag.DEFAULT);
     if (state == null) {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {

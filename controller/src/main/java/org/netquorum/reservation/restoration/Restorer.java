@@ -466,7 +466,8 @@ public final class Restorer
 
   private void endInstallation(int slot, boolean isCompleted) {
     if (installationsBySlot.containsKey(slot)) {
-      window.recordEnd(installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, lagNanos);
+      window.recordEnd(
+          installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, lagNanos);
     }
   }
 }

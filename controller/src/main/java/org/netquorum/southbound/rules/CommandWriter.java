@@ -127,7 +127,8 @@ public final class CommandWriter {
     this.session = session;
     this.monitor = monitor;
     this.rereadTables = rereadTables;
-    gracePeriodNanos = Math.max(GRACE_PERIOD_NANOS, owned.getRules().getContext().ingressReporter().getLagNanos());
+    gracePeriodNanos =
+        Math.max(GRACE_PERIOD_NANOS, owned.getRules().getContext().ingressReporter().getLagNanos());
     refusals =
         new RefusalTracker(
             owned,

@@ -438,7 +438,10 @@ public final class IngressEntry extends TableEntry {
     ReservationRecord record = claim.record;
     if (!record.isSettled() && claim.reportedRevision != record.revision()) {
       claim.reportedRevision = record.revision();
-      context.ingressReporter().reportRevision(record.slot(), record.revision(), Math.max(ruleChangeNanos, table.getAttachNanos()));
+      context
+          .ingressReporter()
+          .reportRevision(
+              record.slot(), record.revision(), Math.max(ruleChangeNanos, table.getAttachNanos()));
     }
   }
 }
