@@ -152,6 +152,9 @@ final class FinalAudit {
   }
 
   private void recordTables(SwitchTables tables) {
+    if (network.findSwitch(tables.getSwitch()) == NetworkIndex.UNKNOWN) {
+      return; // The switch is emulated, but has left the inventory.
+    }
     auditEntries.add(
         Entry.newBuilder()
             .setSwitchAudit(

@@ -74,7 +74,7 @@ final class SwitchRecorder {
     long lostCount =
         portEvents.readEvents(event -> {
           recordPortEvent(event);
-          if (changed.size() == knownCount && event.getPort() != 0) {
+          if (changed.size() == knownCount && event.getPort() != 0 && isInInventory(event)) {
             changed.add(event.getSwitch());
           }
         });
@@ -127,7 +127,14 @@ final class SwitchRecorder {
     }
   }
 
+  private boolean isInInventory(Event event) {
+    return network.findSwitch(event.getSwitch()) != NetworkIndex.UNKNOWN;
+  }
+
   private void appendEvent(Event event, Entry.Builder entry) {
+    if (!isInInventory(event)) {
+      return;
+    }
     history.append(
         event.getTimeUs() - EVENT_TOLERANCE_MICROS,
         event.getTimeUs() + EVENT_TOLERANCE_MICROS,

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import com.google.common.base.Splitter;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.InputFiles;
@@ -35,7 +37,7 @@ final class ClientOptions {
       paramLabel = "URL",
       split = ",",
       description =
-          "Controllers, such as https://host:7500. Default: those of --directory, else NETQUORUM_URL.")
+          "Controllers, such as https://host:7500. Default: those of --directory, else NETQUORUM_URL, else those of NETQUORUM_DIRECTORY.")
   private List<URI> urls = new ArrayList<>();
 
   @Option(
@@ -64,7 +66,11 @@ final class ClientOptions {
           command.commandLine(), "--timeout must be from 0.001 to 86400, but is " + timeoutSeconds);
     }
     List<URI> selectedUrls = urls;
-    String environmentUrls = System.getenv("NETQUORUM_URL");
+    List<URI> environmentUrls =
+        Splitter.on(',').trimResults().omitEmptyStrings()
+            .splitToStream(Objects.requireNonNullElse(System.getenv("NETQUORUM_URL"), ""))
+            .map(URI::create)
+            .toList();
     if (directory != null) {
       ClusterFile cluster = ClusterFile.read(directory);
       tokenFile = getPath(tokenFile, cluster.tokenFile());
@@ -74,9 +80,18 @@ final class ClientOptions {
             cluster.controllers().stream()
                 .map(controller -> URI.create(controller.apiUrl()))
                 .toList();
+        if (!environmentUrls.isEmpty() && !command.commandLine().getParseResult().hasMatchedOption("--directory")) {
+          if (!selectedUrls.containsAll(environmentUrls)) {
+            throw new ParameterException(
+                command.commandLine(),
+                "NETQUORUM_URL %s is not a controller of NETQUORUM_DIRECTORY %s; unset one, or give --url or --directory"
+                    .formatted(environmentUrls, directory));
+          }
+          selectedUrls = environmentUrls;
+        }
       }
-    } else if (urls.isEmpty() && environmentUrls != null) {
-      selectedUrls = Arrays.stream(environmentUrls.split(",")).map(URI::create).toList();
+    } else if (urls.isEmpty()) {
+      selectedUrls = environmentUrls;
     }
     if (selectedUrls.isEmpty()) {
       throw new ParameterException(command.commandLine(), "--directory or --url is required");

@@ -241,6 +241,14 @@ class BenchClusterTest {
   }
 
   @Test
+  void historyOmitsAnEmulatedSwitchThatLeftTheInventory() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 1);
+    runCommand("topology", "remove-switch", "c", "--directory", getClusterDirectory());
+    runCheckedBench("--preload=5", "--bandwidth-mbps=1", "--rate=20", "--duration=1");
+    assertEquals(2, evidenceCounts.get("final no orphan rule"));
+  }
+
+  @Test
   void finalAuditWaitsForTheDeletionBacklog() throws IOException {
     startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 1);
     // A release is confirmed before its meter and its egress rule are deleted.

@@ -147,6 +147,21 @@ class LauncherTest {
   }
 
   @Test
+  void variablesThatNameDifferentClustersAreRefused() throws Exception {
+    ProcessBuilder launcher = createLauncher("release", "r");
+    launcher.environment().put("NETQUORUM_DIRECTORY", plaintextDirectory.toString());
+    assertEquals(0, runLauncher(launcher).exitCode());
+    launcher.environment().put("NETQUORUM_URL", "http://127.0.0.1:1");
+
+    CommandResult result = runLauncher(launcher);
+
+    assertEquals(2, result.exitCode());
+    assertTrue(result.error().contains("is not a controller of NETQUORUM_DIRECTORY"), result.error());
+    launcher.command(createLauncher(createArguments("release r", plaintextDirectory)).command());
+    assertEquals(0, runLauncher(launcher).exitCode());
+  }
+
+  @Test
   void failedWriteToAFileFailsTheCommand() throws Exception {
     ProcessBuilder launcher = createLauncher(createArguments("list --json", plaintextDirectory));
 

@@ -124,6 +124,24 @@ class LocalClusterTest {
   }
 
   @Test
+  void editedFileWiresTheEmulatorsAsTheInventory() throws IOException {
+    Path file = directory.resolve("topology.json");
+    String content =
+        """
+        {"nodes": [%s{"id": "a"}, {"id": "b"}], "links": [%s{"source": "a", "target": "b"}]}
+        """;
+    Files.writeString(file, content.formatted("", ""));
+    startSingleController(file).close();
+    LocalCluster.stop(directory);
+    Files.writeString(file, content.formatted("{\"id\": \"c\"}, ", "{\"source\": \"a\", \"target\": \"c\"}, "));
+    try (NetquorumClient client = startSingleController(file)) {
+      Topology emulated = TopologyFiles.read(directory.resolve("emulated-topology.json")).topology();
+      assertEquals(client.getInventory().getNodesList(), emulated.getNodesList());
+      assertEquals(client.getInventory().getLinksList(), emulated.getLinksList());
+    }
+  }
+
+  @Test
   void clusterRestartsAfterTheRemovalOfAController() throws IOException {
     writeTopology();
     Path file = directory.resolve("topology.json");

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.netquorum.topologyfile.TopologyFile;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.netquorum.api.Link;
@@ -20,17 +22,16 @@ import org.netquorum.topologyfile.TopologyFiles;
  * Loads the topology file of {@code local up}. Each content of that file is loaded once, so a
  * restart undoes no later change of the inventory.
  *
- * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did
- *     not keep
+ * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did not keep
+ * @param emulatedFile gets the loaded switches and links, with the ports and dpids of the inventory
  */
-record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedFile) {
+record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedFile, Path emulatedFile) {
   /** Returns the inventory of the cluster after the load. */
   Topology loadIfChanged(NetquorumClient client, Consumer<String> progress) throws IOException {
     Topology stored = client.getInventory();
     if (stored.getNodesCount() > 0 && !Files.exists(loadedFile)) {
       progress.accept(
-          "keeping the stored inventory; \"netquorum topology load\" applies changes of "
-              + topologyFile);
+          "keeping the stored inventory; \"netquorum topology load\" applies changes of " + topologyFile);
       Files.copy(topologyFile, loadedFile);
     }
     if (stored.getNodesCount() > 0 && Files.mismatch(topologyFile, loadedFile) < 0) {
@@ -41,16 +42,27 @@ record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedF
         "loading %d switches and %d links"
             .formatted(topology.getNodesCount(), topology.getLinksCount()));
     client.loadTopology(topology);
+    Topology inventory = client.getInventory();
+    writeEmulatedFile(topology, inventory);
     Files.copy(topologyFile, loadedFile, StandardCopyOption.REPLACE_EXISTING);
-    return client.getInventory();
+    return inventory;
+  }
+
+  private void writeEmulatedFile(Topology loaded, Topology inventory) throws IOException {
+    Topology emulated =
+        Topology.newBuilder()
+            .addAllNodes(selectCommon(loaded.getNodesList(), inventory.getNodesList(), Node::getId))
+            .addAllLinks(selectCommon(loaded.getLinksList(), inventory.getLinksList(), InitialInventory::getEnds))
+            .build();
+    TopologyFiles.write(new TopologyFile(emulated, Map.of(), Map.of(), List.of()), emulatedFile);
   }
 
   static int countCommonSwitches(Topology first, Topology second) {
-    return countCommonKeys(first.getNodesList(), second.getNodesList(), Node::getId);
+    return selectCommon(first.getNodesList(), second.getNodesList(), Node::getId).size();
   }
 
   static int countCommonLinks(Topology first, Topology second) {
-    return countCommonKeys(first.getLinksList(), second.getLinksList(), InitialInventory::getEnds);
+    return selectCommon(first.getLinksList(), second.getLinksList(), InitialInventory::getEnds).size();
   }
 
   private static Set<String> getEnds(Link link) {
@@ -59,9 +71,10 @@ record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedF
         link.getTarget() + ":" + link.getTargetPort());
   }
 
-  private static <T> int countCommonKeys(
+  /** Returns the elements of {@code second} whose key is in {@code first}. */
+  private static <T> List<T> selectCommon(
       List<T> first, List<T> second, Function<T, Object> getKey) {
     Set<Object> keys = new HashSet<>(first.stream().map(getKey).toList());
-    return (int) second.stream().map(getKey).filter(keys::contains).count();
+    return second.stream().filter(element -> keys.contains(getKey.apply(element))).toList();
   }
 }

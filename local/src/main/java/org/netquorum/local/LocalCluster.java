@@ -162,7 +162,9 @@ public final class LocalCluster {
               .mapToObj(
                   number -> new EmulatorEntry("e" + number, HOST + ":" + ports.takePort(), null, 0))
               .toList();
-      TopologyFiles.write(topology, directory.resolve(TOPOLOGY_FILE));
+      if (!Files.exists(directory.resolve(TOPOLOGY_FILE))) {
+        TopologyFiles.write(topology, directory.resolve(TOPOLOGY_FILE));
+      }
       if (plan.delays() != null) {
         JsonFiles.write(plan.delays(), directory.resolve(WAN_FILE));
       }
@@ -172,7 +174,7 @@ public final class LocalCluster {
       Thread shutdownHook = new Thread(this::abortCluster);
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       try {
-        startProcesses(topology.topology(), defaults, javaOptions);
+        startProcesses(defaults, javaOptions);
       } catch (IOException | RuntimeException failure) {
         abortCluster();
         throw failure;
@@ -184,7 +186,7 @@ public final class LocalCluster {
     return ClusterFile.read(directory);
   }
 
-  private void startProcesses(Topology topology, ImportDefaults defaults, JavaOptions javaOptions)
+  private void startProcesses(ImportDefaults defaults, JavaOptions javaOptions)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     List<String> processIds =
@@ -207,7 +209,7 @@ public final class LocalCluster {
       monitor.awaitReadiness(processIds, 0, 0);
       Topology inventory =
           new InitialInventory(
-                  options.topologyFile, defaults, directory.resolve(LOADED_TOPOLOGY_FILE))
+                  options.topologyFile, defaults, directory.resolve(LOADED_TOPOLOGY_FILE), directory.resolve(TOPOLOGY_FILE))
               .loadIfChanged(client.withTimeout(Duration.ofMinutes(2)), progress);
       List<EmulatorEntry> emulators = new ArrayList<>();
       for (EmulatorEntry entry : cluster.emulators()) {
@@ -215,6 +217,7 @@ public final class LocalCluster {
         processIds.add(entry.id());
       }
       writeClusterFile(ClusterFile.read(directory).controllers(), emulators);
+      Topology topology = TopologyFiles.read(directory.resolve(TOPOLOGY_FILE)).topology();
       monitor.awaitReadiness(
           processIds,
           InitialInventory.countCommonSwitches(topology, inventory),
