@@ -1,15 +1,14 @@
 package org.netquorum.cli;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import com.google.common.base.Splitter;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.InputFiles;
@@ -67,7 +66,9 @@ final class ClientOptions {
     }
     List<URI> selectedUrls = urls;
     List<URI> environmentUrls =
-        Splitter.on(',').trimResults().omitEmptyStrings()
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
             .splitToStream(Objects.requireNonNullElse(System.getenv("NETQUORUM_URL"), ""))
             .map(URI::create)
             .toList();
@@ -80,7 +81,8 @@ final class ClientOptions {
             cluster.controllers().stream()
                 .map(controller -> URI.create(controller.apiUrl()))
                 .toList();
-        if (!environmentUrls.isEmpty() && !command.commandLine().getParseResult().hasMatchedOption("--directory")) {
+        if (!environmentUrls.isEmpty()
+            && !command.commandLine().getParseResult().hasMatchedOption("--directory")) {
           if (!selectedUrls.containsAll(environmentUrls)) {
             throw new ParameterException(
                 command.commandLine(),

@@ -156,7 +156,8 @@ class LauncherTest {
     CommandResult result = runLauncher(launcher);
 
     assertEquals(2, result.exitCode());
-    assertTrue(result.error().contains("is not a controller of NETQUORUM_DIRECTORY"), result.error());
+    assertTrue(
+        result.error().contains("is not a controller of NETQUORUM_DIRECTORY"), result.error());
     launcher.command(createLauncher(createArguments("release r", plaintextDirectory)).command());
     assertEquals(0, runLauncher(launcher).exitCode());
   }

@@ -133,9 +133,11 @@ class LocalClusterTest {
     Files.writeString(file, content.formatted("", ""));
     startSingleController(file).close();
     LocalCluster.stop(directory);
-    Files.writeString(file, content.formatted("{\"id\": \"c\"}, ", "{\"source\": \"a\", \"target\": \"c\"}, "));
+    Files.writeString(
+        file, content.formatted("{\"id\": \"c\"}, ", "{\"source\": \"a\", \"target\": \"c\"}, "));
     try (NetquorumClient client = startSingleController(file)) {
-      Topology emulated = TopologyFiles.read(directory.resolve("emulated-topology.json")).topology();
+      Topology emulated =
+          TopologyFiles.read(directory.resolve("emulated-topology.json")).topology();
       assertEquals(client.getInventory().getNodesList(), emulated.getNodesList());
       assertEquals(client.getInventory().getLinksList(), emulated.getLinksList());
     }

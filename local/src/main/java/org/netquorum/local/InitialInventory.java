@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.netquorum.topologyfile.TopologyFile;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.netquorum.api.Link;
@@ -16,22 +15,26 @@ import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.topologyfile.ImportDefaults;
+import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
 
 /**
  * Loads the topology file of {@code local up}. Each content of that file is loaded once, so a
  * restart undoes no later change of the inventory.
  *
- * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did not keep
+ * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did
+ *     not keep
  * @param emulatedFile gets the loaded switches and links, with the ports and dpids of the inventory
  */
-record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedFile, Path emulatedFile) {
+record InitialInventory(
+    Path topologyFile, ImportDefaults defaults, Path loadedFile, Path emulatedFile) {
   /** Returns the inventory of the cluster after the load. */
   Topology loadIfChanged(NetquorumClient client, Consumer<String> progress) throws IOException {
     Topology stored = client.getInventory();
     if (stored.getNodesCount() > 0 && !Files.exists(loadedFile)) {
       progress.accept(
-          "keeping the stored inventory; \"netquorum topology load\" applies changes of " + topologyFile);
+          "keeping the stored inventory; \"netquorum topology load\" applies changes of "
+              + topologyFile);
       Files.copy(topologyFile, loadedFile);
     }
     if (stored.getNodesCount() > 0 && Files.mismatch(topologyFile, loadedFile) < 0) {
@@ -52,7 +55,9 @@ record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedF
     Topology emulated =
         Topology.newBuilder()
             .addAllNodes(selectCommon(loaded.getNodesList(), inventory.getNodesList(), Node::getId))
-            .addAllLinks(selectCommon(loaded.getLinksList(), inventory.getLinksList(), InitialInventory::getEnds))
+            .addAllLinks(
+                selectCommon(
+                    loaded.getLinksList(), inventory.getLinksList(), InitialInventory::getEnds))
             .build();
     TopologyFiles.write(new TopologyFile(emulated, Map.of(), Map.of(), List.of()), emulatedFile);
   }
@@ -62,7 +67,8 @@ record InitialInventory(Path topologyFile, ImportDefaults defaults, Path loadedF
   }
 
   static int countCommonLinks(Topology first, Topology second) {
-    return selectCommon(first.getLinksList(), second.getLinksList(), InitialInventory::getEnds).size();
+    return selectCommon(first.getLinksList(), second.getLinksList(), InitialInventory::getEnds)
+        .size();
   }
 
   private static Set<String> getEnds(Link link) {

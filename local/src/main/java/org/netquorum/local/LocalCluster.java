@@ -186,8 +186,7 @@ public final class LocalCluster {
     return ClusterFile.read(directory);
   }
 
-  private void startProcesses(ImportDefaults defaults, JavaOptions javaOptions)
-      throws IOException {
+  private void startProcesses(ImportDefaults defaults, JavaOptions javaOptions) throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     List<String> processIds =
         cluster.controllers().stream()
@@ -209,7 +208,10 @@ public final class LocalCluster {
       monitor.awaitReadiness(processIds, 0, 0);
       Topology inventory =
           new InitialInventory(
-                  options.topologyFile, defaults, directory.resolve(LOADED_TOPOLOGY_FILE), directory.resolve(TOPOLOGY_FILE))
+                  options.topologyFile,
+                  defaults,
+                  directory.resolve(LOADED_TOPOLOGY_FILE),
+                  directory.resolve(TOPOLOGY_FILE))
               .loadIfChanged(client.withTimeout(Duration.ofMinutes(2)), progress);
       List<EmulatorEntry> emulators = new ArrayList<>();
       for (EmulatorEntry entry : cluster.emulators()) {
