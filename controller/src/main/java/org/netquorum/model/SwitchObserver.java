@@ -49,7 +49,8 @@ public interface SwitchObserver {
   /** This controller lost ownership. */
   void onReleased(int switchIndex);
 
-  void onPortStatistics(int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes);
+  /** {@code durationNanos} is how long the first port has existed, if the switch states that. */
+  void onPortStatistics(int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] transmittedBytes);
 
   /**
    * Returns whether the load of the switch is being read, so its probes should request counters.

@@ -42,7 +42,7 @@ final class FragmentChannel {
     }
   }
 
-  private record Prefix(long messageId, ByteString data) {}
+  private record Prefix(long messageId, ByteString data, long receivedTick) {}
 
   private final PeerChannel channel;
   private final ViewClock clock;
@@ -88,6 +88,12 @@ final class FragmentChannel {
     return message.hasFragment() ? addFragment(peerId, prefix, message.getFragment()) : message;
   }
 
+  /** Returns whether a large message is arriving from any peer. */
+  boolean isReceivingFragments() {
+    return prefixesByPeer.values().stream()
+        .anyMatch(prefix -> clock.getTicksSince(prefix.receivedTick()) <= ViewClock.MAX_AGE_TICKS);
+  }
+
   /** Discards the transfers whose fragments or peer were lost. */
   void expireTransfers() {
     transfersByPeer
@@ -128,7 +134,7 @@ final class FragmentChannel {
     if (fragment.getLast()) {
       return ViewMessage.parseFrom(data);
     }
-    prefixesByPeer.put(peerId, new Prefix(messageId, data));
+    prefixesByPeer.put(peerId, new Prefix(messageId, data, clock.getTick()));
     channel.send(
         peerId,
         ViewMessage.newBuilder()

@@ -23,6 +23,7 @@ import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.view.feed.FeedExchange;
 import org.netquorum.view.feed.FeedPublisher;
+import org.netquorum.view.feed.FeedRepair;
 import org.netquorum.view.feed.FeedStore;
 import org.netquorum.view.feed.QuorumReader;
 import org.netquorum.view.feed.QuorumWriter;
@@ -71,6 +72,7 @@ public final class NetworkView implements WeakQuorums {
   private final FeedExchange exchange;
   private final QuorumWriter quorumWriter;
   private final QuorumReader quorumReader;
+  private final FeedRepair repair;
   private final ReadWaiters waiters;
   private final StateVerifier verifier;
   private final SessionGate gate;
@@ -107,6 +109,7 @@ public final class NetworkView implements WeakQuorums {
     exchange = new FeedExchange(peers, clock, store);
     quorumWriter = new QuorumWriter(peers, clock, store);
     quorumReader = new QuorumReader(peers, clock, store);
+    repair = new FeedRepair(peers, clock, store, quorumReader);
     waiters = new ReadWaiters(clock);
     verifier = new StateVerifier(state, peers, clock, scheduler, waiters);
     gate = new SessionGate(clock, store, table, waiters);
@@ -269,6 +272,7 @@ public final class NetworkView implements WeakQuorums {
     exchange.sendHeartbeats(FLUSH_SPACING_NANOS);
     quorumWriter.onTick();
     quorumReader.onTick();
+    repair.onTick();
     waiters.checkConditions();
     topologyReader.onTick();
     loadReplica.onTick();
@@ -318,6 +322,7 @@ public final class NetworkView implements WeakQuorums {
         // Without a current echo, the reply answers a request of an earlier process.
         if (echoNanos != ViewClock.NEVER) {
           quorumReader.receiveReply(senderId, message.getReadRoundReply());
+          repair.receiveReply(senderId);
         }
       }
       case LOAD_REQUEST -> answerLoadRequest(senderId, message.getLoadRequest());

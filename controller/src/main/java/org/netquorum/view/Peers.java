@@ -158,6 +158,10 @@ public final class Peers {
     channel.sendMessage(controllerId, message.build());
   }
 
+  public boolean isReceivingFragments() {
+    return channel.isReceivingFragments();
+  }
+
   FragmentChannel getChannel() {
     return channel;
   }

@@ -71,6 +71,8 @@ public final class FakeSwitch {
   /** Whether an echo request bypasses the queued commands, as on a switch with a separate agent. */
   boolean prioritizesEchoes;
 
+  long replyDelayNanos = MILLISECOND;
+
   Predicate<Command> refusal = _ -> false;
   Runnable commandListener = () -> {};
   private final DataPlaneFixture fixture;
@@ -274,7 +276,7 @@ public final class FakeSwitch {
 
     private void reply(int xid, SwitchMessage message) {
       if (!closed) {
-        controller.scheduler.schedule(MILLISECOND, () -> handler.onMessage(xid, message));
+        controller.scheduler.schedule(replyDelayNanos, () -> handler.onMessage(xid, message));
       }
     }
 
@@ -362,10 +364,10 @@ public final class FakeSwitch {
                         reply(
                             xid,
                             new SwitchMessage.PortStatistics(
-                                new int[] {1}, new long[] {100}, true)));
+                                new int[] {1}, new long[] {100}, 0, true)));
           } else if (!ignoresStatistics) {
-            reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, false));
-            reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, true));
+            reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, 0, false));
+            reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, 0, true));
           }
         }
         case RULES -> {

@@ -125,6 +125,13 @@ class MonitoringTest {
   }
 
   @Test
+  void ageOfADistantSwitchIsOneRoundTripAndOneProbePeriod() {
+    monitored.replyDelayNanos = 200 * MILLISECOND;
+    takeObservations(1000);
+    assertAgeStaysWithin(322);
+  }
+
+  @Test
   void switchThatRefusesStatisticsIsProbedWithEchoes() {
     owner.pollsLoad = true;
     monitored.refusesStatistics = true;

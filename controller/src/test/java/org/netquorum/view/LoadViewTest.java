@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.Reason;
@@ -61,7 +63,7 @@ class LoadViewTest {
           long bytes = network.getTrueNanos() / 1000 * SimulatedViews.MBPS_PER_INDEX / 8;
           oldOwner.onVerified(1, network.getNode(1).getNanos());
           oldOwner.onPortStatistics(
-              1, network.getNode(1).getNanos(), new int[] {1, 2}, new long[] {bytes, bytes});
+              1, network.getNode(1).getNanos(), 0, new int[] {1, 2}, new long[] {bytes, bytes});
         });
     network.runMillis(1000);
 
@@ -229,6 +231,18 @@ class LoadViewTest {
     assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(5, createRequest().setSwitch("s1")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0.01", "false, 1"})
+  void delayedStatisticsRequestsDoNotDistortTheRate(boolean hasDurations, double toleranceMbps) {
+    cluster.hasPortDurations = hasDurations;
+    cluster.delayedRequestPeriod = 5;
+    for (int step = 0; step < 100; step++) {
+      LoadView reply = cluster.readLoad(1, createRequest().setSwitch("s1"));
+      assertEquals(SimulatedViews.MBPS_PER_INDEX, reply.getLinks(0).getLoadMbps(), toleranceMbps);
+      network.runMillis(70);
+    }
+  }
+
   @Test
   void scopeOfMoreThan5000SwitchesIsRefusedWithoutPolling() {
     SimulatedViews large = new SimulatedViews(1, 1, 1, 5001);
@@ -245,6 +259,6 @@ class LoadViewTest {
   private void reportTransmittedBytes(int controllerId, long bytes) {
     long requestNanos = network.getNode(controllerId).getNanos();
     getObserver(controllerId)
-        .onPortStatistics(1, requestNanos, new int[] {1, 2}, new long[] {bytes, bytes});
+        .onPortStatistics(1, requestNanos, 0, new int[] {1, 2}, new long[] {bytes, bytes});
   }
 }

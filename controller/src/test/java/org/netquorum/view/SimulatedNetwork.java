@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
@@ -50,6 +51,7 @@ public final class SimulatedNetwork {
     long faultNanos = -DETECTION_NANOS;
     private final long[] deliveryNanos = new long[Member.MAX_ID + 1];
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+    private final BitSet blockedIds = new BitSet();
     private Receiver receiver;
 
     Node(Member member) {
@@ -112,7 +114,7 @@ public final class SimulatedNetwork {
         return;
       }
       Node target = getNode(controllerId);
-      if (target.side != side || random.nextDouble() < lossProbability) {
+      if (target.side != side || blockedIds.get(controllerId) || random.nextDouble() < lossProbability) {
         return;
       }
       deliveryNanos[controllerId] =
@@ -142,7 +144,7 @@ public final class SimulatedNetwork {
     @Override
     public boolean isAlive(int controllerId) {
       Node other = getNode(controllerId);
-      return (!other.killed && other.side == side)
+      return (!other.killed && other.side == side && !blockedIds.get(controllerId))
           || getTrueNanos() - Math.max(faultNanos, other.faultNanos) < DETECTION_NANOS;
     }
 
@@ -208,6 +210,14 @@ public final class SimulatedNetwork {
       node.side = isolated.test(node.member.id()) ? 1 : 0;
       node.faultNanos = getTrueNanos();
     }
+  }
+
+  /** Drops the messages between two controllers. */
+  void disconnectPair(int firstId, int secondId) {
+    getNode(firstId).blockedIds.set(secondId);
+    getNode(secondId).blockedIds.set(firstId);
+    getNode(firstId).faultNanos = getTrueNanos();
+    getNode(secondId).faultNanos = getTrueNanos();
   }
 
   void scheduleEvent(long delayNanos, Runnable task) {

@@ -41,6 +41,11 @@ final class SimulatedViews {
   int statisticsRequestCount;
   String clusterId = "simulated";
 
+  boolean hasPortDurations;
+
+  /** If not 0, one in this many statistics requests reaches its switch 120 ms late. */
+  int delayedRequestPeriod;
+
   /** A seeded bug. */
   boolean verifiesWithoutQuorum;
 
@@ -340,12 +345,21 @@ final class SimulatedViews {
   private void requestStatistics(int switchIndex) {
     statisticsRequestCount++;
     long requestNanos = network.getNode(ownerIds[switchIndex]).getNanos();
-    long bytes = network.getTrueNanos() / 1000 * switchIndex * MBPS_PER_INDEX / 8;
-    deliverFromSwitch(
-        switchIndex,
-        observer ->
-            observer.onPortStatistics(
-                switchIndex, requestNanos, new int[] {1, 2}, new long[] {bytes, bytes}));
+    boolean isDelayed = delayedRequestPeriod != 0 && statisticsRequestCount % delayedRequestPeriod == 0;
+    Runnable answer = () -> {
+      long bytes = network.getTrueNanos() / 1000 * switchIndex * MBPS_PER_INDEX / 8;
+      long durationNanos = hasPortDurations ? network.getTrueNanos() : 0;
+      deliverFromSwitch(
+          switchIndex,
+          observer ->
+              observer.onPortStatistics(
+                  switchIndex, requestNanos, durationNanos, new int[] {1, 2}, new long[] {bytes, bytes}));
+    };
+    if (isDelayed) {
+      network.scheduleEvent(120 * MILLISECOND, answer);
+    } else {
+      answer.run();
+    }
   }
 
   private void deliverFromSwitch(int switchIndex, Consumer<SwitchObserver> action) {

@@ -347,7 +347,7 @@ class TopologyViewTest {
     network.interceptor =
         (_, receiver, bytes) -> {
           ViewMessage message = ViewMessage.parseFrom(bytes);
-          return receiver.member.id() == 4 && !message.hasReadRoundReply()
+          return receiver.member.id() == 4 && message.getReadRoundReply() == 0
               ? message.toBuilder().clearDeltas().build().toByteArray()
               : bytes;
         };

@@ -173,15 +173,19 @@ final class MessageDecoder {
   private static SwitchMessage readPortStatistics(ByteBuf body, boolean last) {
     IntArrayList ports = new IntArrayList();
     LongArrayList transmittedBytes = new LongArrayList();
+    long durationNanos = 0;
     while (body.isReadable()) {
       ByteBuf counters = body.readSlice(PORT_STATISTICS_BYTES);
       if (counters.getLong(32) != UNSUPPORTED_COUNTER) {
+        if (ports.isEmpty()) {
+          durationNanos = counters.getUnsignedInt(104) * 1_000_000_000L + counters.getUnsignedInt(108);
+        }
         ports.add(counters.getInt(0));
         transmittedBytes.add(counters.getLong(32));
       }
     }
     return new SwitchMessage.PortStatistics(
-        ports.toIntArray(), transmittedBytes.toLongArray(), last);
+        ports.toIntArray(), transmittedBytes.toLongArray(), durationNanos, last);
   }
 
   private static SwitchMessage readMeters(ByteBuf body, boolean last) {

@@ -105,8 +105,8 @@ public sealed interface SwitchMessage {
   /** A part of the port list. */
   record Ports(List<Port> ports, boolean last) implements SwitchMessage {}
 
-  /** A part of the port counters; it omits a port that does not count bytes. */
-  record PortStatistics(int[] ports, long[] transmittedBytes, boolean last)
+  /** A part of the port counters; it omits a port that does not count bytes. {@code durationNanos} is that of its first port, and arbitrary if the switch has no durations. */
+  record PortStatistics(int[] ports, long[] transmittedBytes, long durationNanos, boolean last)
       implements SwitchMessage {}
 
   /**

@@ -1,6 +1,7 @@
 package org.netquorum.southbound.session;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
@@ -32,6 +33,9 @@ public final class SwitchMonitor {
   /** Half a tick short of 120 ms, so that timer jitter does not add a tick to it. */
   private static final long PROBE_PERIOD_NANOS = 11 * OwnedSwitches.TICK_NANOS / 2;
 
+  /** The longest round trip that echoes overlap; it bounds their number to 3. */
+  private static final long MAX_OVERLAP_NANOS = 300_000_000;
+
   private static final int UNREACHABLE_TICKS = 50 + PROBE_PERIOD_TICKS;
   private static final int DISCONNECT_TICKS = 150;
 
@@ -52,6 +56,10 @@ public final class SwitchMonitor {
   private final int switchIndex;
   private final SwitchSession session;
   private final Map<Integer, Port> portsByNumber = new HashMap<>();
+
+  /** The send times of the unanswered echo requests. */
+  private final Int2LongArrayMap echoNanosByXid = new Int2LongArrayMap();
+
   private final IntArrayList polledPorts = new IntArrayList();
   private final LongArrayList polledBytes = new LongArrayList();
 
@@ -73,12 +81,12 @@ public final class SwitchMonitor {
   private @Nullable Inventory checkedInventory;
   private long nextProbeNanos;
   private long lastVerifiedNanos;
-  private int echoXid;
-  private long echoNanos;
+  private long echoRoundTripNanos;
   private int portsXid;
   private long portsNanos;
   private int statisticsXid;
   private long statisticsNanos;
+  private long polledDurationNanos;
 
   SwitchMonitor(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
@@ -149,7 +157,7 @@ public final class SwitchMonitor {
 
   /** Returns the time of the next probe, which is in the past while an echo is overdue. */
   long tick(long nowNanos, int elapsedTicks, int unansweredCommandCount, boolean mayProbe) {
-    if (mayProbe && echoXid == SwitchSession.NO_XID && isProbeDue(nowNanos)) {
+    if (mayProbe && isProbeDue(nowNanos) && !isEchoOverdue(nowNanos)) {
       sendProbe(nowNanos);
     }
 
@@ -183,9 +191,10 @@ public final class SwitchMonitor {
       onPortStatus(status);
     } else if (xid == SwitchSession.NO_XID) {
       return;
-    } else if (xid == echoXid && message == Signal.ECHO_REPLY) {
-      echoXid = SwitchSession.NO_XID;
-      onProbeAnswered(echoNanos);
+    } else if (message == Signal.ECHO_REPLY && echoNanosByXid.containsKey(xid)) {
+      long requestNanos = echoNanosByXid.remove(xid);
+      echoRoundTripNanos = context.scheduler().getNanos() - requestNanos;
+      onProbeAnswered(requestNanos);
     } else if (xid == portsXid && message instanceof SwitchMessage.Ports part) {
       onPorts(part);
     } else if (xid == statisticsXid && message instanceof SwitchMessage.PortStatistics part) {
@@ -216,9 +225,18 @@ public final class SwitchMonitor {
     }
     if (isProbeDue(nowNanos)) {
       onProbeSent(nowNanos);
-      echoNanos = nowNanos;
-      echoXid = session.sendNow(Request.ECHO);
+      echoNanosByXid.put(session.sendNow(Request.ECHO), nowNanos);
     }
+  }
+
+  /**
+   * An echo that is still within the switch's round trip postpones no probe. Otherwise the age of a
+   * distant switch would reach two round trips.
+   */
+  private boolean isEchoOverdue(long nowNanos) {
+    long expectedNanos = Math.min(echoRoundTripNanos, MAX_OVERLAP_NANOS);
+    return !echoNanosByXid.isEmpty()
+        && echoNanosByXid.values().longStream().anyMatch(sentNanos -> nowNanos - sentNanos >= expectedNanos);
   }
 
   /** An unanswered request gets no extension, since the switch may answer an echo sooner. */
@@ -289,6 +307,9 @@ public final class SwitchMonitor {
   }
 
   private void onPortStatistics(SwitchMessage.PortStatistics part) {
+    if (polledPorts.isEmpty()) {
+      polledDurationNanos = part.durationNanos();
+    }
     polledPorts.addElements(polledPorts.size(), part.ports());
     polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
     if (part.last()) {
@@ -297,7 +318,7 @@ public final class SwitchMonitor {
       onProbeAnswered(statisticsNanos);
       if (reporting) {
         observer.onPortStatistics(
-            switchIndex, statisticsNanos, polledPorts.toIntArray(), polledBytes.toLongArray());
+            switchIndex, statisticsNanos, polledDurationNanos, polledPorts.toIntArray(), polledBytes.toLongArray());
       }
     }
   }

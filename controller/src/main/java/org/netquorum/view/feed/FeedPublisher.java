@@ -24,6 +24,9 @@ public final class FeedPublisher implements SwitchObserver {
    */
   private static final long EXCLUSION_AGE_NANOS = 280 * ViewClock.MILLISECOND_NANOS;
 
+  /** A distant switch is late only this long after its round trip: a probe period and two ticks. */
+  private static final long PROBE_ALLOWANCE_NANOS = 160 * ViewClock.MILLISECOND_NANOS;
+
   /** Keeps the watermark before the port request of a switch that is being taken over. */
   private static final long MINIMUM_AGE_NANOS = 100 * ViewClock.MILLISECOND_NANOS;
 
@@ -120,6 +123,7 @@ public final class FeedPublisher implements SwitchObserver {
     if (owned == null || !owned.reachable) {
       return;
     }
+    owned.recordRoundTrip(clock.getNanos() - requestNanos);
     owned.lastVerifiedNanos = Math.max(owned.lastVerifiedNanos, requestNanos);
     if (owned.excluded && !isBehindWatermark(owned)) {
       owned.excluded = false;
@@ -158,13 +162,13 @@ public final class FeedPublisher implements SwitchObserver {
 
   @Override
   public void onPortStatistics(
-      int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes) {
+      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] transmittedBytes) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null && owned.demoted && !owned.overlapping) {
       owned.overlapping = true;
       publishReport(owned);
     }
-    loadPoller.recordStatistics(switchIndex, requestNanos, ports, transmittedBytes);
+    loadPoller.recordStatistics(switchIndex, requestNanos, durationNanos, ports, transmittedBytes);
   }
 
   public void onInventoryChanged(Inventory previous) {
@@ -221,7 +225,7 @@ public final class FeedPublisher implements SwitchObserver {
         isAgeAdjusted = true;
         exclusionAgeNanos = computeExclusionAgeNanos(nowNanos);
       }
-      if (nowNanos - owned.lastVerifiedNanos <= exclusionAgeNanos) {
+      if (nowNanos - owned.lastVerifiedNanos <= Math.max(exclusionAgeNanos, getDistanceAgeNanos(owned))) {
         // An excluded switch also holds the watermark back, so that its next verification includes
         // it.
         watermarkNanos = Math.min(watermarkNanos, owned.lastVerifiedNanos);
@@ -231,6 +235,12 @@ public final class FeedPublisher implements SwitchObserver {
       }
     }
     store.advanceWatermark(store.getLocalFeed(), watermarkNanos);
+  }
+
+  /** Returns the age that a switch may reach by its distance, or 0 if others would become late. */
+  private static long getDistanceAgeNanos(OwnedSwitch owned) {
+    long ageNanos = owned.roundTripNanos + PROBE_ALLOWANCE_NANOS;
+    return ageNanos <= ViewClock.RECENT_AGE_NANOS ? ageNanos : 0;
   }
 
   /**

@@ -51,6 +51,10 @@ public final class FeedStore {
     return localFeed;
   }
 
+  List<Feed> getFeeds() {
+    return feeds;
+  }
+
   public @Nullable Feed findFeed(long stream) {
     return feedsByStream.get(stream);
   }

@@ -20,6 +20,8 @@ import org.netquorum.view.wire.SwitchReport;
 
 /** What the owner knows about the ports of one switch. */
 final class OwnedSwitch {
+  private static final long MAX_ROUND_TRIP_INCREASE_NANOS = 50 * ViewClock.MILLISECOND_NANOS;
+
   final int index;
   private long epoch;
   boolean reachable;
@@ -27,6 +29,9 @@ final class OwnedSwitch {
   boolean demoted;
   boolean overlapping;
   long lastVerifiedNanos = ViewClock.NEVER;
+
+  /** Of the probes. It rises in steps, so one late reply does not make the switch distant. */
+  long roundTripNanos;
 
   private final Int2ObjectMap<SwitchPort> portsByNumber = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<FlapPenalty> penaltiesByPort = new Int2ObjectArrayMap<>();
@@ -49,6 +54,10 @@ final class OwnedSwitch {
       reportedFlags = ByteArrays.EMPTY_ARRAY;
     }
     epoch = newEpoch;
+  }
+
+  void recordRoundTrip(long sampleNanos) {
+    roundTripNanos = Math.min(sampleNanos, roundTripNanos + MAX_ROUND_TRIP_INCREASE_NANOS);
   }
 
   void replacePorts(List<SwitchPort> ports) {

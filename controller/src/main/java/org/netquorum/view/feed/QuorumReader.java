@@ -47,6 +47,11 @@ public final class QuorumReader {
     startRound();
   }
 
+  /** Asks a peer for what it has beyond the local feeds, under a number that no round has. */
+  void requestFeeds(int peerId) {
+    peers.send(peerId, createRequest(0));
+  }
+
   public void answerRequest(int senderId, ViewMessage request) {
     store.applyCompleteCursors(senderId, request.getCursorsList());
     ViewMessage.Builder reply = ViewMessage.newBuilder().setReadRoundReply(request.getReadRound());
@@ -77,9 +82,14 @@ public final class QuorumReader {
     nextRound = new Round();
     activeRound = round;
     round.startTick = clock.getTick();
-    ViewMessage.Builder request = ViewMessage.newBuilder().setReadRound(++roundNumber);
-    store.addCursors(request);
+    ViewMessage.Builder request = createRequest(++roundNumber);
     round.awaitedIds.forEach(id -> peers.send(id, request));
+  }
+
+  private ViewMessage.Builder createRequest(long number) {
+    ViewMessage.Builder request = ViewMessage.newBuilder().setReadRound(number);
+    store.addCursors(request);
+    return request;
   }
 
   private void finishRound(Round round) {

@@ -1,13 +1,11 @@
 package org.netquorum.view.load;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.view.ViewClock;
 import org.netquorum.view.wire.LoadSample;
 
@@ -26,15 +24,10 @@ public final class LoadPoller {
 
   private static final long INTEREST_NANOS = 6 * ViewClock.MAX_AGE_NANOS;
 
-  /** Readings closer than this give no usable rate. */
-  private static final long MINIMUM_INTERVAL_NANOS = 20 * ViewClock.MILLISECOND_NANOS;
-
-  private record Reading(long requestNanos, Int2LongMap bytesByPort) {}
-
   private static final class Poll {
     long interestNanos;
     long dueNanos;
-    @Nullable Reading previous;
+    final RateEstimator estimator = new RateEstimator();
   }
 
   private final ViewClock clock;
@@ -77,28 +70,26 @@ public final class LoadPoller {
   }
 
   public void recordStatistics(
-      int switchIndex, long requestNanos, int[] ports, long[] transmittedBytes) {
+      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] transmittedBytes) {
     Poll poll = pollsBySwitch.get(switchIndex);
     if (poll == null) {
       return;
     }
-    Reading previous = poll.previous;
-    if (previous != null && requestNanos - previous.requestNanos() < MINIMUM_INTERVAL_NANOS) {
-      return;
-    }
-    poll.previous = new Reading(requestNanos, new Int2LongOpenHashMap(ports, transmittedBytes));
-    if (previous == null) {
+    RateEstimator.Interval interval =
+        poll.estimator.addReading(
+            new RateEstimator.Reading(requestNanos, clock.getNanos(), durationNanos, new Int2LongOpenHashMap(ports, transmittedBytes)));
+    if (interval == null) {
       return;
     }
     poll.dueNanos = requestNanos + POLL_PERIOD_NANOS;
-    double intervalMicros = (requestNanos - previous.requestNanos()) / 1e3;
+    double intervalMicros = interval.lengthNanos() / 1e3;
     LoadSample.Builder sample =
         LoadSample.newBuilder()
             .setSwitchIndex(switchIndex)
             .setEpoch(epochsBySwitch.get(switchIndex));
     for (int index = 0; index < ports.length; index++) {
       long bytes = transmittedBytes[index];
-      long previousBytes = previous.bytesByPort().getOrDefault(ports[index], bytes);
+      long previousBytes = interval.start().bytesByPort().getOrDefault(ports[index], bytes);
       // A smaller counter was reset, and has counted from 0 since.
       long sentBytes = bytes >= previousBytes ? bytes - previousBytes : bytes;
       sample

@@ -6,6 +6,7 @@ import org.netquorum.view.ReplicatedState;
 import org.netquorum.view.ViewClock;
 import org.netquorum.view.read.SessionToken;
 import org.netquorum.view.read.StateVerifier;
+import org.netquorum.view.read.ViewRead;
 
 /**
  * Decides whether a read or watch may show the state that the topology table has for a link. Path
@@ -25,14 +26,15 @@ public final class LinkEvaluator {
     this.verifier = verifier;
   }
 
-  /** Returns whether a read with {@code token} must wait before it shows {@code linkState}. */
-  boolean needsConfirmation(int directedLink, LinkState linkState, SessionToken token) {
+  /** Returns whether {@code read} must wait before it shows {@code linkState}. */
+  boolean needsConfirmation(int directedLink, LinkState linkState, ViewRead<?> read) {
     return switch (linkState) {
-      case UP, DAMPED -> mayRepeatOutage(directedLink, token);
+      case UP, DAMPED -> mayRepeatOutage(directedLink, read.token());
       case UNREACHABLE ->
           clock.getNanos() - getUnreachableNanos(directedLink) > ViewClock.RECENT_AGE_NANOS
               && !verifier.getEpochVerification().isOverdue();
-      case DOWN, STALE -> false;
+      case STALE -> !read.partial() && (table.isUnreported(directedLink) || table.isUnreported(directedLink ^ 1));
+      case DOWN -> false;
     };
   }
 

@@ -18,7 +18,6 @@ import org.netquorum.view.feed.QuorumReader;
 import org.netquorum.view.read.ReadWaiters;
 import org.netquorum.view.read.ReplyLabel;
 import org.netquorum.view.read.SessionGate;
-import org.netquorum.view.read.SessionToken;
 import org.netquorum.view.read.ViewRead;
 import org.netquorum.view.read.ViewScope;
 
@@ -114,7 +113,7 @@ public final class TopologyReader {
       int link = links[position];
       flags[position] = table.getLinkFlags(link);
       LinkState state = PortFlags.getLinkState(flags[position]);
-      if (evaluator.needsConfirmation(link, state, read.token())) {
+      if (evaluator.needsConfirmation(link, state, read)) {
         awaitedLinks.add(link);
       }
       if (state == LinkState.UNREACHABLE) {
@@ -135,7 +134,7 @@ public final class TopologyReader {
     // The failures that the token covers arrived before startTick, so they expire by this timeout.
     if (!awaitedLinks.isEmpty() && clock.getTicksSince(startTick) < ViewClock.MAX_AGE_TICKS) {
       waiters.waitUntil(
-          () -> removeConfirmedLinks(awaitedLinks, read.token()),
+          () -> removeConfirmedLinks(awaitedLinks, read),
           _ -> retryRead(read, startTick, retryMode));
       return;
     }
@@ -160,9 +159,9 @@ public final class TopologyReader {
   }
 
   /** Removes links from the end until one is still awaited, and returns whether none is left. */
-  private boolean removeConfirmedLinks(IntArrayList links, SessionToken token) {
+  private boolean removeConfirmedLinks(IntArrayList links, ViewRead<?> read) {
     while (!links.isEmpty()
-        && !evaluator.needsConfirmation(links.topInt(), table.getState(links.topInt()), token)) {
+        && !evaluator.needsConfirmation(links.topInt(), table.getState(links.topInt()), read)) {
       links.popInt();
     }
     return links.isEmpty();

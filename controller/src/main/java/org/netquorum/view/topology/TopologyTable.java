@@ -200,6 +200,12 @@ public final class TopologyTable implements LinkStateTable {
     };
   }
 
+  /** Returns whether the source has a fresh report that precedes the addition of the link. */
+  boolean isUnreported(int directedLink) {
+    return getFlags(ends, directedLink) == PortFlags.STALE
+        && getSwitchState(inventory.getSource(directedLink)) != SwitchState.STALE;
+  }
+
   void recordChange() {
     changeCount.incrementAndGet();
   }

@@ -325,7 +325,7 @@ class CodecTest {
                 .setDesc(ports.get(0))
                 .build()));
     OFPortStatsEntry counters =
-        FACTORY.buildPortStatsEntry().setPortNo(OFPort.of(4)).setTxBytes(U64.of(1234)).build();
+        FACTORY.buildPortStatsEntry().setPortNo(OFPort.of(4)).setTxBytes(U64.of(1234)).setDurationSec(5).setDurationNsec(6).build();
     OFPortStatsEntry unsupported = counters.createBuilder().setTxBytes(U64.NO_MASK).build();
     var statistics =
         (SwitchMessage.PortStatistics)
@@ -336,6 +336,7 @@ class CodecTest {
                     .build());
     assertArrayEquals(new int[] {4, 4}, statistics.ports());
     assertArrayEquals(new long[] {1234, 1234}, statistics.transmittedBytes());
+    assertEquals(5_000_000_006L, statistics.durationNanos());
   }
 
   @Test
