@@ -2,10 +2,14 @@
 
 **Found by** an independent model tester of the web page.
 
-**How it shows.** The web page omits a reservation's faults, shows old health as current, and can hide its token form after a wrong token.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A green `INSTALLED` with a failed access port | `console.js` never read `faults` | The table and the path show them |
+| A paused leader stayed "ready" for 8.5 s, also on return from a hidden tab | Data was marked only when a request failed, after 7 s | Each section knows when its data was requested, and is marked after 3.5 s, by a timer and on each change of visibility |
+| An unbroken age chart across an outage, and old problems at full brightness | The chart joined all samples; the style omitted the list | A gap between distant samples; the list is dimmed |
+| No token form after a mistyped token without a majority, or one in curly quotes | Only status 401 showed the form | It shows until the stored token is accepted |
+| A late error for the previous id appeared under the selected reservation | Only successes were compared with the selection | A refresh aborts the previous one of its section |
 
-**Cause,** as reported; no patch has confirmed it. `console.js` never reads `faults`. Not traced: a paused leader stays "ready" for 8.5 s; the age chart has no gap for an outage; the token form stays hidden after a mistyped token; a late reply replaces the selected reservation.
+**Test.** `WebPageTest` in Chromium, with a real background tab. Its browser accepts the test's certificate without trusting its authority.
 
-**Fix.** Not reached.
-
-**Test.** `known-issues/run WRONG-23` is an expected failure. It covers one case.
+**Cost.** A section is dimmed between polls if its replies take over 750 ms.

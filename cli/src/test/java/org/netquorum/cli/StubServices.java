@@ -8,6 +8,8 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.ReservationFault;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -30,6 +32,7 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.server.api.ApiServer;
+import org.netquorum.token.TokenSource;
 import org.netquorum.token.TokenTable;
 
 /** API services that give fixed answers of a 48-controller cluster, and record their requests. */
@@ -39,6 +42,9 @@ final class StubServices {
 
   final List<Object> requests = new CopyOnWriteArrayList<>();
   volatile boolean hasQuorum = true;
+
+  /** Returns the future whose completion releases the reply to a request. */
+  volatile Function<Object, CompletableFuture<Void>> replyGate = _ -> CompletableFuture.completedFuture(null);
 
   ApiServer startServer(org.netquorum.config.ControllerConfig.Credentials credentials)
       throws IOException {
@@ -64,7 +70,17 @@ final class StubServices {
             "127.0.0.1",
             0,
             credentials,
-            tokens == null ? null : _ -> tokens,
+            tokens == null ? null : new TokenSource() {
+              @Override
+              public TokenTable getTable(boolean needsQuorum) {
+                return tokens;
+              }
+
+              @Override
+              public boolean hasAllChanges() {
+                return hasQuorum;
+              }
+            },
             services,
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> hasQuorum);
@@ -79,8 +95,20 @@ final class StubServices {
                 method,
                 ServerCalls.asyncUnaryCall((request, observer) -> {
                   requests.add(request);
-                  observer.onNext(handler.apply(request));
-                  observer.onCompleted();
+                  CompletableFuture<Void> gate = replyGate.apply(request);
+                  if (gate.isDone()) {
+                    observer.onNext(handler.apply(request));
+                    observer.onCompleted();
+                    return;
+                  }
+                  var _ = gate.thenApply(_ -> handler.apply(request)).whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                      observer.onNext(reply);
+                      observer.onCompleted();
+                    } else {
+                      observer.onError(failure.getCause());
+                    }
+                  });
                 }))
             .build();
   }
@@ -172,6 +200,7 @@ final class StubServices {
     return Reservation.newBuilder()
         .setId(id)
         .setState(ReservationState.INSTALLED)
+        .addAllFaults(id.equals("faulty") ? List.of(ReservationFault.newBuilder().setReason(ReservationFault.Reason.ACCESS_PORT_DOWN).setSwitch("b").setPort(99).build()) : List.of())
         .setSource("a")
         .setDestination(MARKUP)
         .setBandwidthMbps(100)

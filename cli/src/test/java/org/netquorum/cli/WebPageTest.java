@@ -2,12 +2,16 @@ package org.netquorum.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.api.GetReservationRequest;
+import org.openqa.selenium.WindowType;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -84,6 +88,16 @@ class WebPageTest {
     }
   }
 
+  private String getText(String selector) {
+    return (String) browser.executeScript("return document.querySelector(arguments[0]).textContent", selector);
+  }
+
+  private void showReservation(String id) {
+    WebElement input = browser.findElement(By.id("reservation-id"));
+    input.clear();
+    input.sendKeys(id, Keys.ENTER);
+  }
+
   private int countElements(String selector) {
     return browser.findElements(By.cssSelector(selector)).size();
   }
@@ -103,15 +117,76 @@ class WebPageTest {
 
       browser.findElement(By.cssSelector("button[value=r3]")).click();
       waitForText("path", "via-r3");
-      WebElement input = browser.findElement(By.id("reservation-id"));
-      input.clear();
-      input.sendKeys("missing/../<img src=x>", Keys.ENTER);
+      showReservation("missing/../<img src=x>");
       waitForText("path", "NOT_FOUND: no reservation has the id missing/../<img src=x>");
       assertEquals(0, countElements("img"));
 
       services.hasQuorum = false;
       waitForText("links", "NO_QUORUM: 20 of 48");
       waitForText("readiness", "not ready");
+    }
+  }
+
+  @Test
+  void pageShowsTheFaultsOfTheSelectedReservationAndNoLateError() throws Exception {
+    CompletableFuture<Void> lateReply = new CompletableFuture<>();
+    services.replyGate = request ->
+        request instanceof GetReservationRequest get && get.getId().equals("missing") ? lateReply : CompletableFuture.completedFuture(null);
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("path", "via-r0");
+      showReservation("missing");
+      showReservation("faulty");
+      waitForText("path", "via-faulty");
+      lateReply.complete(null);
+      Thread.sleep(500);
+      assertFalse(getText("#path").contains("NOT_FOUND"));
+      assertTrue(getText("#path").contains("ACCESS_PORT_DOWN at b port 99"));
+      assertEquals("INSTALLED, 1 fault", getText("#path strong.bad"));
+    }
+  }
+
+  @Test
+  void dataOfAPausedControllerIsMarkedAsOldAndLeavesAGapInTheChart() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("readiness", "ready");
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      services.replyGate = _ -> resumed;
+      Thread.sleep(4500);
+      assertEquals("no status", getText("#readiness"));
+      assertTrue(getText("#status .error").startsWith("No update since"));
+      assertEquals("0.4", browser.findElement(By.id("problems")).getCssValue("opacity"));
+
+      resumed.complete(null);
+      waitForText("readiness", "ready");
+      assertEquals(2L, browser.executeScript(
+          "return document.querySelector('.age .series').getAttribute('d').match(/M/g).length"));
+    }
+  }
+
+  @Test
+  void tabThatReturnsFromTheBackgroundShowsNoOldHealth() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("readiness", "ready");
+      browser.executeScript(
+          """
+          window.observations = [];
+          document.addEventListener("visibilitychange", () => observations.push(
+            document.hidden ? "hidden" : document.getElementById("readiness").textContent));""");
+      String pageHandle = browser.getWindowHandle();
+      browser.switchTo().newWindow(WindowType.TAB);
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      services.replyGate = _ -> resumed;
+      Thread.sleep(4000);
+      browser.switchTo().window(pageHandle);
+      while (browser.executeScript("return observations.length < 2 && observations.length > 0").equals(true)) {
+        Thread.sleep(50);
+      }
+      assertEquals(List.of("hidden", "no status"), browser.executeScript("return observations"));
+      resumed.complete(null);
+      waitForText("readiness", "ready");
     }
   }
 
@@ -134,6 +209,19 @@ class WebPageTest {
       browser.get("https://127.0.0.1:" + server.getPort());
       waitForText("token-form", "needs a token");
       assertEquals(List.of(), services.requests);
+      browser.findElement(By.id("token")).sendKeys("\u201csecret\u201d", Keys.ENTER);
+      browser.navigate().refresh();
+      waitForText("readiness", "no status");
+      assertTrue(browser.findElement(By.id("token-form")).isDisplayed());
+
+      // Without a majority, a controller cannot tell whether an unknown token is wrong.
+      services.hasQuorum = false;
+      browser.findElement(By.id("token")).sendKeys("mistyped", Keys.ENTER);
+      browser.navigate().refresh();
+      waitForText("status", "NO_QUORUM");
+      assertTrue(browser.findElement(By.id("token-form")).isDisplayed());
+
+      services.hasQuorum = true;
       browser.findElement(By.id("token")).sendKeys("secret", Keys.ENTER);
       waitForText("regions", "c20 leader");
       assertFalse(browser.findElement(By.id("token-form")).isDisplayed());

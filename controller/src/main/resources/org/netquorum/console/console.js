@@ -2,6 +2,9 @@
 import { createElement, createStepChart, createTable, formatTime } from "./elements.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
+// Counted from the request, so one missed poll exceeds it.
+const MAX_DATA_AGE_MILLIS = 3500;
+const AGE_CHECK_INTERVAL_MILLIS = 250;
 const REQUEST_TIMEOUT_MILLIS = 7000;
 const ROW_COUNT = 8;
 const HISTORY_ROW_COUNT = 20;
@@ -12,28 +15,47 @@ const MAX_VIEW_AGE_MILLIS = 500;
 const ageSamples = [];
 let controllerCount = 1;
 let selectedId = null;
+let acceptedToken = null;
 
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (number) => number.toLocaleString("en-US");
 
-async function fetchJson(path) {
+// The form stays available until the controller has accepted the stored token.
+async function fetchJson(path, signal) {
   const token = sessionStorage.getItem("token");
-  const response = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  });
-  const body = await response.json();
-  if (token === sessionStorage.getItem("token")) {
-    getElement("token-form").hidden = response.status !== 401;
+  let response;
+  try {
+    if (token && !/^[ -~]+$/.test(token)) {
+      throw new Error("the token has a character outside printable ASCII, such as a curly quote");
+    }
+    response = await fetch(path, {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]),
+    });
+  } finally {
+    if (!signal.aborted) {
+      const isRefused = response?.status === 401;
+      acceptedToken = response?.ok ? token : isRefused ? null : acceptedToken;
+      getElement("token-form").hidden = !isRefused && token === acceptedToken;
+    }
   }
+  const body = await response.json();
+  signal.throwIfAborted();
   if (!response.ok) {
     throw new Error(`${body.reason}: ${body.message}`);
   }
   return body;
 }
 
+function createState({ state, faults }) {
+  const label = faults.length === 0 ? state : `${state}, ${faults.length} ${faults.length === 1 ? "fault" : "faults"}`;
+  return createElement("strong", { class: state === "DOWN" || faults.length > 0 ? "bad" : state === "INSTALLED" ? "good" : "" }, label);
+}
+
 function setReadiness(text, good) {
-  Object.assign(getElement("readiness"), { textContent: text, className: good ? "good" : "bad" });
+  if (getElement("readiness").textContent !== text) {
+    Object.assign(getElement("readiness"), { textContent: text, className: good ? "good" : "bad" });
+  }
 }
 
 function createTotal(label, value, detail) {
@@ -53,11 +75,8 @@ function createControllerRow(controller, leader) {
   createElement("span", {}, detail));
 }
 
-async function updateStatus() {
-  const status = await fetchJson("v1/status").catch((error) => {
-    setReadiness("no status", false);
-    throw error;
-  });
+async function updateStatus(signal) {
+  const status = await fetchJson("v1/status", signal);
   controllerCount = status.controllers.length;
   ageSamples.push([Date.now(), Number(status.view_age_ms)]);
   ageSamples.splice(0, ageSamples.length - MAX_AGE_SAMPLES);
@@ -76,6 +95,7 @@ async function updateStatus() {
       createStepChart({
         title: "View age in milliseconds", series: [{ name: "write", points: ageSamples }],
         startMillis: ageSamples[0][0], endMillis: Date.now(), maxValue: MAX_VIEW_AGE_MILLIS, width: 220, height: 72,
+        maxStepMillis: MAX_DATA_AGE_MILLIS,
       })));
   const regions = Map.groupBy(status.controllers, (controller) => controller.region);
   getElement("regions").replaceChildren(...[...regions].map(([region, controllers]) =>
@@ -83,8 +103,8 @@ async function updateStatus() {
       ...controllers.map((controller) => createControllerRow(controller, status.leader)))));
 }
 
-async function updateQuorums() {
-  const { quorums, history } = await fetchJson("v1/quorums");
+async function updateQuorums(signal) {
+  const { quorums, history } = await fetchJson("v1/quorums", signal);
   const times = [...history, ...quorums].map((quorum) => quorum.since_ms);
   const endMillis = Math.max(Date.now(), ...times);
   const startMillis = Math.max(endMillis - MAX_CHART_MILLIS, Math.min(...times));
@@ -103,8 +123,8 @@ async function updateQuorums() {
       [formatTime(quorum.since_ms), quorum.class, quorum.write_quorum, quorum.read_quorum, quorum.reason])));
 }
 
-async function updateLinks() {
-  const { links } = await fetchJson(`v1/links?fullest=true&page_size=${ROW_COUNT}`);
+async function updateLinks(signal) {
+  const { links } = await fetchJson(`v1/links?fullest=true&page_size=${ROW_COUNT}`, signal);
   getElement("link-table").replaceChildren(createTable(["From", "To", "Mbit/s", "Booked"],
     links.map((link) => {
       const share = (link.reserved_mbps + link.retiring_mbps) / Math.max(1, link.capacity_mbps);
@@ -113,10 +133,10 @@ async function updateLinks() {
     })));
 }
 
-async function updateReservations() {
-  const { reservations } = await fetchJson(`v1/reservations?page_size=${ROW_COUNT}`);
+async function updateReservations(signal) {
+  const { reservations } = await fetchJson(`v1/reservations?page_size=${ROW_COUNT}`, signal);
   const table = createTable(["Id", "State", "From", "To", "Mbit/s"], reservations.map((reservation) => [
-    createElement("button", { value: reservation.id }, reservation.id), reservation.state,
+    createElement("button", { value: reservation.id }, reservation.id), createState(reservation),
     reservation.source, reservation.destination, formatNumber(reservation.bandwidth_mbps)]));
   const container = getElement("reservation-table");
   // Replacing an unchanged table would take the keyboard focus from its buttons.
@@ -128,47 +148,75 @@ async function updateReservations() {
   }
 }
 
-async function updatePath() {
-  const id = selectedId;
-  if (id === null) {
+async function updatePath(signal) {
+  if (selectedId === null) {
     return;
   }
-  const reservation = await fetchJson(`v1/reservations/?id=${encodeURIComponent(id)}`);
-  if (id !== selectedId) {
-    return;
-  }
+  const reservation = await fetchJson(`v1/reservations/?id=${encodeURIComponent(selectedId)}`, signal);
   const hops = reservation.path.map((hop, index, path) => createElement("li", {},
     index === 0 ? "" : createElement("span", { class: "link", title: "output port, input port" },
       `${path[index - 1].out_port} \u2192 ${hop.in_port}`),
     createElement("span", { class: "switch" }, hop.switch)));
   getElement("path-drawing").replaceChildren(
     createElement("p", {},
-      createElement("strong", { class: reservation.state === "DOWN" ? "bad" : "good" }, reservation.state),
+      createState(reservation),
       ` ${formatNumber(reservation.bandwidth_mbps)} Mbit/s from ${reservation.source} to ${reservation.destination},`,
       ` delay ${formatNumber(reservation.delay_us)} \u00b5s of at most ${formatNumber(reservation.max_delay_us)} \u00b5s`),
+    ...reservation.faults.map((fault) => createElement("p", { class: "bad" },
+      `${fault.reason} at ${fault.switch}${fault.port ? ` port ${fault.port}` : ""}`)),
     createElement("ol", { class: "hops" }, ...hops));
 }
 
 const SECTIONS = { status: updateStatus, quorums: updateQuorums, links: updateLinks, reservations: updateReservations, path: updatePath };
 
-// Sections fail separately: without a quorum, the status is still available.
-async function refreshSection(id) {
-  const message = await SECTIONS[id]().then(() => "", (error) => error.message);
-  getElement(id).querySelector(".error").textContent = message;
+// By section: the running request, the timer of the next, and the outcome of the last.
+const polls = Object.fromEntries(Object.keys(SECTIONS).map((id) =>
+  [id, { abortController: null, timerId: null, dataMillis: null, errorMessage: "" }]));
+
+function markSection(id) {
+  const { dataMillis, errorMessage } = polls[id];
+  const isOld = dataMillis !== null && Math.abs(Date.now() - dataMillis) > MAX_DATA_AGE_MILLIS;
+  const message = errorMessage || (isOld ? `No update since ${formatTime(dataMillis)}` : "");
+  const error = getElement(id).querySelector(".error");
+  if (error.textContent !== message) {
+    error.textContent = message;
+  }
   getElement(id).classList.toggle("failed", message !== "");
+  if (id === "status" && message !== "") {
+    setReadiness("no status", false);
+  }
 }
 
-async function pollSection(id) {
-  if (!document.hidden) {
-    await refreshSection(id);
+// Sections fail separately: without a quorum, the status is still available. A refresh aborts the
+// previous one, so a late reply or error replaces nothing.
+async function refreshSection(id) {
+  const poll = polls[id];
+  clearTimeout(poll.timerId);
+  poll.abortController?.abort();
+  if (document.hidden) {
+    return;
   }
-  setTimeout(pollSection, POLL_INTERVAL_MILLIS, id);
+  poll.abortController = new AbortController();
+  const { signal } = poll.abortController;
+  const requestMillis = Date.now();
+  const errorMessage = await SECTIONS[id](signal).then(() => "", (error) => error.message);
+  if (!signal.aborted) {
+    Object.assign(poll, { errorMessage, dataMillis: errorMessage ? poll.dataMillis : requestMillis });
+    poll.timerId = setTimeout(refreshSection, POLL_INTERVAL_MILLIS, id);
+    markSection(id);
+  }
+}
+
+function refreshPage() {
+  Object.keys(SECTIONS).forEach(markSection);
+  Object.keys(SECTIONS).forEach(refreshSection);
 }
 
 function selectReservation(id) {
   selectedId = id;
   getElement("reservation-id").value = id;
   getElement("path-drawing").replaceChildren();
+  Object.assign(polls.path, { dataMillis: null, errorMessage: "" });
   refreshSection("path");
 }
 
@@ -185,6 +233,8 @@ getElement("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
   getElement("token").value = "";
-  Object.keys(SECTIONS).forEach(refreshSection);
+  refreshPage();
 });
-Object.keys(SECTIONS).forEach(pollSection);
+document.addEventListener("visibilitychange", refreshPage);
+setInterval(() => Object.keys(SECTIONS).forEach(markSection), AGE_CHECK_INTERVAL_MILLIS);
+refreshPage();

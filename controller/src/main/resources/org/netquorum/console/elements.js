@@ -28,7 +28,8 @@ export function formatTime(epochMillis) {
 }
 
 // Draws each of series, {name, points: [[epochMillis, value]]}, as steps from startMillis to endMillis.
-export function createStepChart({ title, series, startMillis, endMillis, maxValue, width, height }) {
+// Points that are over maxStepMillis apart have a gap between them.
+export function createStepChart({ title, series, startMillis, endMillis, maxValue, width, height, maxStepMillis = Infinity }) {
   const [left, top, bottom] = [26, 8, height - 16];
   const getX = (millis) =>
     left + ((width - left) * Math.max(0, millis - startMillis)) / Math.max(1, endMillis - startMillis);
@@ -44,7 +45,7 @@ export function createStepChart({ title, series, startMillis, endMillis, maxValu
     createSvgElement("text", { x: width, y: height - 2, "text-anchor": "end" }, formatTime(endMillis)));
   for (const { name, points } of series) {
     const steps = points.map(([millis, value], index) =>
-      index === 0 ? `M${getX(millis)} ${getY(value)}` : `H${getX(millis)}V${getY(value)}`);
+      index === 0 || millis - points[index - 1][0] > maxStepMillis ? `M${getX(millis)} ${getY(value)}` : `H${getX(millis)}V${getY(value)}`);
     chart.append(createSvgElement("path", { class: `series ${name}`, d: `${steps.join("")}H${width}` }));
   }
   return chart;
