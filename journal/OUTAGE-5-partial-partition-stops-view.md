@@ -2,10 +2,14 @@
 
 **Found by** an independent model tester of the view.
 
-**How it shows.** One disconnected controller pair, or a relay without the WAN, stops reserves and restorations.
+**How it showed.** One disconnected controller pair, or a relay without the WAN, stopped reserves and restorations with `STALE_VIEW`.
 
-**Cause,** as reported; no patch has confirmed it. `RelaySelector` judges a relay by its heartbeats and not by the feeds that it delivers. Only topology reads ask a late owner directly. `HopExchange` has no route between two disconnected owners.
+**Cause.** `RelaySelector` judges a relay by its heartbeats and not by the feeds that it delivers. Only topology reads asked a late owner directly.
 
-**Fix.** Not reached.
+**Fix.** `FeedRepair` fetches every member's feed that has stalled and is 280 ms old, by the request of a quorum read: from the owner, and then from each other live peer in turn.
 
-**Test.** `known-issues/run OUTAGE-5` is an expected failure. It covers one case.
+**Test.** `ViewAvailabilityTest`: a broken pair, a relay without the WAN among 48 controllers, and the request rate after a region's failure.
+
+**Cost.** During such a fault, link events reach the affected controllers up to about 200 ms later, and their views are older. The onset can still make a view stale for a moment. While a member is dead, each controller sends 4 requests a second.
+
+**Rejected on paper.** Subscribing to every late owner: overload makes all feeds late, and 2,256 subscriptions would sustain it.
