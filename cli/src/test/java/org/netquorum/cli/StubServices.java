@@ -9,7 +9,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.netquorum.api.ReservationFault;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,6 +27,7 @@ import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Quorums;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.client.NetquorumException;
@@ -44,7 +44,8 @@ final class StubServices {
   volatile boolean hasQuorum = true;
 
   /** Returns the future whose completion releases the reply to a request. */
-  volatile Function<Object, CompletableFuture<Void>> replyGate = _ -> CompletableFuture.completedFuture(null);
+  volatile Function<Object, CompletableFuture<Void>> replyGate =
+      _ -> CompletableFuture.completedFuture(null);
 
   ApiServer startServer(org.netquorum.config.ControllerConfig.Credentials credentials)
       throws IOException {
@@ -70,17 +71,19 @@ final class StubServices {
             "127.0.0.1",
             0,
             credentials,
-            tokens == null ? null : new TokenSource() {
-              @Override
-              public TokenTable getTable(boolean needsQuorum) {
-                return tokens;
-              }
+            tokens == null
+                ? null
+                : new TokenSource() {
+                  @Override
+                  public TokenTable getTable(boolean needsQuorum) {
+                    return tokens;
+                  }
 
-              @Override
-              public boolean hasAllChanges() {
-                return hasQuorum;
-              }
-            },
+                  @Override
+                  public boolean hasAllChanges() {
+                    return hasQuorum;
+                  }
+                },
             services,
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> hasQuorum);
@@ -101,14 +104,16 @@ final class StubServices {
                     observer.onCompleted();
                     return;
                   }
-                  var _ = gate.thenApply(_ -> handler.apply(request)).whenComplete((reply, failure) -> {
-                    if (failure == null) {
-                      observer.onNext(reply);
-                      observer.onCompleted();
-                    } else {
-                      observer.onError(failure.getCause());
-                    }
-                  });
+                  var _ =
+                      gate.thenApply(_ -> handler.apply(request))
+                          .whenComplete((reply, failure) -> {
+                            if (failure == null) {
+                              observer.onNext(reply);
+                              observer.onCompleted();
+                            } else {
+                              observer.onError(failure.getCause());
+                            }
+                          });
                 }))
             .build();
   }
@@ -200,7 +205,15 @@ final class StubServices {
     return Reservation.newBuilder()
         .setId(id)
         .setState(ReservationState.INSTALLED)
-        .addAllFaults(id.equals("faulty") ? List.of(ReservationFault.newBuilder().setReason(ReservationFault.Reason.ACCESS_PORT_DOWN).setSwitch("b").setPort(99).build()) : List.of())
+        .addAllFaults(
+            id.equals("faulty")
+                ? List.of(
+                    ReservationFault.newBuilder()
+                        .setReason(ReservationFault.Reason.ACCESS_PORT_DOWN)
+                        .setSwitch("b")
+                        .setPort(99)
+                        .build())
+                : List.of())
         .setSource("a")
         .setDestination(MARKUP)
         .setBandwidthMbps(100)

@@ -9,17 +9,16 @@ import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.netquorum.api.GetReservationRequest;
-import org.openqa.selenium.WindowType;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.GetReservationRequest;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.CertificateAuthority;
 import org.netquorum.security.PemFiles;
@@ -29,6 +28,7 @@ import org.netquorum.server.api.ApiServer;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -89,7 +89,8 @@ class WebPageTest {
   }
 
   private String getText(String selector) {
-    return (String) browser.executeScript("return document.querySelector(arguments[0]).textContent", selector);
+    return (String)
+        browser.executeScript("return document.querySelector(arguments[0]).textContent", selector);
   }
 
   private void showReservation(String id) {
@@ -130,8 +131,11 @@ class WebPageTest {
   @Test
   void pageShowsTheFaultsOfTheSelectedReservationAndNoLateError() throws Exception {
     CompletableFuture<Void> lateReply = new CompletableFuture<>();
-    services.replyGate = request ->
-        request instanceof GetReservationRequest get && get.getId().equals("missing") ? lateReply : CompletableFuture.completedFuture(null);
+    services.replyGate =
+        request ->
+            request instanceof GetReservationRequest get && get.getId().equals("missing")
+                ? lateReply
+                : CompletableFuture.completedFuture(null);
     try (ApiServer server = services.startServer(null)) {
       browser.get("http://127.0.0.1:" + server.getPort());
       waitForText("path", "via-r0");
@@ -160,8 +164,10 @@ class WebPageTest {
 
       resumed.complete(null);
       waitForText("readiness", "ready");
-      assertEquals(2L, browser.executeScript(
-          "return document.querySelector('.age .series').getAttribute('d').match(/M/g).length"));
+      assertEquals(
+          2L,
+          browser.executeScript(
+              "return document.querySelector('.age .series').getAttribute('d').match(/M/g).length"));
     }
   }
 
@@ -174,14 +180,17 @@ class WebPageTest {
           """
           window.observations = [];
           document.addEventListener("visibilitychange", () => observations.push(
-            document.hidden ? "hidden" : document.getElementById("readiness").textContent));""");
+            document.hidden ? "hidden" : document.getElementById("readiness").textContent));\
+          """);
       String pageHandle = browser.getWindowHandle();
       browser.switchTo().newWindow(WindowType.TAB);
       CompletableFuture<Void> resumed = new CompletableFuture<>();
       services.replyGate = _ -> resumed;
       Thread.sleep(4000);
       browser.switchTo().window(pageHandle);
-      while (browser.executeScript("return observations.length < 2 && observations.length > 0").equals(true)) {
+      while (browser
+          .executeScript("return observations.length < 2 && observations.length > 0")
+          .equals(true)) {
         Thread.sleep(50);
       }
       assertEquals(List.of("hidden", "no status"), browser.executeScript("return observations"));

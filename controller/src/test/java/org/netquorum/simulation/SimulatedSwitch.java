@@ -360,7 +360,8 @@ public final class SimulatedSwitch {
                 xid,
                 new SwitchMessage.PortStatistics(
                     upByPort.keySet().stream().mapToInt(Integer::intValue).toArray(),
-                    new long[upByPort.size()], 0,
+                    new long[upByPort.size()],
+                    0,
                     true));
         case RULES -> {
           for (FlowRule rule : tables.listRules()) {

@@ -445,7 +445,8 @@ public final class FakeController
   }
 
   @Override
-  public void onPortStatistics(int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] bytes) {
+  public void onPortStatistics(
+      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] bytes) {
     observations.add(
         "statistics " + switchIndex + " " + Arrays.toString(ports) + " " + Arrays.toString(bytes));
   }

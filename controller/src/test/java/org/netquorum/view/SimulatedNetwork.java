@@ -114,7 +114,9 @@ public final class SimulatedNetwork {
         return;
       }
       Node target = getNode(controllerId);
-      if (target.side != side || blockedIds.get(controllerId) || random.nextDouble() < lossProbability) {
+      if (target.side != side
+          || blockedIds.get(controllerId)
+          || random.nextDouble() < lossProbability) {
         return;
       }
       deliveryNanos[controllerId] =

@@ -345,16 +345,22 @@ final class SimulatedViews {
   private void requestStatistics(int switchIndex) {
     statisticsRequestCount++;
     long requestNanos = network.getNode(ownerIds[switchIndex]).getNanos();
-    boolean isDelayed = delayedRequestPeriod != 0 && statisticsRequestCount % delayedRequestPeriod == 0;
-    Runnable answer = () -> {
-      long bytes = network.getTrueNanos() / 1000 * switchIndex * MBPS_PER_INDEX / 8;
-      long durationNanos = hasPortDurations ? network.getTrueNanos() : 0;
-      deliverFromSwitch(
-          switchIndex,
-          observer ->
-              observer.onPortStatistics(
-                  switchIndex, requestNanos, durationNanos, new int[] {1, 2}, new long[] {bytes, bytes}));
-    };
+    boolean isDelayed =
+        delayedRequestPeriod != 0 && statisticsRequestCount % delayedRequestPeriod == 0;
+    Runnable answer =
+        () -> {
+          long bytes = network.getTrueNanos() / 1000 * switchIndex * MBPS_PER_INDEX / 8;
+          long durationNanos = hasPortDurations ? network.getTrueNanos() : 0;
+          deliverFromSwitch(
+              switchIndex,
+              observer ->
+                  observer.onPortStatistics(
+                      switchIndex,
+                      requestNanos,
+                      durationNanos,
+                      new int[] {1, 2},
+                      new long[] {bytes, bytes}));
+        };
     if (isDelayed) {
       network.scheduleEvent(120 * MILLISECOND, answer);
     } else {

@@ -45,10 +45,11 @@ class ViewAvailabilityTest {
     IntStream.rangeClosed(1, 6).forEach(id -> cluster.network.getNode(id).kill());
     cluster.network.runMillis(5000);
     long[] requestCount = {0};
-    cluster.network.interceptor = (_, _, message) -> {
-      requestCount[0] += ViewMessage.parseFrom(message).hasReadRound() ? 1 : 0;
-      return message;
-    };
+    cluster.network.interceptor =
+        (_, _, message) -> {
+          requestCount[0] += ViewMessage.parseFrom(message).hasReadRound() ? 1 : 0;
+          return message;
+        };
     cluster.network.runMillis(1000);
     assertTrue(requestCount[0] <= 42 * 4, requestCount[0] + " requests in 1 s");
   }
@@ -63,7 +64,8 @@ class ViewAvailabilityTest {
         120 * MILLISECOND,
         () -> {
           long requestNanos = cluster.network.getNode(1).getNanos();
-          cluster.network.scheduleEvent(roundTripMillis * MILLISECOND, () -> owner.onVerified(1, requestNanos));
+          cluster.network.scheduleEvent(
+              roundTripMillis * MILLISECOND, () -> owner.onVerified(1, requestNanos));
         });
     cluster.network.runMillis(2000);
     assertViewsStayFresh();
@@ -89,7 +91,10 @@ class ViewAvailabilityTest {
     for (int step = 0; step < 300; step++) {
       cluster.network.runMillis(10);
       for (int id = 1; id <= cluster.network.members.size(); id++) {
-        assertEquals(cluster.switchCount, cluster.getView(id).getFreshLinkCount(), "controller " + id + " in step " + step);
+        assertEquals(
+            cluster.switchCount,
+            cluster.getView(id).getFreshLinkCount(),
+            "controller " + id + " in step " + step);
       }
     }
   }

@@ -178,7 +178,8 @@ final class MessageDecoder {
       ByteBuf counters = body.readSlice(PORT_STATISTICS_BYTES);
       if (counters.getLong(32) != UNSUPPORTED_COUNTER) {
         if (ports.isEmpty()) {
-          durationNanos = counters.getUnsignedInt(104) * 1_000_000_000L + counters.getUnsignedInt(108);
+          durationNanos =
+              counters.getUnsignedInt(104) * 1_000_000_000L + counters.getUnsignedInt(108);
         }
         ports.add(counters.getInt(0));
         transmittedBytes.add(counters.getLong(32));

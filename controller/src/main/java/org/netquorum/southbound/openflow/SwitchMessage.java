@@ -105,7 +105,10 @@ public sealed interface SwitchMessage {
   /** A part of the port list. */
   record Ports(List<Port> ports, boolean last) implements SwitchMessage {}
 
-  /** A part of the port counters; it omits a port that does not count bytes. {@code durationNanos} is that of its first port, and arbitrary if the switch has no durations. */
+  /**
+   * A part of the port counters; it omits a port that does not count bytes. {@code durationNanos}
+   * is that of its first port, and arbitrary if the switch has no durations.
+   */
   record PortStatistics(int[] ports, long[] transmittedBytes, long durationNanos, boolean last)
       implements SwitchMessage {}
 

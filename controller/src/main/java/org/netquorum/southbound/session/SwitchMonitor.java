@@ -236,7 +236,10 @@ public final class SwitchMonitor {
   private boolean isEchoOverdue(long nowNanos) {
     long expectedNanos = Math.min(echoRoundTripNanos, MAX_OVERLAP_NANOS);
     return !echoNanosByXid.isEmpty()
-        && echoNanosByXid.values().longStream().anyMatch(sentNanos -> nowNanos - sentNanos >= expectedNanos);
+        && echoNanosByXid
+            .values()
+            .longStream()
+            .anyMatch(sentNanos -> nowNanos - sentNanos >= expectedNanos);
   }
 
   /** An unanswered request gets no extension, since the switch may answer an echo sooner. */
@@ -318,7 +321,11 @@ public final class SwitchMonitor {
       onProbeAnswered(statisticsNanos);
       if (reporting) {
         observer.onPortStatistics(
-            switchIndex, statisticsNanos, polledDurationNanos, polledPorts.toIntArray(), polledBytes.toLongArray());
+            switchIndex,
+            statisticsNanos,
+            polledDurationNanos,
+            polledPorts.toIntArray(),
+            polledBytes.toLongArray());
       }
     }
   }

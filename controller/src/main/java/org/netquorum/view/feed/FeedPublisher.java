@@ -162,7 +162,11 @@ public final class FeedPublisher implements SwitchObserver {
 
   @Override
   public void onPortStatistics(
-      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] transmittedBytes) {
+      int switchIndex,
+      long requestNanos,
+      long durationNanos,
+      int[] ports,
+      long[] transmittedBytes) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null && owned.demoted && !owned.overlapping) {
       owned.overlapping = true;
@@ -225,7 +229,8 @@ public final class FeedPublisher implements SwitchObserver {
         isAgeAdjusted = true;
         exclusionAgeNanos = computeExclusionAgeNanos(nowNanos);
       }
-      if (nowNanos - owned.lastVerifiedNanos <= Math.max(exclusionAgeNanos, getDistanceAgeNanos(owned))) {
+      if (nowNanos - owned.lastVerifiedNanos
+          <= Math.max(exclusionAgeNanos, getDistanceAgeNanos(owned))) {
         // An excluded switch also holds the watermark back, so that its next verification includes
         // it.
         watermarkNanos = Math.min(watermarkNanos, owned.lastVerifiedNanos);

@@ -9,8 +9,8 @@ import org.netquorum.view.Peers;
 import org.netquorum.view.ViewClock;
 
 /**
- * Fetches the feeds that the relays do not deliver, as in a partial partition: from their owner,
- * or else from any peer that has them. One request is outstanding at a time, so overload slows the
+ * Fetches the feeds that the relays do not deliver, as in a partial partition: from their owner, or
+ * else from any peer that has them. One request is outstanding at a time, so overload slows the
  * requests down, and a member that no peer hears is asked for rarely.
  */
 public final class FeedRepair {
@@ -142,7 +142,9 @@ public final class FeedRepair {
     return dueId;
   }
 
-  /** Returns the live peer after {@code previousId} in cyclic order of id, or 0 if there is none. */
+  /**
+   * Returns the live peer after {@code previousId} in cyclic order of id, or 0 if there is none.
+   */
   private int findNextSource(int previousId) {
     for (int step = 1; step <= Member.MAX_ID; step++) {
       int id = (previousId + step - 1) % Member.MAX_ID + 1;

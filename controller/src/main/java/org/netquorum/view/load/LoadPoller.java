@@ -70,14 +70,22 @@ public final class LoadPoller {
   }
 
   public void recordStatistics(
-      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] transmittedBytes) {
+      int switchIndex,
+      long requestNanos,
+      long durationNanos,
+      int[] ports,
+      long[] transmittedBytes) {
     Poll poll = pollsBySwitch.get(switchIndex);
     if (poll == null) {
       return;
     }
     RateEstimator.Interval interval =
         poll.estimator.addReading(
-            new RateEstimator.Reading(requestNanos, clock.getNanos(), durationNanos, new Int2LongOpenHashMap(ports, transmittedBytes)));
+            new RateEstimator.Reading(
+                requestNanos,
+                clock.getNanos(),
+                durationNanos,
+                new Int2LongOpenHashMap(ports, transmittedBytes)));
     if (interval == null) {
       return;
     }

@@ -9,7 +9,8 @@ import org.netquorum.view.ViewClock;
 /**
  * Finds the interval over which the counters of one switch give a rate. A switch reads its counters
  * at an unknown time between the request and the reply, so the interval is taken from its own
- * clock. Without one, the interval is lengthened until the delays of its two readings hardly matter.
+ * clock. Without one, the interval is lengthened until the delays of its two readings hardly
+ * matter.
  */
 final class RateEstimator {
   /** Readings closer than this give no usable rate. */
@@ -48,8 +49,10 @@ final class RateEstimator {
     long lengthNanos = reading.durationNanos() - previous.durationNanos();
     boolean hasClock =
         lengthNanos > 0
-            && lengthNanos >= reading.requestNanos() - previous.replyNanos() - DURATION_TOLERANCE_NANOS
-            && lengthNanos <= reading.replyNanos() - previous.requestNanos() + DURATION_TOLERANCE_NANOS;
+            && lengthNanos
+                >= reading.requestNanos() - previous.replyNanos() - DURATION_TOLERANCE_NANOS
+            && lengthNanos
+                <= reading.replyNanos() - previous.requestNanos() + DURATION_TOLERANCE_NANOS;
     if ((hasClock ? lengthNanos : reading.requestNanos() - previous.requestNanos())
         < MINIMUM_INTERVAL_NANOS) {
       return null;

@@ -33,7 +33,9 @@ public final class LinkEvaluator {
       case UNREACHABLE ->
           clock.getNanos() - getUnreachableNanos(directedLink) > ViewClock.RECENT_AGE_NANOS
               && !verifier.getEpochVerification().isOverdue();
-      case STALE -> !read.partial() && (table.isUnreported(directedLink) || table.isUnreported(directedLink ^ 1));
+      case STALE ->
+          !read.partial()
+              && (table.isUnreported(directedLink) || table.isUnreported(directedLink ^ 1));
       case DOWN -> false;
     };
   }

@@ -325,7 +325,13 @@ class CodecTest {
                 .setDesc(ports.get(0))
                 .build()));
     OFPortStatsEntry counters =
-        FACTORY.buildPortStatsEntry().setPortNo(OFPort.of(4)).setTxBytes(U64.of(1234)).setDurationSec(5).setDurationNsec(6).build();
+        FACTORY
+            .buildPortStatsEntry()
+            .setPortNo(OFPort.of(4))
+            .setTxBytes(U64.of(1234))
+            .setDurationSec(5)
+            .setDurationNsec(6)
+            .build();
     OFPortStatsEntry unsupported = counters.createBuilder().setTxBytes(U64.NO_MASK).build();
     var statistics =
         (SwitchMessage.PortStatistics)
