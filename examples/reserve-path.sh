@@ -7,8 +7,8 @@
 # NETQUORUM_TOKEN_FILE.
 set -euo pipefail
 [[ $# == 3 ]] || { echo "usage: $0 URL SOURCE DESTINATION" >&2; exit 2; }
-url=$1/v1/reservations/curl-example
-fence_url=$1/v1/fence
+url=${1%/}/v1/reservations/curl-example
+fence_url=${1%/}/v1/fence
 
 send_request() {
   if [[ -n ${NETQUORUM_AUTHORITY:-} ]]; then

@@ -64,6 +64,9 @@ final class ClientOptions {
       throw new ParameterException(
           command.commandLine(), "--timeout must be from 0.001 to 86400, but is " + timeoutSeconds);
     }
+    if (urls.isEmpty() && command.commandLine().getParseResult().hasMatchedOption("--url")) {
+      throw new ParameterException(command.commandLine(), "--url names no controller");
+    }
     List<URI> selectedUrls = urls;
     List<URI> environmentUrls =
         Splitter.on(',')

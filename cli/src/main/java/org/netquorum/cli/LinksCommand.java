@@ -8,6 +8,7 @@ import org.netquorum.api.ListLinksResponse;
 import org.netquorum.client.NetquorumClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 @Command(
     name = "links",
@@ -34,7 +35,7 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
         ListLinksRequest.newBuilder().setSwitch(switchId).setPort(port);
     if (fullestCount != null) {
       if (fullestCount < 1) {
-        throw new IllegalArgumentException("--fullest must be at least 1, but is " + fullestCount);
+        throw new ParameterException(command.commandLine(), "--fullest must be at least 1, but is " + fullestCount);
       }
       return client.listLinks(request.setFullest(true).setPageSize(fullestCount).build());
     }

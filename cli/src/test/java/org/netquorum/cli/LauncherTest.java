@@ -162,6 +162,12 @@ class LauncherTest {
     assertEquals(0, runLauncher(launcher).exitCode());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"links --fullest 0", "get r --url ,"})
+  void invalidOptionValueIsAUsageError(String line) throws Exception {
+    assertEquals(2, runInProcess(createArguments(line, plaintextDirectory)).exitCode());
+  }
+
   @Test
   void failedWriteToAFileFailsTheCommand() throws Exception {
     ProcessBuilder launcher = createLauncher(createArguments("list --json", plaintextDirectory));

@@ -131,6 +131,16 @@ class LifecycleTest {
   }
 
   @Test
+  void drainDoesNotCompleteWhileAPinnedWriteQuorumNeedsTheMember() {
+    setQuorum(leaderId, "reservation", 3).awaitResponse();
+    drainController(leaderId).awaitResponse();
+    advanceMillis(5_000);
+    assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());
+    setQuorum(leaderId, "reservation", 0).awaitResponse();
+    assertEquals(DrainResponse.getDefaultInstance(), drainController(leaderId).awaitResponse());
+  }
+
+  @Test
   void failedAdditionKeepsThePins() {
     setQuorum(leaderId, "reservation", 3).awaitResponse();
     deployment.getHost(4).killProcess();

@@ -36,7 +36,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   /** Also matches the rates that {@link #RATE} cannot read, such as "2,5 Gbit/s". */
   private static final Pattern RATE_MENTION =
       Pattern.compile(
-          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit)|[0-9],[0-9]+ ?[gt]\\b");
+          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit|(?:gig|meg)s?\\b)|[0-9],[0-9]+ ?[gt]\\b");
 
   private static final Map<String, String> LEVEL_MBPS =
       Map.of(

@@ -19,7 +19,7 @@ import org.netquorum.topologyfile.NodeImporter.ImportedNode;
 final class LinkImporter {
   private static final Pattern PORT_KEY =
       Pattern.compile(
-          "\\b(ports\\b|ofport|[sd]port$|port( no| num(ber)?| id| index| [abz]| src| dst)? ?$)");
+          "\\b(ports\\b|ofport|[sd]port$|port( no| num(ber)?| id| index| [abz]| src| dst| source| target)? ?$)");
 
   private final Map<String, ImportedNode> nodes;
 

@@ -67,6 +67,9 @@ class StatedValuesTest {
         "'label': '1,000 Mbps'",
         "'LinkLabel': '2,5 Gbit/s or 10 Gbit/s'",
         "'length_kilometers': 5000",
+        "'fiber_length': 5000",
+        "'port_source': 5",
+        "'label': '1 Gig'",
         "'source_port_id': 5"
       })
   void unreadableValueIsRefused(String field) {

@@ -2,6 +2,7 @@ package org.netquorum.server.service;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -138,9 +139,13 @@ public final class Lifecycle {
             .setLeader(log.getLeaderId() == log.getLocalId())
             .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
             .build();
-    if (draining
-        && (!ownership.isDraining() || remaining.equals(DrainResponse.getDefaultInstance()))) {
-      requireMajorityWithout(log.getLocalId(), log.getVoterIds().size());
+    boolean isComplete = remaining.equals(DrainResponse.getDefaultInstance());
+    if (draining && (!ownership.isDraining() || isComplete)) {
+      long remainingCount = requireMajorityWithout(log.getLocalId(), log.getVoterIds().size());
+      // A drained controller still counts for a pinned quorum; only a stopped one does not.
+      if (isComplete) {
+        requirePinnedQuorums(remainingCount);
+      }
     }
     if (draining) {
       lastDrainNanos = clock.getAsLong();
@@ -152,7 +157,19 @@ public final class Lifecycle {
     return remaining;
   }
 
-  private void requireMajorityWithout(int id, int memberCount) {
+  private void requirePinnedQuorums(long remainingCount) {
+    for (StateClass stateClass : StateClass.values()) {
+      LogAdministration.QuorumSetting quorum = administration.getQuorum(stateClass);
+      if (stateClass.isStrong() && !quorum.adaptive() && quorum.size().write() > remainingCount) {
+        throw Arguments.createError(
+            "without id %s, %d controllers remain, but the write quorum of %s is pinned at %d; lower or unpin it before the stop"
+                .formatted(Member.formatId(log.getLocalId()), remainingCount, stateClass.name().toLowerCase(Locale.ROOT), quorum.size().write()));
+      }
+    }
+  }
+
+  /** Returns the number of working members without {@code id}. */
+  private long requireMajorityWithout(int id, int memberCount) {
     List<Integer> stalledIds = administration.getStalledIds();
     List<Integer> workingIds =
         log.getVoterIds().stream()
@@ -174,5 +191,6 @@ public final class Lifecycle {
           "without id %s, %d of %d controllers answer, reach each other, store the log and are not drained, which is no majority"
               .formatted(Member.formatId(id), liveCount, memberCount));
     }
+    return liveCount;
   }
 }
