@@ -35,7 +35,8 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
         ListLinksRequest.newBuilder().setSwitch(switchId).setPort(port);
     if (fullestCount != null) {
       if (fullestCount < 1) {
-        throw new ParameterException(command.commandLine(), "--fullest must be at least 1, but is " + fullestCount);
+        throw new ParameterException(
+            command.commandLine(), "--fullest must be at least 1, but is " + fullestCount);
       }
       return client.listLinks(request.setFullest(true).setPageSize(fullestCount).build());
     }

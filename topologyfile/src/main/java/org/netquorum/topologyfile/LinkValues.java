@@ -66,7 +66,8 @@ final class LinkValues {
           "capacity|bandwidth|speed|throughput|\\b(cap|bw|(data|bit|line)?rate|[kmgt]?bps|[kmgt]bits?)\\b");
   private static final Pattern DELAY_KEY = Pattern.compile("delay|latency|\\b(rtt|[num]s)\\b");
   private static final Pattern DISTANCE_KEY =
-      Pattern.compile("distance|kilomet|^length |(fib(er|re)|cable|span) length|\\b(dist|km|mi|miles)\\b");
+      Pattern.compile(
+          "distance|kilomet|^length |(fib(er|re)|cable|span) length|\\b(dist|km|mi|miles)\\b");
   private static final Pattern DISTANCE_UNIT_KEY = Pattern.compile("(dist|distance|length) unit");
   private static final Pattern NUMBER_AND_UNIT = Pattern.compile("([-+0-9.eE]+)\\s*(.*)");
 

@@ -163,7 +163,11 @@ public final class Lifecycle {
       if (stateClass.isStrong() && !quorum.adaptive() && quorum.size().write() > remainingCount) {
         throw Arguments.createError(
             "without id %s, %d controllers remain, but the write quorum of %s is pinned at %d; lower or unpin it before the stop"
-                .formatted(Member.formatId(log.getLocalId()), remainingCount, stateClass.name().toLowerCase(Locale.ROOT), quorum.size().write()));
+                .formatted(
+                    Member.formatId(log.getLocalId()),
+                    remainingCount,
+                    stateClass.name().toLowerCase(Locale.ROOT),
+                    quorum.size().write()));
       }
     }
   }
