@@ -13,7 +13,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -116,7 +115,7 @@ final class ConnectionPool {
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
             .keepAliveWithoutCalls(true)
             .eventLoopGroup(eventLoop)
-            .channelType(NioSocketChannel.class)
+            .channelFactory(WindowUpdateTuner::createChannel)
             .directExecutor()
             .disableRetry()
             .disableServiceConfigLookUp()

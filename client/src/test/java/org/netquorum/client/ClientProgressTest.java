@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ReservationEvents;
+import io.grpc.stub.ServerCallStreamObserver;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.netquorum.api.ListReservationsRequest;
@@ -184,6 +186,36 @@ class ClientProgressTest {
     NetquorumClient client = createClient(proxy.url).withTimeout(Duration.ofSeconds(30));
     assertEquals(text, client.listReservations(LISTING).getNextPageToken());
     assertEquals(1, controller.requests.size());
+  }
+
+  @Test
+  void controllerSeesTheProgressOfASlowWatchConsumer() throws Exception {
+    FakeController controller = startController();
+    var message = ReservationEvents.newBuilder().addReleasedIds("x".repeat(16 << 10)).build();
+    Semaphore sentMessages = new Semaphore(0);
+    controller.setHandler(
+        ReservationServiceGrpc.getWatchReservationsMethod(),
+        (_, observer) -> {
+          var stream = (ServerCallStreamObserver<ReservationEvents>) observer;
+          stream.setOnReadyHandler(() -> {
+            while (stream.isReady()) {
+              stream.onNext(message);
+              sentMessages.release();
+            }
+          });
+        });
+    Semaphore reads = new Semaphore(0);
+    addResource(
+        createClient(controller.url).watchReservations(0, _ -> reads.acquireUninterruptibly()));
+    sentMessages.acquire();
+    while (sentMessages.tryAcquire(500, TimeUnit.MILLISECONDS)) {
+      // The window fills.
+    }
+
+    // A quarter of the smallest window.
+    reads.release(16);
+    assertTrue(sentMessages.tryAcquire(10, TimeUnit.SECONDS));
+    reads.release(1 << 20);
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
@@ -48,6 +49,7 @@ import org.netquorum.runtime.ClientId;
 
 /** The limits must return all memory, and disconnect no client without need. */
 @Timeout(120)
+@ExtendWith(BufferLeakCheck.class)
 class ApiLimitsTest {
   private static final int LIMIT_BYTES = ApiLimits.createForProcess().largeReplyBytes();
 

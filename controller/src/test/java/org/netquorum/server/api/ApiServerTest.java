@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,7 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.Watch;
 
 @Timeout(60)
+@ExtendWith(BufferLeakCheck.class)
 class ApiServerTest {
   private static final EchoServices SERVICES = new EchoServices();
   private static final AtomicBoolean READY = new AtomicBoolean();

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,7 @@ import org.netquorum.token.TokenSource;
 import org.netquorum.token.TokenTable;
 
 @Timeout(60)
+@ExtendWith(BufferLeakCheck.class)
 class AuthorizationTest {
   private static Path authorityFile;
   private static Credentials credentials;

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
@@ -30,6 +31,7 @@ import org.netquorum.api.ResultBatch;
 
 /** A call stream at its limits, driven by a plain gRPC client. */
 @Timeout(120)
+@ExtendWith(BufferLeakCheck.class)
 class CallStreamLimitsTest {
   private final EchoServices services = new EchoServices();
   private ApiServer server;

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
@@ -39,6 +40,7 @@ import org.netquorum.api.ResultBatch;
 import org.netquorum.client.NetquorumClient;
 
 @Timeout(120)
+@ExtendWith(BufferLeakCheck.class)
 class CallStreamTest {
   private final EchoServices services = new EchoServices();
   private ApiServer server;

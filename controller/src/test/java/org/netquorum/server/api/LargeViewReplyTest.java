@@ -19,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -38,6 +39,7 @@ import org.netquorum.view.read.ViewReply;
 
 /** Sends topology replies that span many TLS records. */
 @Timeout(120)
+@ExtendWith(BufferLeakCheck.class)
 class LargeViewReplyTest {
   private static final Inventory INVENTORY =
       new Inventory(

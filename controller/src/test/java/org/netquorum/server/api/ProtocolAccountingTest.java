@@ -22,10 +22,12 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.Timeout;
 
 /** Replies that the server library sends by itself count against the limit on call memory. */
 @Timeout(120)
+@ExtendWith(BufferLeakCheck.class)
 class ProtocolAccountingTest {
   private static final int LIMIT_BYTES = 1 << 20;
   private static final int HEADERS = 1;
