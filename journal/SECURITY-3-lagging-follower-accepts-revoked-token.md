@@ -10,7 +10,7 @@ token, up to 7 s after the revocation had returned.
 1. `TokenLease`: a controller is current for 2.5 s from the start of a linearizable read of the tokens, renewed twice a second. No delay
    extends that. Reads stall under an unmet pinned W, so a committed command without effect serves as the proof then.
 2. A token change returns when a majority has stored it, and each other member has confirmed it or 3 s have passed since.
-3. A write names its token to the leader, which checks it when it takes the proposal from its queue. That stops a write that was admitted
+3. A write names its token to the leader, which checks it [when it decides](SECURITY-14-deferred-write-outlives-revocation.md). That stops a write that was admitted
    before the revocation and then delayed. Token changes check their caller against the table on which their compare-and-set applies.
 
 **Rejected, by reasoning.** A periodic barrier alone would make an idle cluster of 48 sync about 100 entries a second. Periodic reports of
@@ -22,5 +22,4 @@ alone would leave linearizable reads open to the token.
 **Cost.** Two reads per second and controller in a secured cluster; 9 bytes per proposal. A controller without a lease is not ready, and a leader
 without one refuses writes with `OVERLOADED`.
 
-**Remains.** Inventory changes do not yet name their token to the leader, so one that was admitted before the revocation can complete after it.
-A membership change that the leader had begun before the revocation still completes.
+**Remains.** A membership change that the leader had begun before the revocation still completes.

@@ -241,6 +241,8 @@ final class ScriptedCluster {
     }
   }
 
+  final Admission admission;
+
   /**
    * Each link is "source target capacity_mbps delay_us"; ports equal the link's position plus 1.
    */
@@ -248,7 +250,7 @@ final class ScriptedCluster {
     for (int id = 1; id <= 3; id++) {
       replicas.add(new Replica(id));
     }
-    leader.startAdmission(
+    admission = leader.startAdmission(
         getState(),
         new Admission.Routing(
             new ScriptedPathSearch(),

@@ -50,12 +50,14 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
     this.onShed = onShed;
   }
 
-  void startAdmission(ReservationStateMachine state, Admission.Routing routing) {
+  Admission startAdmission(ReservationStateMachine state, Admission.Routing routing) {
     var exchange = new ProposalExchange(/* localId= */ 0, () -> 1, () -> 0, clock, this, this);
-    new Admission(
-            this, () -> Instant.EPOCH, this, exchange, new MigratingStateMachine(state), routing)
-        .start();
+    var admission =
+        new Admission(
+            this, () -> Instant.EPOCH, this, exchange, new MigratingStateMachine(state), routing);
+    admission.start();
     startLeadership();
+    return admission;
   }
 
   void receiveProposals(int originId, List<Proposal> proposals) {

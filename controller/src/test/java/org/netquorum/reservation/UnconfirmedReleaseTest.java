@@ -51,6 +51,19 @@ class UnconfirmedReleaseTest {
   }
 
   @Test
+  void waitingRequestHasNoEffectOnceItsTokenIsRevoked() {
+    startShrink(0);
+    cluster.replicas.getFirst().writer.delayedFence = cluster.takeFence().withTokenId(77);
+    var reply = cluster.reserve(1, "new", "a", "b", 800);
+    cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+
+    cluster.admission.setTokenValidator(tokenId -> tokenId != 77);
+    cluster.confirmsIngress = true;
+    cluster.assertRefused(Reason.OVERLOADED, reply);
+    assertNull(cluster.getState().findRecord("new"));
+  }
+
+  @Test
   void laterResizeDoesNotHideAnUnconfirmedShrink() {
     startShrink(100);
     var reply = cluster.reserve(1, "new", "a", "b", 800);

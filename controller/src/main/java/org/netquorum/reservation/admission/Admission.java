@@ -2,7 +2,6 @@ package org.netquorum.reservation.admission;
 
 import com.google.protobuf.ByteString;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -93,7 +92,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
               @Override
               public void processBatch(List<PendingProposal> batch) {
                 if (decider != null) {
-                  decider.decideProposals(shedRevokedProposals(batch));
+                  decider.decideProposals(batch.stream().filter(PendingProposal::checkToken).toList());
                 }
               }
 
@@ -160,24 +159,19 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     ClientId client = new ClientId(origin.id(), /* port= */ 0);
     int itemCount = proposal.hasRestore() ? proposal.getRestore().getChangesCount() : 1;
     for (int index = 0; index < itemCount; index++) {
-      PendingProposal pending = new PendingProposal(origin, proposal, index);
+      PendingProposal pending = new PendingProposal(origin, proposal, index, this::checkToken);
       if (!queue.trySubmit(workClass, client, pending)) {
         reportShed(pending);
       }
     }
   }
 
-  /** A token may be revoked at any time after the origin has admitted its request. */
-  private List<PendingProposal> shedRevokedProposals(List<PendingProposal> batch) {
-    List<PendingProposal> authorized = new ArrayList<>(batch.size());
-    for (PendingProposal pending : batch) {
-      if (tokenValidator.test(pending.proposal.getTokenId())) {
-        authorized.add(pending);
-      } else {
-        reportShed(pending);
-      }
+  private boolean checkToken(PendingProposal pending) {
+    boolean isValid = tokenValidator.test(pending.proposal.getTokenId());
+    if (!isValid) {
+      reportShed(pending);
     }
-    return authorized;
+    return isValid;
   }
 
   private void reportShed(PendingProposal pending) {

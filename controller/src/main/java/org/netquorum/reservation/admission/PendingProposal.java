@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.wire.Proposal;
@@ -23,10 +24,22 @@ final class PendingProposal {
   /** Null until a refusal of this request is deferred. */
   RefusalDeferrals.@Nullable Deferral deferral;
 
-  PendingProposal(Origin origin, Proposal proposal, int changeIndex) {
+  private final Predicate<PendingProposal> authorizer;
+
+  PendingProposal(
+      Origin origin, Proposal proposal, int changeIndex, Predicate<PendingProposal> authorizer) {
+    this.authorizer = authorizer;
     this.origin = origin;
     this.proposal = proposal;
     this.changeIndex = changeIndex;
+  }
+
+  /**
+   * Returns false, and sheds the proposal, if its token is revoked. That can happen during any wait,
+   * so call it in the task that decides.
+   */
+  boolean checkToken() {
+    return authorizer.test(this);
   }
 
   MemoryBudget getMemoryBudget() {

@@ -64,6 +64,9 @@ final class RequestRules {
    * @param request that of the proposal, possibly with the result of a later search
    */
   void decideRequest(PendingProposal pending, Request request) {
+    if (!pending.checkToken()) {
+      return;
+    }
     long idKey = ReservationKeys.hashId(request.getId());
     Outcome outcome = findEarlierOutcome(request, idKey);
     if (outcome == null) {

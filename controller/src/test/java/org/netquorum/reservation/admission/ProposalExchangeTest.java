@@ -33,7 +33,7 @@ class ProposalExchangeTest implements PeerChannel {
   ProposalExchangeTest() {
     exchange.setShedListener(shedIds::add);
     exchange.startReceiving(
-        (origin, proposal) -> receivedProposals.add(new PendingProposal(origin, proposal, 0)));
+        (origin, proposal) -> receivedProposals.add(new PendingProposal(origin, proposal, 0, _ -> true)));
   }
 
   @Override
