@@ -182,7 +182,7 @@ final class ScriptedCluster {
     }
 
     @Override
-    public Admission propose(StateClass stateClass, long[] keys, ByteString command) {
+    public ReplicatedLog.Admission propose(StateClass stateClass, long[] keys, ByteString command) {
       throw new UnsupportedOperationException();
     }
 
