@@ -250,12 +250,13 @@ final class ScriptedCluster {
     for (int id = 1; id <= 3; id++) {
       replicas.add(new Replica(id));
     }
-    admission = leader.startAdmission(
-        getState(),
-        new Admission.Routing(
-            new ScriptedPathSearch(),
-            task -> scheduler.schedule(leaderSearchNanos, task),
-            linkStates));
+    admission =
+        leader.startAdmission(
+            getState(),
+            new Admission.Routing(
+                new ScriptedPathSearch(),
+                task -> scheduler.schedule(leaderSearchNanos, task),
+                linkStates));
     scheduler.repeat(10_000_000, this::confirmIngresses);
     await(loadTopology(createTopology(links)));
   }

@@ -92,7 +92,8 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
               @Override
               public void processBatch(List<PendingProposal> batch) {
                 if (decider != null) {
-                  decider.decideProposals(batch.stream().filter(PendingProposal::checkToken).toList());
+                  decider.decideProposals(
+                      batch.stream().filter(PendingProposal::checkToken).toList());
                 }
               }
 

@@ -35,8 +35,8 @@ final class PendingProposal {
   }
 
   /**
-   * Returns false, and sheds the proposal, if its token is revoked. That can happen during any wait,
-   * so call it in the task that decides.
+   * Returns false, and sheds the proposal, if its token is revoked. That can happen during any
+   * wait, so call it in the task that decides.
    */
   boolean checkToken() {
     return authorizer.test(this);

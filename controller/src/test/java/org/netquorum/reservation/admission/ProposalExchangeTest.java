@@ -32,8 +32,8 @@ class ProposalExchangeTest implements PeerChannel {
 
   ProposalExchangeTest() {
     exchange.setShedListener(shedIds::add);
-    exchange.startReceiving(
-        (origin, proposal) -> receivedProposals.add(new PendingProposal(origin, proposal, 0, _ -> true)));
+    exchange.startReceiving((origin, proposal) ->
+        receivedProposals.add(new PendingProposal(origin, proposal, 0, _ -> true)));
   }
 
   @Override
