@@ -60,21 +60,30 @@ public final class OwnerReader {
                   new ApiException(Reason.NOT_FOUND, "no switch has id \"" + switchId + "\"")));
       return;
     }
+    long key = getOwnershipKey(switchIndex);
     readKey(
         StateClass.OWNERSHIP,
-        OwnershipStateMachine.getKey(switchIndex),
+        key,
         reply,
         () -> {
-          if (reservations.getInventory().findSwitch(switchId) == switchIndex) {
+          if (reservations.getInventory().findSwitch(switchId) == switchIndex
+              && getOwnershipKey(switchIndex) == key) {
             // Until a replacement has an owner, its id keeps that of the replaced switch.
             Owner assigned = owners.getOwner(switchIndex);
             Owner replaced = owners.findReplacedOwner(reservations.getInventory(), switchIndex);
             Owner owner = replaced.epoch() > assigned.epoch() ? replaced : assigned;
             runWhenVisible(owner.index(), reply, () -> reply.complete(owner));
           } else {
-            readOwner(switchId, reply); // The switch was removed.
+            readOwner(switchId, reply); // The switch was removed or replaced.
           }
         });
+  }
+
+  /** The owner of a replacement also depends on the switches that it replaced. */
+  private long getOwnershipKey(int switchIndex) {
+    return reservations.getInventory().findReplacedSwitches(switchIndex).length == 0
+        ? OwnershipStateMachine.getKey(switchIndex)
+        : ReplicatedLog.ALL_KEYS;
   }
 
   private void runWhenVisible(

@@ -1,5 +1,13 @@
 package org.netquorum.ownership;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import org.netquorum.model.ManualScheduler;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.Owner;
+import java.util.concurrent.CompletableFuture;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.BitSet;
@@ -9,33 +17,68 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 
 class ReplacedSwitchTest {
+  private final OwnershipStateMachine owners = new OwnershipStateMachine();
+  private final ControllerStatus controller =
+      new ControllerStatus(
+          new Member(1, "r", "localhost", 0, 0, 0), ControllerStatus.State.STABLE, 1, new BitSet());
+
+  @Test
+  void readOfAReplacementCoversTheAssignmentsOfTheReplacedSwitch() {
+    Inventory inventory = createInventory(1, /* presentIndex= */ 1);
+    var round = new AssignmentRound(inventory, owners, List.of(controller), new OwnerBackoffs(), 0);
+    round.assignSwitch(0, controller);
+    // A lagging replica applies that assignment only for a read that its keys affect.
+    ReplicatedLog log =
+        createMock(
+            ReplicatedLog.class,
+            (_, method, arguments) -> {
+              switch (method.getName()) {
+                case "read" -> {
+                  long key = (long) arguments[1];
+                  if (key == ReplicatedLog.ALL_KEYS || key == round.getKeys()[0]) {
+                    owners.apply(1, round.encodeCommand(0));
+                  }
+                  ((ReplicatedLog.ReadCallback) arguments[2]).onComplete(true);
+                }
+                case "runWhenVisible" -> ((Runnable) arguments[2]).run();
+                case "getVisibleIndex" -> {
+                  return 1L;
+                }
+                default -> {}
+              }
+              return null;
+            });
+    ReservationTable reservations = createMock(ReservationTable.class, (_, _, _) -> inventory);
+    CompletableFuture<Owner> reply = new CompletableFuture<>();
+    new OwnerReader(new ManualScheduler(), log, owners, reservations).readOwner("a", reply);
+    assertEquals(1, reply.resultNow().epoch());
+  }
+
+  private static <T> T createMock(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  /** Returns two switches with one id, of which the other one is removed. */
+  private static Inventory createInventory(long revision, int presentIndex) {
+    BitSet removed = new BitSet();
+    removed.set(1 - presentIndex);
+    return new Inventory(
+        revision,
+        List.of(new Inventory.Switch("a", 1, "r"), new Inventory.Switch("a", 2, "r")),
+        new int[0],
+        new int[0],
+        new long[0],
+        new int[0],
+        removed,
+        new BitSet());
+  }
+
   @Test
   void epochOfAnIdRisesWithEveryChangeOfItsDpid() {
-    var owners = new OwnershipStateMachine();
-    var controller =
-        new ControllerStatus(
-            new Member(1, "r", "localhost", 0, 0, 0),
-            ControllerStatus.State.STABLE,
-            1,
-            new BitSet());
-    var switches = List.of(new Inventory.Switch("a", 1, "r"), new Inventory.Switch("a", 2, "r"));
     long lastEpoch = 0;
     for (int index = 1; index <= 4; index++) {
       int presentIndex = index % 2;
-      BitSet removed = new BitSet();
-      removed.set(1 - presentIndex);
-      var inventory =
-          new Inventory(
-              index,
-              switches,
-              new int[0],
-              new int[0],
-              new long[0],
-              new int[0],
-              removed,
-              new BitSet());
-      var round =
-          new AssignmentRound(inventory, owners, List.of(controller), new OwnerBackoffs(), 0);
+      var round = new AssignmentRound(createInventory(index, presentIndex), owners, List.of(controller), new OwnerBackoffs(), 0);
       if (round.findRunningOwner(presentIndex) == null) {
         round.assignSwitch(presentIndex, controller);
       }
