@@ -37,7 +37,7 @@ public final class RecordBuffer extends EncodedRecord {
       appendPath(
           path.revision(), path.links(), path.labels(), path.links().length, path.bookedMbps());
     }
-    data[LAST_HOP_COUNT] = record.lastHopCount();
+    setLastHopCount(record.lastHopCount());
     setPhase(record.phase());
     setBandwidthMbps(record.bandwidthMbps());
     setRevision(record.revision(), record.supersededRevision());
@@ -110,6 +110,10 @@ public final class RecordBuffer extends EncodedRecord {
 
   public void setBookedMbps(int path, long bookedMbps) {
     data[path + PATH_BOOKING] = Math.toIntExact(bookedMbps);
+  }
+
+  public void setLastHopCount(int hopCount) {
+    data[LAST_HOP_COUNT] = hopCount;
   }
 
   public void setPhase(Phase phase) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * the record itself if it is released. A resize that fits the current path changes {@code revision}
  * and {@code bandwidthMbps} only.
  *
+ * <p>If the ingress does not confirm a {@code DOWN} or released record, the first hop of each path
+ * deletes its rule instead. The path is then <em>truncated</em> to its first link, and has no rules.
+ *
  * @param slot a dense index, equal on all replicas and reused after the record is removed
  * @param createdRevision the sequence number of the decision that created the record
  * @param bindingLabel unique among the records of the source switch; selects traffic without a
@@ -81,6 +84,12 @@ public record ReservationRecord(
   /** Returns whether a resize to {@code newBandwidthMbps} succeeds even if no path fits. */
   public boolean canResizeWithoutPath(long newBandwidthMbps) {
     return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
+  }
+
+  /** Returns whether the links after the first of that path can be freed without the ingress. */
+  public boolean canTruncatePath(long pathRevision) {
+    return phase != Phase.ACTIVE
+        && paths.stream().anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
   }
 
   public boolean isSettled() {

@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import org.netquorum.reservation.installation.TruncationProposer;
+import org.netquorum.model.StoppedPathListener;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -79,6 +81,7 @@ public final class ReservationManager {
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
   private final LostLabelProposer lostLabels;
+  private final TruncationProposer truncations;
   private final PathSearch leaderPathSearch;
 
   public ReservationManager(
@@ -137,6 +140,7 @@ public final class ReservationManager {
     inventoryLoader =
         new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
+    truncations = new TruncationProposer(log, state);
     lostLabels = new LostLabelProposer(log, state);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
     state.addListener(installs);
@@ -237,6 +241,10 @@ public final class ReservationManager {
 
   public InventoryLoader getInventoryLoader() {
     return inventoryLoader;
+  }
+
+  public StoppedPathListener getStoppedPathListener() {
+    return truncations;
   }
 
   public LostLabelListener getLostLabelListener() {

@@ -1,5 +1,9 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import org.netquorum.model.StoppedPathListener.StoppedPath;
+import org.netquorum.model.StoppedPathListener;
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -130,6 +134,31 @@ class RestorationProgressTest {
     cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(2, getRecord(cluster, "r").paths().size());
+  }
+
+  @Test
+  void releaseWhoseIngressIsDeadFreesTheLinksBehindItsFirstHop() throws IOException {
+    ScriptedCluster cluster = new ScriptedCluster("a m 10 1", "m b 10 1");
+    reservePath(cluster, "r", "a", "b", 10, 1000);
+    long pathRevision = getRecord(cluster, "r").revision();
+    StoppedPathListener listener = cluster.replicas.getLast().manager.getStoppedPathListener();
+    cluster.confirmsIngress = false;
+    cluster.release("r");
+    cluster.advanceMillis(100);
+    listener.onPathsStopped(List.of(new StoppedPath(0, pathRevision, pathRevision)));
+    cluster.advanceMillis(100);
+    assertEquals(10, cluster.getBookedMbps(1));
+
+    long revision = cluster.getState().getRecord(0).revision();
+    listener.onPathsStopped(List.of(new StoppedPath(0, revision, pathRevision)));
+    cluster.advanceMillis(100);
+    cluster.reloadSnapshots();
+    assertEquals(List.of(10L, 0L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+    assertFalse(cluster.getState().getRecord(0).isSettled());
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(100);
+    assertEquals(0, cluster.getBookedMbps(0));
   }
 
   private static ReservationRecord getRecord(ScriptedCluster cluster, String id) {

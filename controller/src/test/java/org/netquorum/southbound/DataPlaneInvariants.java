@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,12 @@ public final class DataPlaneInvariants {
 
   /** By path revision: the restart counts of the switches when the path was appended. */
   private final Map<Long, int[]> restartCounts = new HashMap<>();
+
+  /** The revisions of the paths that a {@code DOWN} or released record has held. */
+  private final Set<Long> abandonedPaths = new HashSet<>();
+
+  /** Those of them whose first hop has deleted its rule. */
+  private final Set<Long> stoppedPaths = new HashSet<>();
 
   private boolean hasEarlyRules;
 
@@ -63,17 +71,21 @@ public final class DataPlaneInvariants {
   /**
    * No command may disturb a hop that an ingress rule leads to. Without early rules, no rule of a
    * committed path is deleted at all; with them, a lagging owner may delete an early rule whose
-   * label is committed.
+   * label is committed. The first hop of a path that was down or released is exempt.
    */
   private void checkHopChange(FlowMatch match, Command command) {
     for (ReservationRecord record : fixture.records.values()) {
       for (PathVersion path : record.paths()) {
-        if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
+        if (command instanceof DeleteRule
+            && path.labels()[0] == match.label()
+            && abandonedPaths.contains(path.revision())) {
+          stoppedPaths.add(path.revision());
+        } else if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
           require(hasEarlyRules || command instanceof AddRule, "NoValidRuleRemoved", command);
           for (FlowRule ingress : findIngressRules(record)) {
             require(
                 ingress.outLabel() != path.labels()[0]
-                    || hasRestartedSwitch(path)
+                    || isInterrupted(path)
                     || isDelivered(record, path, ingress),
                 "NoValidRuleRemoved",
                 command);
@@ -118,6 +130,9 @@ public final class DataPlaneInvariants {
     if (after != null && after.getCurrentPath() != null) {
       recordRestartCounts(after.getCurrentPath().revision());
     }
+    if (after != null && after.getCurrentPath() == null) {
+      after.paths().forEach(path -> abandonedPaths.add(path.revision()));
+    }
     if (before != null) {
       FakeSwitch source = fixture.getSwitch(before.demand().source());
       findIngressRules(before).forEach(rule -> checkIngress(source, rule));
@@ -142,12 +157,16 @@ public final class DataPlaneInvariants {
               source.meterRates.get(rule.meterId()) <= path.bookedMbps() * 1000,
               "BookedIngress",
               rule);
-          require(hasRestartedSwitch(path) || isDelivered(record, path, rule), "IngressLast", rule);
+          require(isInterrupted(path) || isDelivered(record, path, rule), "IngressLast", rule);
           return;
         }
       }
     }
     require(false, "BookedIngress", rule);
+  }
+
+  private boolean isInterrupted(PathVersion path) {
+    return stoppedPaths.contains(path.revision()) || hasRestartedSwitch(path);
   }
 
   private boolean hasRestartedSwitch(PathVersion path) {

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.wire.StoppedPaths;
 import java.util.List;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
@@ -78,6 +80,7 @@ final class ProposalDecider {
       case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
       case INVENTORY_CHUNK ->
           decideChunk(pending.origin.id(), proposal.getInventoryChunk(), pending.getMemoryBudget());
+      case STOPPED_PATHS -> proposal.getStoppedPaths().getPathsList().forEach(this::decideTruncation);
       case LOST_LABELS -> decideLostLabels(proposal.getLostLabels());
       case KIND_NOT_SET -> {}
     }
@@ -102,6 +105,16 @@ final class ProposalDecider {
         }
         log.endDecision();
       }
+    }
+  }
+
+  private void decideTruncation(StoppedPaths.Path path) {
+    ReservationRecord record = state.getRecord(path.getSlot());
+    if (record != null
+        && record.revision() == path.getRevision()
+        && record.canTruncatePath(path.getPathRevision())) {
+      log.getWriter().addTruncatePath(path.getSlot(), path.getPathRevision());
+      log.endDecision();
     }
   }
 

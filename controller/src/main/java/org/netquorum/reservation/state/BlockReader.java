@@ -117,7 +117,7 @@ public final class BlockReader {
         slot = readInt();
         endSlot = readInt();
       }
-      case CONFIRM -> {
+      case CONFIRM, TRUNCATE_PATH -> {
         slot = readInt();
         revision = readSequence();
       }
@@ -187,7 +187,7 @@ public final class BlockReader {
     return hopCount;
   }
 
-  /** Returns the revision that is confirmed, or that a restoration expected. */
+  /** Returns the revision that is confirmed or truncated, or that a restoration expected. */
   public long getRevision() {
     return revision;
   }

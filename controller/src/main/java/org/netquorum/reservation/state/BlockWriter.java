@@ -168,6 +168,13 @@ public final class BlockWriter {
     writeInt(outcome.ordinal());
   }
 
+  /** Frees all but the first link of a path of a record that is not {@code ACTIVE}. */
+  public void addTruncatePath(int slot, long pathRevision) {
+    writeTag(Operation.TRUNCATE_PATH);
+    writeInt(slot);
+    writeSequence(pathRevision);
+  }
+
   /** Excludes binding labels from allocation. The last ones let the switch allocate again. */
   public void addLostLabels(LostLabels labels) {
     writeTag(Operation.LOST_LABELS);

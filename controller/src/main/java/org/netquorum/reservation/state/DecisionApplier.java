@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.PathVersion;
 import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ final class DecisionApplier {
                 reader.getOutcome());
         case CANCELLATION -> state.cancelledReserves.addKey(reader.getKey());
         case INVENTORY_CHUNK -> applyChunk(reader);
+        case TRUNCATE_PATH -> truncatePath(reader.getSlot(), reader.getRevision());
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
@@ -176,6 +178,27 @@ final class DecisionApplier {
       throw new IllegalStateException("slot " + slot + " cannot book " + bookedMbps + " Mbit/s");
     }
     after.setBookedMbps(after.getLastPath(), bookedMbps);
+    publishChange(slot, before, after);
+  }
+
+  private void truncatePath(int slot, long pathRevision) {
+    loadRecord(slot);
+    ReservationRecord record = before.decode();
+    if (!record.canTruncatePath(pathRevision)) {
+      throw new IllegalStateException("slot " + slot + " cannot truncate path " + pathRevision);
+    }
+    while (after.getPathCount() > 0) {
+      after.removeFirstPath();
+    }
+    for (PathVersion path : record.paths()) {
+      int hopCount = path.revision() == pathRevision ? 1 : path.links().length;
+      after.appendPath(path.revision(), path.links(), path.labels(), hopCount, path.bookedMbps());
+      for (int hop = hopCount; hop < path.links().length; hop++) {
+        store.linkLabels.releaseLabel(path.links()[hop], path.labels()[hop]);
+      }
+    }
+    after.setLastHopCount(record.lastHopCount());
+    after.setModifiedIndex(logIndex);
     publishChange(slot, before, after);
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.model.StoppedPathListener;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -41,6 +42,7 @@ public final class RuleFeed implements ReservationTable.Listener {
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
   private final TableRotation rotation;
+  private final FirstHopStopper firstHops;
 
   /** The owned switches whose tables are loaded. */
   private final SwitchSelection owned;
@@ -68,7 +70,8 @@ public final class RuleFeed implements ReservationTable.Listener {
       Executor toSwitchThread,
       OwnedSwitches switches,
       Runnable inventoryListener,
-      RuleBudget budget) {
+      RuleBudget budget,
+      StoppedPathListener stoppedPathListener) {
     this.scheduler = scheduler;
     this.log = log;
     this.reservations = reservations;
@@ -77,11 +80,13 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
     this.inventoryListener = inventoryListener;
+    firstHops = new FirstHopStopper(scheduler, log, reservations, owned, toSwitchThread, switches, stoppedPathListener);
     rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
   }
 
   public void start() {
     reservations.addListener(this);
+    firstHops.start();
     scheduler.repeat(ROTATION_PERIOD_NANOS, this::rotateTables);
     owners.addListener(changed -> Arrays.stream(changed).forEach(this::updateOwnership));
     onSnapshotLoaded();
@@ -206,6 +211,7 @@ public final class RuleFeed implements ReservationTable.Listener {
 
   @Override
   public void onRecordChanged(RecordChange change) {
+    firstHops.onRecordChanged(change);
     if (!owned.hasChangedRule(change)) {
       return;
     }
@@ -226,7 +232,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     }
     Inventory inventory = reservations.getInventory();
     for (PathVersion path : before.paths()) {
-      if (isSameReservation(before, after) && hasPath(after, path)) {
+      if (isTruncated(before, path) || (isSameReservation(before, after) && hasPath(after, path))) {
         continue;
       }
       for (int hop = 0; hop < path.links().length; hop++) {
@@ -245,11 +251,17 @@ public final class RuleFeed implements ReservationTable.Listener {
     Inventory inventory = reservations.getInventory();
     int source = after.demand().source();
     for (PathVersion path : after.paths()) {
-      if (isSameReservation(after, before) && hasPath(before, path)) {
+      if (isTruncated(after, path) || (isSameReservation(after, before) && hasPath(before, path))) {
         continue;
       }
       for (int hop = 0; hop < path.links().length; hop++) {
-        if (selection.incomingLinks.get(path.links()[hop])) {
+        if (!selection.incomingLinks.get(path.links()[hop])) {
+          continue;
+        }
+        if (hop == 0 && after.canTruncatePath(path.revision())) {
+          // The previous owner may have reported this rule as deleted.
+          firstHops.addSlot(after.slot());
+        } else {
           int switchIndex = inventory.getTarget(path.links()[hop]);
           HopRule rule = RuleLayout.getHopRule(inventory, after, path, hop);
           boolean awaited = path.revision() > after.retiredRevision();
@@ -280,6 +292,11 @@ public final class RuleFeed implements ReservationTable.Listener {
     toSwitchThread.execute(() -> switches.onVisible(index));
   }
 
+  private boolean isTruncated(ReservationRecord record, PathVersion path) {
+    return path.links().length == 1
+        && reservations.getInventory().getTarget(path.links()[0]) != record.demand().destination();
+  }
+
   private static boolean isSameReservation(
       ReservationRecord record, @Nullable ReservationRecord other) {
     return other != null && other.createdRevision() == record.createdRevision();
@@ -288,7 +305,8 @@ public final class RuleFeed implements ReservationTable.Listener {
   private static boolean hasPath(@Nullable ReservationRecord record, PathVersion path) {
     if (record != null) {
       for (PathVersion candidate : record.paths()) {
-        if (candidate.revision() == path.revision()) {
+        if (candidate.revision() == path.revision()
+            && candidate.links().length == path.links().length) {
           return true;
         }
       }

@@ -19,12 +19,17 @@ public final class SwitchSelection {
   }
 
   /**
-   * Returns whether {@code change} concerns a selected ingress, or adds or removes a path with a
+   * Returns whether {@code change} concerns a selected ingress, or adds, truncates or removes a path with a
    * selected hop. Decodes nothing.
    */
   boolean hasChangedRule(RecordChange change) {
     return hasChangedRule(change.getAfter(), change.getBefore())
         || hasChangedRule(change.getBefore(), change.getAfter());
+  }
+
+  private static boolean isTruncation(EncodedRecord before, EncodedRecord after) {
+    return before.getPathCount() == after.getPathCount()
+        && before.getTotalHopCount() > after.getTotalHopCount();
   }
 
   private boolean hasChangedRule(@Nullable EncodedRecord record, @Nullable EncodedRecord other) {
@@ -34,7 +39,9 @@ public final class SwitchSelection {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
-      if (other == null || !other.hasPath(record.getPathRevision(path))) {
+      if (other == null
+          || !other.hasPath(record.getPathRevision(path))
+          || isTruncation(record, other)) {
         for (int hop = 0; hop < record.getHopCount(path); hop++) {
           if (incomingLinks.get(record.getLink(path, hop))) {
             return true;

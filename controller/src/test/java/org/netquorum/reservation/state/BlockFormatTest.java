@@ -40,7 +40,8 @@ class BlockFormatTest {
       0b 02 0100000000000000 03 0b 00
       0c 02 07 01 07
       0d 07 0b
-      0e 021801 00
+      0e 021801
+      0f 07 01 00
       """;
 
   @Test
@@ -62,6 +63,7 @@ class BlockFormatTest {
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
     writer.addLowerBooking(7, 11);
     writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
+    writer.addTruncatePath(7, 100);
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision();
     // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.
