@@ -9,7 +9,7 @@ one.
 returned after most of a cycle, or if a switch had issued more than 65,536 since the backup. It returned at once at a switch that had been added after the backup, as a later tester of the operator tools showed.
 
 **Fix.** After a restore or accepted disks, a switch issues no binding label until its owner has logged those of its rules that no record
-claims. The owner deletes nothing before that. `LostBindingLabels` excludes them permanently, also under a new `dpid` and in later backups.
+claims. The owner deletes nothing before that. `ExcludedLabels` excludes them permanently, also under a new `dpid` and in later backups.
 Switches and links that are added later start at the skipped distance.
 
 **Tests.** `IdentifierReuseTest.reserveWaitsForTheLostLabelsOfItsSourceAndSkipsThem` and `LostLabelListingTest`.

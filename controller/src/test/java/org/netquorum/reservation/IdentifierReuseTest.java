@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import org.netquorum.reservation.wire.SnapshotHeader;
+import java.io.InputStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -108,11 +110,34 @@ class IdentifierReuseTest {
     assertReserveGetsNewLabels();
   }
 
+  @Test
+  void returningSwitchSkipsTheLinkLabelOfItsStaleRuleAfterAWrap() throws IOException {
+    assertReserveGetsNewLabels();
+    ByteString.Output snapshot = ByteString.newOutput();
+    cluster.getState().captureSnapshot().writeTo(snapshot);
+    InputStream input = snapshot.toByteString().newInput();
+    ByteString.Output wrapped = ByteString.newOutput();
+    SnapshotHeader.parseDelimitedFrom(input).toBuilder()
+        .setLinkLabelCursors(0, (1 << 19) - 16)
+        .build()
+        .writeDelimitedTo(wrapped);
+    input.transferTo(wrapped);
+    loadSnapshot(wrapped.toByteString());
+
+    cluster.await(cluster.removeSwitch("a"));
+    cluster.reloadSnapshots();
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology(LINK)));
+    assertReserveGetsNewLabels();
+  }
+
   private void restoreBackup(ByteString backup, long seed) throws IOException {
-    ByteString restored = RestoredSnapshots.convertSnapshot(backup, seed);
+    loadSnapshot(RestoredSnapshots.convertSnapshot(backup, seed));
+  }
+
+  private void loadSnapshot(ByteString snapshot) throws IOException {
     cluster.leader.endLeadership();
     for (ScriptedCluster.Replica replica : cluster.replicas) {
-      replica.state.readSnapshot(restored.newInput()).run();
+      replica.state.readSnapshot(snapshot.newInput()).run();
     }
     cluster.leader.startLeadership();
   }

@@ -253,6 +253,7 @@ final class DecisionApplier {
     }
     observer.onInventoryChanged(inventory);
     if (inventoryChange.getRemovedSwitchesCount() > 0) {
+      store.excludeIngressLabels(inventoryChange.getRemovedSwitchesList());
       for (int slot = 0; slot < store.getSlotLimit(); slot++) {
         releaseIfEndpointRemoved(inventory, slot);
       }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -39,7 +40,7 @@ final class RecordStore {
           BINDING_LABEL_COUNT,
           this::findBindingLabels,
           switchIndex -> getBookings().getInventory().findReplacedSwitches(switchIndex));
-  final LostBindingLabels lostLabels = new LostBindingLabels();
+  final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
   final RetiringLinkIndex retiringLinks;
 
@@ -101,6 +102,36 @@ final class RecordStore {
     bookings = replacement;
     // A new switch inherits the lost labels of its id.
     IntStream.range(0, replacement.getInventory().getSwitchCount()).forEach(this::endBlockedCycle);
+  }
+
+  /** Call it before the records of the removed {@code switches} are deleted. */
+  void excludeIngressLabels(List<Integer> switches) {
+    IntSet removed = new IntOpenHashSet(switches);
+    findRecords(removed::contains, _ -> false).stream()
+        .collect(Collectors.groupingBy(record -> record.demand().source()))
+        .forEach(
+            (source, sourceRecords) ->
+                lostLabels.setLinkLabels(
+                    source,
+                    IntArrayList.toList(
+                        sourceRecords.stream()
+                            .flatMap(record -> record.paths().stream())
+                            .mapToInt(path -> path.labels()[0])),
+                    // A confirmation shows that the switch was reconciled since its return.
+                    sourceRecords.stream().allMatch(record -> record.retiredRevision() == 0)));
+  }
+
+  /** Returns the next label of {@code link}, or {@link LabelAllocator#NO_LABEL}. */
+  int findFreeLinkLabel(int link) {
+    if (!lostLabels.isEmpty()) {
+      int source = bookings.getInventory().getSource(link);
+      int label = linkLabels.findFreeLabel(link, free -> isLostLabel(source, free));
+      if (label != LabelAllocator.NO_LABEL) {
+        return label;
+      }
+    }
+    // The rest of a first cycle can be excluded only on behalf of the switch's other links.
+    return linkLabels.findFreeLabel(link);
   }
 
   void addLostLabels(LostLabels labels) {

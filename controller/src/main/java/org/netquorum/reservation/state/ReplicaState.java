@@ -229,7 +229,7 @@ public final class ReplicaState {
   public int @Nullable [] findFreeLabels(int[] links) {
     int[] labels = new int[links.length];
     for (int hop = 0; hop < links.length; hop++) {
-      labels[hop] = store.linkLabels.findFreeLabel(links[hop]);
+      labels[hop] = store.findFreeLinkLabel(links[hop]);
       if (labels[hop] == LabelAllocator.NO_LABEL) {
         return null;
       }
@@ -354,7 +354,7 @@ public final class ReplicaState {
             .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
             .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
             .setWatchPositionOffset(watchPositionOffset);
-    LostBindingLabels lostLabels = new LostBindingLabels();
+    ExcludedLabels lostLabels = new ExcludedLabels();
     lostLabels.copyFrom(store.lostLabels);
     return new StateMachine.Snapshot() {
       @Override

@@ -12,19 +12,25 @@ import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.SnapshotHeader;
 
 /**
- * The binding labels of the reservations that a restore or accepted disks lost. Their senders were
+ * The labels that may still be in use although no record has them, by switch. The two kinds have
+ * disjoint ranges.
+ *
+ * <p>Link labels are those that the ingress rules of a removed switch push. If it returns, it
+ * forwards with them until its owner has deleted those rules.
+ *
+ * <p>Binding labels are those of the reservations that a restore or accepted disks lost. Their senders were
  * never told, so these labels are never issued again. Only the rules of a switch show them, so it
  * issues no label until its owner has logged them.
  *
  * <p>The arrays and the bit set are immutable, so copies share them.
  */
-final class LostBindingLabels {
+final class ExcludedLabels {
   private final Int2ObjectRBTreeMap<int[]> sortedLabelsBySwitch = new Int2ObjectRBTreeMap<>();
 
   /** Null if the log never lost entries. */
   private volatile @Nullable BitSet listedSwitches;
 
-  void copyFrom(LostBindingLabels original) {
+  void copyFrom(ExcludedLabels original) {
     sortedLabelsBySwitch.putAll(original.sortedLabelsBySwitch);
     listedSwitches = original.listedSwitches;
   }
@@ -62,6 +68,19 @@ final class LostBindingLabels {
       listed.set(switchIndex);
       listedSwitches = listed;
     }
+  }
+
+  /** Replaces the link labels of an earlier removal, unless {@code keepsEarlier} is true. */
+  void setLinkLabels(int switchIndex, IntList labels, boolean keepsEarlier) {
+    if (!keepsEarlier) {
+      sortedLabelsBySwitch.computeIfPresent(
+          switchIndex, (_, earlier) -> Arrays.stream(earlier).filter(RecordStore::isBindingLabel).toArray());
+    }
+    addLabels(LostLabels.newBuilder().setSwitchIndex(switchIndex).addAllLabels(labels).build());
+  }
+
+  boolean isEmpty() {
+    return sortedLabelsBySwitch.isEmpty();
   }
 
   void writeHeader(SnapshotHeader.Builder header) {
