@@ -8,6 +8,13 @@ public interface OwnerTable {
   /** Returns {@link Owner#NONE} for a switch that never had an owner. Callable from any thread. */
   Owner getOwner(int switchIndex);
 
+  /** Returns the owner that the API shows for the id. A replacement at first keeps the old one. */
+  default Owner findOwnerOfId(Inventory inventory, int switchIndex) {
+    Owner assigned = getOwner(switchIndex);
+    Owner replaced = findReplacedOwner(inventory, switchIndex);
+    return replaced.epoch() > assigned.epoch() ? replaced : assigned;
+  }
+
   /** Returns the owner with the highest epoch among the switches that this one has replaced. */
   default Owner findReplacedOwner(Inventory inventory, int switchIndex) {
     Owner latest = Owner.NONE;

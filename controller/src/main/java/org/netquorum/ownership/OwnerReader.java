@@ -68,10 +68,7 @@ public final class OwnerReader {
         () -> {
           if (reservations.getInventory().findSwitch(switchId) == switchIndex
               && getOwnershipKey(switchIndex) == key) {
-            // Until a replacement has an owner, its id keeps that of the replaced switch.
-            Owner assigned = owners.getOwner(switchIndex);
-            Owner replaced = owners.findReplacedOwner(reservations.getInventory(), switchIndex);
-            Owner owner = replaced.epoch() > assigned.epoch() ? replaced : assigned;
+            Owner owner = owners.findOwnerOfId(reservations.getInventory(), switchIndex);
             runWhenVisible(owner.index(), reply, () -> reply.complete(owner));
           } else {
             readOwner(switchId, reply); // The switch was removed or replaced.

@@ -6,8 +6,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.Owner;
 import java.util.concurrent.CompletableFuture;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
+import com.google.common.reflect.Reflection;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.BitSet;
@@ -29,7 +28,7 @@ class ReplacedSwitchTest {
     round.assignSwitch(0, controller);
     // A lagging replica applies that assignment only for a read that its keys affect.
     ReplicatedLog log =
-        createMock(
+        Reflection.newProxy(
             ReplicatedLog.class,
             (_, method, arguments) -> {
               switch (method.getName()) {
@@ -48,14 +47,10 @@ class ReplacedSwitchTest {
               }
               return null;
             });
-    ReservationTable reservations = createMock(ReservationTable.class, (_, _, _) -> inventory);
+    ReservationTable reservations = Reflection.newProxy(ReservationTable.class, (_, _, _) -> inventory);
     CompletableFuture<Owner> reply = new CompletableFuture<>();
     new OwnerReader(new ManualScheduler(), log, owners, reservations).readOwner("a", reply);
     assertEquals(1, reply.resultNow().epoch());
-  }
-
-  private static <T> T createMock(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   /** Returns two switches with one id, of which the other one is removed. */

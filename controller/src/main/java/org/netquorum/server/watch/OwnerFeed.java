@@ -45,11 +45,15 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
     this.owners = owners;
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {
+      Inventory inventory = reservations.getInventory();
       for (int switchIndex : switchIndexes) {
-        if (!reservations.getInventory().isSwitchRemoved(switchIndex)) {
-          addChange(
-              owners.getOwner(switchIndex).index(),
-              new Change(switchIndex, owners.getOwner(switchIndex)).encode());
+        Owner owner = owners.getOwner(switchIndex);
+        int presentIndex =
+            inventory.isSwitchRemoved(switchIndex)
+                ? inventory.findSwitch(inventory.getSwitch(switchIndex).id())
+                : switchIndex;
+        if (presentIndex >= 0 && owner.equals(owners.findOwnerOfId(inventory, presentIndex))) {
+          addChange(owner.index(), new Change(presentIndex, owner).encode());
         }
       }
     });
@@ -60,9 +64,12 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
           @Override
           public void onInventoryChanged(Inventory inventory) {
             // The stream has no event for a switch that is removed, or returns with its owner.
-            if (IntStream.range(0, previous.getSwitchCount())
+            if (IntStream.range(0, inventory.getSwitchCount())
                 .anyMatch(
-                    index -> previous.isSwitchRemoved(index) != inventory.isSwitchRemoved(index))) {
+                    index ->
+                        index < previous.getSwitchCount()
+                            ? previous.isSwitchRemoved(index) != inventory.isSwitchRemoved(index)
+                            : inventory.findReplacedSwitches(index).length > 0)) {
               resetWatchers();
             }
             previous = inventory;
@@ -85,7 +92,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
     List<Change> state =
         IntStream.range(0, reservations.getInventory().getSwitchCount())
             .filter(index -> !reservations.getInventory().isSwitchRemoved(index))
-            .mapToObj(index -> new Change(index, owners.getOwner(index)))
+            .mapToObj(index -> new Change(index, owners.findOwnerOfId(reservations.getInventory(), index)))
             .filter(change -> change.epoch() > 0)
             .toList();
     return state.stream();
