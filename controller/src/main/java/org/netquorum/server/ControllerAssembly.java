@@ -205,6 +205,7 @@ public final class ControllerAssembly {
             network.getHealth(),
             reservations.getInstallListener(),
             reservations.getLostLabelListener(),
+            reservations.getStoppedPathListener(),
             ownership,
             view.getObserver(),
             view.getSwitchStates()::getConditions,

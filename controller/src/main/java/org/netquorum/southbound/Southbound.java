@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.StoppedPathListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -62,6 +63,7 @@ public final class Southbound {
       PeerHealth health,
       InstallListener installListener,
       LostLabelListener lostLabelListener,
+      StoppedPathListener stoppedPathListener,
       ConnectionListener connectionListener,
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
@@ -111,7 +113,11 @@ public final class Southbound {
             toSwitchThread,
             ownedSwitches,
             sessions::onInventoryChanged,
-            ruleBudget);
+            ruleBudget,
+            paths ->
+                switchScheduler.schedule(
+                    flowCacheLag.toNanos(),
+                    () -> toStateThread.execute(() -> stoppedPathListener.onPathsStopped(paths))));
   }
 
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */

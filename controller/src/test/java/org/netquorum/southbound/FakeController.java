@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.StoppedPathListener.StoppedPath;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
@@ -66,6 +67,7 @@ public final class FakeController
   boolean partitioned;
 
   final Set<Integer> disconnectedIds = new HashSet<>();
+  final Set<StoppedPath> stoppedPaths = new HashSet<>();
   final Set<Integer> unlistedSwitches = new HashSet<>();
   final Map<Integer, int[]> listedLostLabels = new HashMap<>();
 
@@ -116,6 +118,7 @@ public final class FakeController
             this,
             fixture::retire,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
+            stoppedPaths::addAll,
             connectionListener,
             this,
             this::findPublishedConditions,

@@ -232,6 +232,30 @@ class OverlappingMatchesTest {
   }
 
   @Test
+  void legacyRuleInAFullTableIsResizedMovedAndDroppedInPlace() {
+    int narrow = reserveVlan(7, 0, 1);
+    awaitConvergence();
+    source.revertToLegacyFormat();
+    source.refusal =
+        command -> command instanceof AddRule add && add.rule().format() == FlowRule.Format.CURRENT;
+    fixture.connectAll();
+    fixture.events.runFor(1000);
+    for (Runnable change :
+        List.<Runnable>of(
+            () -> fixture.resize(narrow, 10),
+            () -> fixture.reroute(narrow, 20, 0, 3, 1),
+            () -> fixture.deactivate(narrow, Phase.DOWN),
+            () -> fixture.reroute(narrow, 20, 0, 1))) {
+      change.run();
+      fixture.events.runFor(8000);
+      assertTrue(fixture.records.get(narrow).isSettled());
+      assertHandledBy(narrow, 7);
+    }
+    source.refusal = _ -> false;
+    awaitConvergence();
+  }
+
+  @Test
   void widestMatchGetsADropRuleOnceItsHopsAreOverdue() {
     fixture.getSwitch(2).setSilent(true);
     fixture.events.runFor(250);

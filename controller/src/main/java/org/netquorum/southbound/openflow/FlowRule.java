@@ -17,13 +17,14 @@ public record FlowRule(
   /** The {@code outPort} of a drop rule. */
   private static final int NO_PORT = WireFormat.ANY;
 
-  /** How a switch stores the rule. Rules are written only as {@code CURRENT}. */
+  /** How a switch stores the rule. {@code LEGACY_ACTIONS} is never written. */
   public enum Format {
     CURRENT,
     /** The actions are those of release 0.1.0 or of another dialect. An addition overwrites it. */
     LEGACY_ACTIONS,
     /**
-     * The priority is that of release 0.1.0. An addition shadows it, and leaves it in the table.
+     * The priority is that of release 0.1.0. An addition in this format overwrites it. Any other
+     * shadows it, and leaves it in the table.
      */
     LEGACY_PRIORITY
   }

@@ -33,7 +33,7 @@ final class FirstHopStopper {
   private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int SLOTS_PER_CHECK = 1024;
 
-  private record FirstHop(int switchIndex, HopRule rule, StoppedPath path) {}
+  private record FirstHop(int switchIndex, long key, StoppedPath path) {}
 
   private final Scheduler scheduler;
   private final ReplicatedLog log;
@@ -115,7 +115,7 @@ final class FirstHopStopper {
         hops.add(
             new FirstHop(
                 inventory.getTarget(path.links()[0]),
-                RuleLayout.getHopRule(inventory, record, path, 0),
+                RuleLayout.getHopKey(inventory, path.links()[0], path.labels()[0]),
                 new StoppedPath(record.slot(), record.revision(), path.revision())));
       }
     }
@@ -126,9 +126,8 @@ final class FirstHopStopper {
     List<StoppedPath> stopped = new ArrayList<>();
     for (FirstHop hop : hops) {
       RuleTable table = switches.getRules(hop.switchIndex());
-      table.removeHop(hop.rule().getKey());
-      // A table forgets a match once the switch has confirmed its deletion.
-      if (switches.hasConverged(hop.switchIndex()) && table.isSurplusHop(hop.rule().toFlowRule())) {
+      table.removeHop(hop.key());
+      if (table.isHopAbsent(hop.key())) {
         stopped.add(hop.path());
       }
     }

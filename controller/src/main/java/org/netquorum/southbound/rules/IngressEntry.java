@@ -37,6 +37,9 @@ public final class IngressEntry extends TableEntry {
     ReservationRecord record;
     long reportedRevision;
 
+    /** The last path whose hops were confirmed. A listed ingress rule does not prove that. */
+    long confirmedPathRevision;
+
     Claim(ReservationRecord record) {
       this.record = record;
     }
@@ -176,7 +179,10 @@ public final class IngressEntry extends TableEntry {
       } else if (obsolete) {
         command = hasLegacyPriority() ? new DeleteLegacyRule(match) : new DeleteRule(match);
       } else if (unreleased != null && installed != null && installed.format() != Format.CURRENT) {
-        command = getAddCommand(installed.withFormat(Format.CURRENT));
+        // A new priority needs a free entry, so other changes must not wait for it.
+        if (command == null || !hasLegacyPriority()) {
+          command = getAddCommand(installed.withFormat(Format.CURRENT));
+        }
       } else if (claims.isEmpty()) {
         table.removeIngressEntry(match, this);
       }
@@ -194,6 +200,14 @@ public final class IngressEntry extends TableEntry {
 
   /** Returns null while {@code rule} could take packets from a narrower match. */
   private @Nullable AddRule getAddCommand(FlowRule rule) {
+    if (installed != null
+        && hasLegacyPriority()
+        && installed.createdRevision() == rule.createdRevision()
+        && !installed.withFormat(Format.CURRENT).equals(rule)) {
+      return hasDropRule() && !table.getRefusedMatches().awaitRefusedMatches(this)
+          ? null
+          : new AddRule(rule.withFormat(Format.LEGACY_PRIORITY));
+    }
     boolean takesNoNewPackets =
         installed != null
             && !hasLegacyPriority()
@@ -263,13 +277,16 @@ public final class IngressEntry extends TableEntry {
     long actualKbps = table.getMeters().getRate(meterId);
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
       releaseNextMeter();
-      gate.cancel(record.slot(), this);
+      boolean hopsConfirmed = claim.confirmedPathRevision == path.revision() || awaitHops(claim, path);
+      if (hopsConfirmed) {
+        gate.cancel(record.slot(), this);
+      }
       if (!gate.awaitVisibility(record.modifiedIndex(), this)
           || !awaitPacer(actualKbps, rateKbps)) {
         return null;
       }
       Command meterChange = getMeterCommand(meterId, rateKbps);
-      if (meterChange == null) {
+      if (meterChange == null && hopsConfirmed) {
         report(claim);
       }
       return meterChange;
@@ -281,7 +298,7 @@ public final class IngressEntry extends TableEntry {
       nextMeterId = nextMeterId == 0 ? table.getMeters().allocate() : nextMeterId;
       meterId = nextMeterId;
     }
-    boolean hopsConfirmed = gate.awaitHops(record, path, this);
+    boolean hopsConfirmed = awaitHops(claim, path);
     Command meterChange = getMeterCommand(meterId, rateKbps);
     // Any rate within the booking is safe, and resizes could keep the newest one out of reach.
     long preparedKbps = table.getMeters().getRate(meterId);
@@ -295,6 +312,12 @@ public final class IngressEntry extends TableEntry {
     }
     return getAddCommand(
         RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
+  }
+
+  private boolean awaitHops(Claim claim, PathVersion path) {
+    boolean isConfirmed = context.ingressGate().awaitHops(claim.record, path, this);
+    claim.confirmedPathRevision = isConfirmed ? path.revision() : 0;
+    return isConfirmed;
   }
 
   /** Returns whether the rate may change now; if not, wakes this entry when it may. */
@@ -337,7 +360,7 @@ public final class IngressEntry extends TableEntry {
       case AddRule add -> {
         isDropRuleRefused = false;
         sequenceLimit = NO_SEQUENCE_LIMIT;
-        shadowsLegacyRule = hasLegacyPriority();
+        shadowsLegacyRule = hasLegacyPriority() && add.rule().format() == Format.CURRENT;
         replaceInstalled(add.rule());
         nextMeterId = add.rule().meterId() == nextMeterId ? 0 : nextMeterId;
       }

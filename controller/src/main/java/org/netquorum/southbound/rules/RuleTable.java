@@ -34,6 +34,7 @@ public final class RuleTable {
   private RefusedMatchGuard refusedMatches = new RefusedMatchGuard();
   private MeterTable meters;
   private @Nullable CommandWriter writer;
+  private boolean hasOmittedRules;
   private long attachNanos;
 
   public RuleTable(SwitchContext context) {
@@ -128,6 +129,7 @@ public final class RuleTable {
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   public void attach(CommandWriter newWriter, TableContents actual) {
     writer = newWriter;
+    hasOmittedRules = actual.hasOmittedRules;
     attachNanos = context.scheduler().getNanos();
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
     IntSet unalteredRuleMeterIds = new IntOpenHashSet();
@@ -161,6 +163,11 @@ public final class RuleTable {
         releaseMeter(meter.meterId());
       }
     }
+  }
+
+  /** Returns whether the switch is known to hold no rule for the hop match {@code key}. */
+  boolean isHopAbsent(long key) {
+    return writer != null && !hasOmittedRules && !hops.containsKey(key);
   }
 
   /** Returns whether {@code rule} is a hop rule whose match this table does not know. */

@@ -23,8 +23,12 @@ public final class TableContents {
   /** Whether a rule was removed during the listing. */
   public boolean outdated;
 
+  boolean hasOmittedRules;
+
   public void add(SwitchMessage.Rules part, Predicate<FlowRule> isKept) {
+    int expectedCount = rules.size() + part.rules().size();
     part.rules().stream().filter(isKept).forEach(rules::add);
+    hasOmittedRules |= rules.size() < expectedCount;
     unrecognizedRules.addAll(part.unrecognizedRules());
     foreignRules.addAll(part.foreignRules());
   }

@@ -152,10 +152,6 @@ public final class OwnedSwitches {
     Objects.requireNonNull(switches.get(switchIndex)).onRecordsLoaded();
   }
 
-  public boolean hasConverged(int switchIndex) {
-    return Objects.requireNonNull(switches.get(switchIndex)).hasConverged();
-  }
-
   public boolean canUnloadRules(int switchIndex) {
     return Objects.requireNonNull(switches.get(switchIndex)).canUnloadRules();
   }
