@@ -12,4 +12,7 @@ A working path is never torn down.
 
 **Tests.** `RestorationProgressTest.brokenPathIsDeletedFromAFullTableThatRefusesItsReplacement`, and `workingPathStaysAlthoughAFullTableRefusesItsReplacement` for the limit.
 
+**After the upgrade from 0.1.0,** every change of an ingress rule first tried to convert its priority, which needs a free entry. Such a rule and its meter now change in place, at the old priority.
+`OverlappingMatchesTest.legacyRuleInAFullTableIsResizedMovedAndDroppedInPlace` shows it.
+
 **Cost.** Such a restoration takes several seconds, and other requests can take its bandwidth or its table entries meanwhile.

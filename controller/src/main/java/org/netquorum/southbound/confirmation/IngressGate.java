@@ -42,6 +42,7 @@ public final class IngressGate implements HopExchange.Listener {
     final PathVersion path;
     long queryPeriodNanos = FIRST_QUERY_NANOS;
     long nextQueryNanos;
+    boolean wasQueried;
 
     HopWait(IngressEntry entry, ReservationRecord record, PathVersion path, long nowNanos) {
       this.entry = entry;
@@ -123,6 +124,14 @@ public final class IngressGate implements HopExchange.Listener {
     return wait != null && wait.queryPeriodNanos > FIRST_QUERY_NANOS;
   }
 
+  /** Sends the first queries of {@code slot} now, since an earlier owner got its confirmations. */
+  public void queryHopsEarly(int slot) {
+    HopWait wait = hopWaits.get(slot);
+    if (wait != null && !wait.wasQueried) {
+      sendQueries(wait);
+    }
+  }
+
   /** Ends the wait of {@code slot}, but keeps its confirmations for a later wait. */
   public void suspendWait(int slot) {
     hopWaits.remove(slot);
@@ -195,6 +204,21 @@ public final class IngressGate implements HopExchange.Listener {
         : confirmed.hops().nextClearBit(startHop);
   }
 
+  /** Returns the number of queries. */
+  private int sendQueries(HopWait wait) {
+    wait.wasQueried = true;
+    int slot = wait.record.slot();
+    int[] links = wait.path.links();
+    int queryCount = 0;
+    for (int hop = findMissingHop(slot, wait.path, 0);
+        hop < links.length;
+        hop = findMissingHop(slot, wait.path, hop + 1)) {
+      exchange.sendQuery(inventory.get().getTarget(links[hop]), slot, wait.path, hop);
+      queryCount++;
+    }
+    return queryCount;
+  }
+
   private void queryMissingHops() {
     long nowNanos = scheduler.getNanos();
     IntArrayList queriedSlots = new IntArrayList();
@@ -213,13 +237,7 @@ public final class IngressGate implements HopExchange.Listener {
       }
       wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
       wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;
-      int[] links = wait.path.links();
-      for (int hop = findMissingHop(slot, wait.path, 0);
-          hop < links.length;
-          hop = findMissingHop(slot, wait.path, hop + 1)) {
-        exchange.sendQuery(inventory.get().getTarget(links[hop]), slot, wait.path, hop);
-        queryCount++;
-      }
+      queryCount += sendQueries(wait);
       queriedSlots.add(slot);
     }
     queriedSlots.forEach(hopWaits::getAndMoveToLast);

@@ -280,6 +280,8 @@ public final class IngressEntry extends TableEntry {
       boolean hopsConfirmed = claim.confirmedPathRevision == path.revision() || awaitHops(claim, path);
       if (hopsConfirmed) {
         gate.cancel(record.slot(), this);
+      } else {
+        gate.queryHopsEarly(record.slot());
       }
       if (!gate.awaitVisibility(record.modifiedIndex(), this)
           || !awaitPacer(actualKbps, rateKbps)) {
