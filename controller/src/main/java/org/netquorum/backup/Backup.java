@@ -17,7 +17,7 @@ import org.netquorum.model.MeterIds;
 
 /**
  * The content of a backup file: a gzip stream, which has its own checksum, of the magic number, the
- * format version, {@code index}, {@code maxEpoch}, in version 2 {@code firstMeterId}, and the
+ * format version, {@code index}, {@code maxEpoch}, from version 2 {@code firstMeterId}, and the
  * snapshot of the reservation class.
  *
  * @param index at least as large as every log index and sequence number in the snapshot
@@ -30,7 +30,8 @@ public record Backup(
   /** Is only read, and implies the first meter id 1. */
   private static final int VERSION_WITHOUT_METER_ID = 1;
 
-  private static final int VERSION = 2;
+  /** Has the layout of version 2, but revisions and labels that release 0.2.0 would misread. */
+  private static final int VERSION = 3;
 
   public Backup {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
@@ -59,13 +60,13 @@ public record Backup(
   public static Backup read(String sourceName, InputStream input) throws IOException {
     try (DataInputStream data = new DataInputStream(new GZIPInputStream(input, 1 << 16))) {
       int version = data.readInt() == MAGIC ? data.readInt() : 0;
-      if (version != VERSION_WITHOUT_METER_ID && version != VERSION) {
+      if (version < VERSION_WITHOUT_METER_ID || version > VERSION) {
         throw new IOException(
-            "it does not have format version " + VERSION_WITHOUT_METER_ID + " or " + VERSION);
+            "it does not have format version " + VERSION_WITHOUT_METER_ID + " to " + VERSION);
       }
       long index = data.readLong();
       long maxEpoch = data.readLong();
-      int firstMeterId = version == VERSION ? data.readInt() : MeterIds.MIN_FIRST_ID;
+      int firstMeterId = version > VERSION_WITHOUT_METER_ID ? data.readInt() : MeterIds.MIN_FIRST_ID;
       return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
     } catch (IOException | IllegalArgumentException e) {
       String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();

@@ -159,7 +159,11 @@ final class MessageEncoder {
 
   private static int writeAddRule(FlowRule rule, Dialect dialect, ByteBuf output) {
     output.writeLong(COOKIE_MARKER | rule.createdRevision()).writeLong(0);
-    writeFlowModFields(0, FLOW_ADD, rule.match().getPriority(), output);
+    int priority =
+        rule.format() == FlowRule.Format.LEGACY_PRIORITY
+            ? rule.match().getLegacyPriority()
+            : rule.match().getPriority();
+    writeFlowModFields(0, FLOW_ADD, priority, output);
     RuleCodec.writeMatch(rule.match(), output);
     RuleCodec.writeInstructions(rule, dialect, output);
     return FLOW_MOD;
