@@ -66,7 +66,8 @@ public record Backup(
       }
       long index = data.readLong();
       long maxEpoch = data.readLong();
-      int firstMeterId = version > VERSION_WITHOUT_METER_ID ? data.readInt() : MeterIds.MIN_FIRST_ID;
+      int firstMeterId =
+          version > VERSION_WITHOUT_METER_ID ? data.readInt() : MeterIds.MIN_FIRST_ID;
       return new Backup(index, maxEpoch, firstMeterId, ByteString.readFrom(data)::writeTo);
     } catch (IOException | IllegalArgumentException e) {
       String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * and {@code bandwidthMbps} only.
  *
  * <p>If the ingress does not confirm a {@code DOWN} or released record, the first hop of each path
- * deletes its rule instead. The path is then <em>truncated</em> to its first link, and has no rules.
+ * deletes its rule instead. The path is then <em>truncated</em> to its first link, and has no
+ * rules.
  *
  * @param slot a dense index, equal on all replicas and reused after the record is removed
  * @param createdRevision the sequence number of the decision that created the record
@@ -89,7 +90,8 @@ public record ReservationRecord(
   /** Returns whether the links after the first of that path can be freed without the ingress. */
   public boolean canTruncatePath(long pathRevision) {
     return phase != Phase.ACTIVE
-        && paths.stream().anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
+        && paths.stream()
+            .anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
   }
 
   public boolean isSettled() {

@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.StoppedPathListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -20,6 +19,7 @@ import org.netquorum.model.MeterBurst;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
+import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.PeerChannel;

@@ -1,19 +1,19 @@
 package org.netquorum.ownership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import org.netquorum.model.ManualScheduler;
-import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.ReservationTable;
-import org.netquorum.model.Owner;
-import java.util.concurrent.CompletableFuture;
-import com.google.common.reflect.Reflection;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
+import org.netquorum.model.Owner;
+import org.netquorum.model.ReservationTable;
 
 class ReplacedSwitchTest {
   private final OwnershipStateMachine owners = new OwnershipStateMachine();
@@ -47,7 +47,8 @@ class ReplacedSwitchTest {
               }
               return null;
             });
-    ReservationTable reservations = Reflection.newProxy(ReservationTable.class, (_, _, _) -> inventory);
+    ReservationTable reservations =
+        Reflection.newProxy(ReservationTable.class, (_, _, _) -> inventory);
     CompletableFuture<Owner> reply = new CompletableFuture<>();
     new OwnerReader(new ManualScheduler(), log, owners, reservations).readOwner("a", reply);
     assertEquals(1, reply.resultNow().epoch());
@@ -73,7 +74,13 @@ class ReplacedSwitchTest {
     long lastEpoch = 0;
     for (int index = 1; index <= 4; index++) {
       int presentIndex = index % 2;
-      var round = new AssignmentRound(createInventory(index, presentIndex), owners, List.of(controller), new OwnerBackoffs(), 0);
+      var round =
+          new AssignmentRound(
+              createInventory(index, presentIndex),
+              owners,
+              List.of(controller),
+              new OwnerBackoffs(),
+              0);
       if (round.findRunningOwner(presentIndex) == null) {
         round.assignSwitch(presentIndex, controller);
       }

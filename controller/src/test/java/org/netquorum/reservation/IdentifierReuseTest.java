@@ -1,13 +1,12 @@
 package org.netquorum.reservation;
 
-import org.netquorum.reservation.wire.SnapshotHeader;
-import java.io.InputStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -18,6 +17,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.RestoredSnapshots;
+import org.netquorum.reservation.wire.SnapshotHeader;
 
 /** Restores and replaced switches issue no label twice. */
 class IdentifierReuseTest {

@@ -1,12 +1,10 @@
 package org.netquorum.reservation;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import org.netquorum.model.StoppedPathListener.StoppedPath;
-import org.netquorum.model.StoppedPathListener;
-import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -15,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.StoppedPathListener;
+import org.netquorum.model.StoppedPathListener.StoppedPath;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.inventory.InventoryUpdate;

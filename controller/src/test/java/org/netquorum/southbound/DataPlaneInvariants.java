@@ -1,11 +1,11 @@
 package org.netquorum.southbound;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;

@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.StoppedPathListener.StoppedPath;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
@@ -33,6 +32,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.StoppedPathListener.StoppedPath;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;

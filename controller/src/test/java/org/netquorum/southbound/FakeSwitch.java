@@ -182,7 +182,8 @@ public final class FakeSwitch {
         if (rule.meterId() != 0 && !meterRates.containsKey(rule.meterId())) {
           return new ErrorReply(12, 2);
         }
-        (rule.format() == FlowRule.Format.LEGACY_PRIORITY ? legacyRules : rules).put(rule.match(), rule);
+        (rule.format() == FlowRule.Format.LEGACY_PRIORITY ? legacyRules : rules)
+            .put(rule.match(), rule);
       }
       case DeleteRule(FlowMatch match) -> removeRule(match);
       case DeleteLegacyRule(FlowMatch match) -> legacyRules.remove(match);

@@ -1,10 +1,9 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.model.ReservationRecord;
-import org.netquorum.reservation.wire.StoppedPaths;
 import java.util.List;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
 import org.netquorum.reservation.state.InventoryRefusal;
@@ -17,6 +16,7 @@ import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Route;
+import org.netquorum.reservation.wire.StoppedPaths;
 import org.netquorum.runtime.Scheduler;
 
 /** Turns each kind of proposal into decisions, for the duration of one leadership. */
@@ -80,7 +80,8 @@ final class ProposalDecider {
       case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
       case INVENTORY_CHUNK ->
           decideChunk(pending.origin.id(), proposal.getInventoryChunk(), pending.getMemoryBudget());
-      case STOPPED_PATHS -> proposal.getStoppedPaths().getPathsList().forEach(this::decideTruncation);
+      case STOPPED_PATHS ->
+          proposal.getStoppedPaths().getPathsList().forEach(this::decideTruncation);
       case LOST_LABELS -> decideLostLabels(proposal.getLostLabels());
       case KIND_NOT_SET -> {}
     }

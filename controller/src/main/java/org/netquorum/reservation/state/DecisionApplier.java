@@ -1,11 +1,11 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.model.PathVersion;
 import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;

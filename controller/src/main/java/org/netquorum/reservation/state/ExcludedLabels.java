@@ -18,9 +18,9 @@ import org.netquorum.reservation.wire.SnapshotHeader;
  * <p>Link labels are those that the ingress rules of a removed switch push. If it returns, it
  * forwards with them until its owner has deleted those rules.
  *
- * <p>Binding labels are those of the reservations that a restore or accepted disks lost. Their senders were
- * never told, so these labels are never issued again. Only the rules of a switch show them, so it
- * issues no label until its owner has logged them.
+ * <p>Binding labels are those of the reservations that a restore or accepted disks lost. Their
+ * senders were never told, so these labels are never issued again. Only the rules of a switch show
+ * them, so it issues no label until its owner has logged them.
  *
  * <p>The arrays and the bit set are immutable, so copies share them.
  */
@@ -74,7 +74,8 @@ final class ExcludedLabels {
   void setLinkLabels(int switchIndex, IntList labels, boolean keepsEarlier) {
     if (!keepsEarlier) {
       sortedLabelsBySwitch.computeIfPresent(
-          switchIndex, (_, earlier) -> Arrays.stream(earlier).filter(RecordStore::isBindingLabel).toArray());
+          switchIndex,
+          (_, earlier) -> Arrays.stream(earlier).filter(RecordStore::isBindingLabel).toArray());
     }
     addLabels(LostLabels.newBuilder().setSwitchIndex(switchIndex).addAllLabels(labels).build());
   }

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,16 +109,15 @@ final class RecordStore {
     IntSet removed = new IntOpenHashSet(switches);
     findRecords(removed::contains, _ -> false).stream()
         .collect(Collectors.groupingBy(record -> record.demand().source()))
-        .forEach(
-            (source, sourceRecords) ->
-                lostLabels.setLinkLabels(
-                    source,
-                    IntArrayList.toList(
-                        sourceRecords.stream()
-                            .flatMap(record -> record.paths().stream())
-                            .mapToInt(path -> path.labels()[0])),
-                    // A confirmation shows that the switch was reconciled since its return.
-                    sourceRecords.stream().allMatch(record -> record.retiredRevision() == 0)));
+        .forEach((source, sourceRecords) ->
+            lostLabels.setLinkLabels(
+                source,
+                IntArrayList.toList(
+                    sourceRecords.stream()
+                        .flatMap(record -> record.paths().stream())
+                        .mapToInt(path -> path.labels()[0])),
+                // A confirmation shows that the switch was reconciled since its return.
+                sourceRecords.stream().allMatch(record -> record.retiredRevision() == 0)));
   }
 
   /** Returns the next label of {@code link}, or {@link LabelAllocator#NO_LABEL}. */

@@ -65,11 +65,10 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
           public void onInventoryChanged(Inventory inventory) {
             // The stream has no event for a switch that is removed, or returns with its owner.
             if (IntStream.range(0, inventory.getSwitchCount())
-                .anyMatch(
-                    index ->
-                        index < previous.getSwitchCount()
-                            ? previous.isSwitchRemoved(index) != inventory.isSwitchRemoved(index)
-                            : inventory.findReplacedSwitches(index).length > 0)) {
+                .anyMatch(index ->
+                    index < previous.getSwitchCount()
+                        ? previous.isSwitchRemoved(index) != inventory.isSwitchRemoved(index)
+                        : inventory.findReplacedSwitches(index).length > 0)) {
               resetWatchers();
             }
             previous = inventory;
@@ -92,7 +91,8 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
     List<Change> state =
         IntStream.range(0, reservations.getInventory().getSwitchCount())
             .filter(index -> !reservations.getInventory().isSwitchRemoved(index))
-            .mapToObj(index -> new Change(index, owners.findOwnerOfId(reservations.getInventory(), index)))
+            .mapToObj(index ->
+                new Change(index, owners.findOwnerOfId(reservations.getInventory(), index)))
             .filter(change -> change.epoch() > 0)
             .toList();
     return state.stream();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.StateClass;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.PathVersion;
@@ -14,6 +13,7 @@ import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.StateClass;
 import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.StoppedPathListener.StoppedPath;
 import org.netquorum.runtime.Scheduler;
@@ -71,7 +71,9 @@ final class FirstHopStopper {
   void onRecordChanged(RecordChange change) {
     EncodedRecord record = change.getAfter();
     if (record != null && record.getPhase() != Phase.ACTIVE) {
-      for (int path = record.getFirstPath(); path < record.getLength(); path = record.getNextPath(path)) {
+      for (int path = record.getFirstPath();
+          path < record.getLength();
+          path = record.getNextPath(path)) {
         if (record.getHopCount(path) > 1 && owned.incomingLinks.get(record.getLink(path, 0))) {
           addSlot(change.getSlot());
           return;

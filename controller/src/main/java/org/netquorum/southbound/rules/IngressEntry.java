@@ -277,7 +277,8 @@ public final class IngressEntry extends TableEntry {
     long actualKbps = table.getMeters().getRate(meterId);
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
       releaseNextMeter();
-      boolean hopsConfirmed = claim.confirmedPathRevision == path.revision() || awaitHops(claim, path);
+      boolean hopsConfirmed =
+          claim.confirmedPathRevision == path.revision() || awaitHops(claim, path);
       if (hopsConfirmed) {
         gate.cancel(record.slot(), this);
       } else {

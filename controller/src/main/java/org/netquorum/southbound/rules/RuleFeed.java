@@ -1,6 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.model.StoppedPathListener;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -19,6 +18,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.StoppedPathListener;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
@@ -80,7 +80,9 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
     this.inventoryListener = inventoryListener;
-    firstHops = new FirstHopStopper(scheduler, log, reservations, owned, toSwitchThread, switches, stoppedPathListener);
+    firstHops =
+        new FirstHopStopper(
+            scheduler, log, reservations, owned, toSwitchThread, switches, stoppedPathListener);
     rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
   }
 

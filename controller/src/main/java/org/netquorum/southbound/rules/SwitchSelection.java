@@ -19,8 +19,8 @@ public final class SwitchSelection {
   }
 
   /**
-   * Returns whether {@code change} concerns a selected ingress, or adds, truncates or removes a path with a
-   * selected hop. Decodes nothing.
+   * Returns whether {@code change} concerns a selected ingress, or adds, truncates or removes a
+   * path with a selected hop. Decodes nothing.
    */
   boolean hasChangedRule(RecordChange change) {
     return hasChangedRule(change.getAfter(), change.getBefore())
