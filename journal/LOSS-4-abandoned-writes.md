@@ -24,7 +24,7 @@ prove nothing behind a proxy. Wall-clock timestamps compare the clocks of contro
 
 **Tests.** `AbandonedWriteTest`, `WriteScenariosTest` and `WriteQueueTest` cover writes with an old fence, and the controller simulator runs
 the renewal. The reproduction of LOSS-7 with a 350 ms pause gave 0 of 8 overwritten. The reproductions of LOSS-3 to 6 were not rerun with this change,
-and `ArrivalTracker` and the client's cancellation have no test of their own.
+and the client's cancellation has no test of its own. `PausedWriteTest` and `ArrivalTrackerTest` cover the fence of a caller that sends none.
 
 **Cost,** not measured. A unary write of the Java client takes one more round trip, and a stale fence one more commit. A superseded write that is not
 repeated delays its id for up to 500 ms. A caller without a fence gets `OVERLOADED` if its write was delayed past the limit and its id was written meanwhile.

@@ -336,6 +336,13 @@ class AdmissionTest {
   }
 
   @Test
+  void firstAttemptOfAnEarlierInventoryIsNotBookedAlthoughItsPathIsValid() {
+    sendInventory("a b 100 900", "a b 100 2");
+    sendRequest(createReserve("new", 10));
+    assertOutcomes(Outcome.CONFLICT);
+  }
+
+  @Test
   void restorationSurvivesAnInventoryChangeThatKeepsItsPathValid() {
     sendRequest(createReserve("old", 10));
     assertOutcomes(Outcome.APPLIED);

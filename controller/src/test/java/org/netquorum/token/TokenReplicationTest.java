@@ -219,6 +219,20 @@ class TokenReplicationTest {
     assertEquals("[c3]", getOutcome(revocation));
   }
 
+  /** Whether c3 confirms depends on the timing of the reports, but it never accepts the token. */
+  @Test
+  void briefContactsThatDeliverReportsDoNotKeepARevokedTokenValid() {
+    startCluster();
+    withholdEntriesFromThird();
+    var revocation = revokeToken(1, "b");
+    revocation.addCallback(() -> forbidSecret("b", true, 3));
+    for (int step = 0; step < 20; step++) {
+      setThirdIsolated(step % 2 == 0);
+      advanceMillis(300);
+    }
+    assertTrue(revocation.isSuccessful(), revocation::toString);
+  }
+
   @Test
   void followerThatGetsHeartbeatsButNoEntriesRefusesARevokedToken() {
     startCluster();

@@ -59,8 +59,9 @@ class PeerNetworkTest {
     first.logChannel.send(2, payload);
     assertArrayEquals(payload, second.takeMessage().payload());
     first.logChannel.send(2, new byte[payload.length + 1]);
-    first.waitUntilConnected(second);
-    assertEquals(0, second.messages.size());
+    // Messages arrive in order, so the next one shows that the larger one was not sent.
+    first.logChannel.send(2, new byte[1]);
+    assertEquals(1, second.takeMessage().payload().length);
   }
 
   @Test

@@ -33,6 +33,9 @@ class MutationTest {
           ignore a command that touches all keys ~ read/KeyIndex \
           ~ allKeysIndex[stateClass] = index; ~ ; \
           ~ ReplicationScenarioTest.readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys ~ but was: <0>
+          ignore a command that touches all keys, under random faults ~ read/KeyIndex \
+          ~ allKeysIndex[stateClass] = index; ~ ; \
+          ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
           vote for an older log ~ RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|RegisterMachine|Liveness|NoFalseAlarms
@@ -135,6 +138,9 @@ class MutationTest {
           ignore the membership record ~ configuration/MembershipFloor \
           ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
           ~ EarlierMembershipScenarioTest.restoredFoundersElectNoLeaderBehindAPartition ~ SingleLeader|a leader was elected
+          ignore the membership record, under random faults ~ configuration/MembershipFloor \
+          ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
+          ~ SimulationTest.rollbacksAcrossMembershipChangesKeepEveryInvariant ~ NoFalseAlarms|SingleLeader|CommittedLogAgreement|RegisterMachine
           vote below the floor ~ Replica \
           ~ floor.isReachedBy(lastEntry) ~ true \
           ~ EarlierMembershipScenarioTest.candidateThatMissedTheChangeGetsNoVote ~ SingleLeader|a leader was elected

@@ -13,35 +13,35 @@ class SimulationTest {
   @Test
   void fixedSeedsKeepEveryInvariantAndRecover() {
     long completedCount = 0;
-    for (long seed = 0; seed < 200; seed++) {
+    for (long seed = 0; seed < 600; seed++) {
       long currentSeed = seed;
       RegisterWorkload workload = new RegisterWorkload();
       assertDoesNotThrow(() -> Simulation.runSeed(currentSeed, workload), "seed " + seed);
       completedCount += workload.getCompletedCount();
     }
-    assertTrue(completedCount > 50_000, completedCount + " operations completed");
+    assertTrue(completedCount > 150_000, completedCount + " operations completed");
   }
 
   @Test
   void rollbacksAcrossMembershipChangesKeepEveryInvariant() {
-    runSeedsWith(3, Fault.ROLL_BACK_MEMBERSHIP, Fault.KILL_PROCESS);
+    runSeedsWith(400, 3, Fault.ROLL_BACK_MEMBERSHIP, Fault.KILL_PROCESS);
   }
 
   @Test
   void clonedHostsKeepEveryInvariant() {
-    runSeedsWith(3, Fault.CLONE_HOST, Fault.KILL_PROCESS);
+    runSeedsWith(100, 3, Fault.CLONE_HOST, Fault.KILL_PROCESS);
   }
 
   @Test
   void replacementsAcrossPartitionsKeepEveryInvariant() {
-    runSeedsWith(5, Fault.REPLACE_ACROSS_PARTITION, Fault.ROLL_BACK_DISK);
+    runSeedsWith(100, 5, Fault.REPLACE_ACROSS_PARTITION, Fault.ROLL_BACK_DISK);
   }
 
   /**
    * Few of the seeds that draw from all kinds of faults reach the deep states of one combination.
    */
-  private static void runSeedsWith(int minMemberCount, Fault... faults) {
-    for (int seed = 0; seed < 100; seed++) {
+  private static void runSeedsWith(int seedCount, int minMemberCount, Fault... faults) {
+    for (int seed = 0; seed < seedCount; seed++) {
       int currentSeed = seed;
       assertDoesNotThrow(
           () ->
