@@ -18,5 +18,5 @@ Switches and links that are added later start at the skipped distance.
 
 **What cannot be fixed.** A label can be missing from both the backup and the switch: the switch restarted, or a first restore deleted the rule
 and the same backup is restored again. The new cluster then sees the same backup and the same tables whichever of the 524,288 labels was lost, so every
-label that it issues is the lost one in some history. The random skip keeps that unlikely. Likewise, a backup's reservation keeps its label
+label that it issues is the lost one in some history. The random skip keeps that unlikely, and `IdentifierReuseTest` has it as an expected failure. Likewise, a backup's reservation keeps its label
 even if the lost history released it and, a cycle later, gave the label to another sender. Changing it would break the sender that the backup promises to keep.

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -130,6 +131,19 @@ class IdentifierReuseTest {
     assertReserveGetsNewLabels();
   }
 
+  /** Two restores skip the same distance with a probability of 1 in 131,072. */
+  @Test
+  void labelThatNeitherBackupNorSwitchShowsCanRepeat() throws IOException {
+    ByteString.Output backup = ByteString.newOutput();
+    cluster.getState().captureSnapshot().writeTo(backup);
+    restoreBackup(backup.toByteString(), 1);
+    reportLostLabels();
+    assertReserveGetsNewLabels();
+    restoreBackup(backup.toByteString(), 1);
+    reportLostLabels();
+    expectFailure("SECURITY-6", "repeated binding label", this::assertReserveGetsNewLabels);
+  }
+
   private void restoreBackup(ByteString backup, long seed) throws IOException {
     loadSnapshot(RestoredSnapshots.convertSnapshot(backup, seed));
   }
@@ -160,7 +174,7 @@ class IdentifierReuseTest {
   private void assertReserveGetsNewLabels() {
     ReservationRecord record =
         cluster.await(cluster.reserve(1, "r" + labels.size(), "a", "b", 1)).orElseThrow().record();
-    assertTrue(labels.add(record.bindingLabel()));
+    assertTrue(labels.add(record.bindingLabel()), "repeated binding label");
     assertTrue(labels.add(record.getCurrentPath().labels()[0]));
   }
 }

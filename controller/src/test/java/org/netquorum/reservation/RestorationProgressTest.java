@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.netquorum.model.FlowCacheLag;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -120,6 +121,20 @@ class RestorationProgressTest {
     cluster.advanceMillis(1000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(1, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void newPathStaysWhileItsConfirmationAwaitsTheFlowCache() {
+    ScriptedCluster cluster = new ScriptedCluster(new FlowCacheLag(3000), "a b 10 1", "a b 10 2");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.confirmsIngress = false;
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(3500);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
+    cluster.advanceMillis(2500);
+    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
   }
 
   @Test

@@ -80,6 +80,7 @@ final class ScriptedCluster {
 
   private long sequence;
   private long lastIndex;
+  private final FlowCacheLag flowCacheLag;
   private int inlineTaskCount;
 
   /** Starts a write within {@code submit}, so that a test controls which events follow it. */
@@ -132,7 +133,7 @@ final class ScriptedCluster {
                   linkStates,
                   stateThread,
                   task -> scheduler.schedule(longSearchDelayNanos, task)),
-              FlowCacheLag.NONE,
+              flowCacheLag,
               () -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
               scheduler,
               new Random(id));
@@ -247,6 +248,11 @@ final class ScriptedCluster {
    * Each link is "source target capacity_mbps delay_us"; ports equal the link's position plus 1.
    */
   ScriptedCluster(String... links) {
+    this(FlowCacheLag.NONE, links);
+  }
+
+  ScriptedCluster(FlowCacheLag flowCacheLag, String... links) {
+    this.flowCacheLag = flowCacheLag;
     for (int id = 1; id <= 3; id++) {
       replicas.add(new Replica(id));
     }

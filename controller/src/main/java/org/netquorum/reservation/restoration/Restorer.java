@@ -378,8 +378,8 @@ public final class Restorer
       }
       boolean needsTeardown = needsTeardown(plan);
       if (needsTeardown) {
-        // The switch may have refused other rules only.
-        if (waits.recordFailedSearch(record, scheduler.getNanos())) {
+        // The switch may have refused other rules only, and the confirmation may be on its way.
+        if (waits.recordFailedSearch(record, scheduler.getNanos(), lagNanos)) {
           continue;
         }
       } else if (plan.candidates().isEmpty()) {
