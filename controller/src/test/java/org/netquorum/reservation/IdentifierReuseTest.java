@@ -1,9 +1,9 @@
 package org.netquorum.reservation;
 
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
