@@ -329,7 +329,7 @@ public final class NetworkView implements WeakQuorums {
       case LOAD_REPLY ->
           loadReader.receiveReply(
               message.getLoadReply().getRequestId(), message.getLoadReply().getUpdate(), echoNanos);
-      case LOAD_INTEREST -> loadReplica.recordInterest(message.getLoadInterest());
+      case LOAD_INTEREST -> loadReplica.receiveInterest(senderId, message.getLoadInterest());
       case LOAD_UPDATE -> loadReplica.applyUpdate(message.getLoadUpdate(), echoNanos);
       case FRAGMENT, FRAGMENT_ACKNOWLEDGEMENT -> throw new IOException("fragments are nested");
       case REQUEST_NOT_SET -> {}

@@ -5,6 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
 
 import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.model.StateClass;
+import org.netquorum.view.read.RenewableReply;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +37,42 @@ class ViewAvailabilityTest {
     cluster.toggleLink(5); // Its switches belong to controller 2.
     cluster.network.runMillis(400);
     assertEquals(LinkState.DOWN, cluster.getState(3, 5));
+  }
+
+  @Test
+  void loadOfADisconnectedOwnerIsReadThroughAnotherPeer() {
+    startCluster(1, 3, 4);
+    cluster.setQuorumEverywhere(StateClass.LOAD, 2, 1);
+    cluster.network.disconnectPair(2, 3);
+    cluster.network.runMillis(2000);
+    for (int step = 0; step < 30; step++) {
+      assertEquals(24, cluster.readLoad(1 + step % 3, ViewRequest.newBuilder()).getLinksCount());
+      cluster.network.runMillis(130);
+    }
+  }
+
+  @Test
+  void burstThatWaitsForItsEncoderIsNotRefused() {
+    startCluster(1, 3, 4);
+    Queue<Runnable> encoderTasks = new ArrayDeque<>();
+    List<CompletableFuture<Double>> ages = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      ages.add(
+          RenewableReply.readReply(() -> cluster.getView(1).readTopology(ViewRequest.getDefaultInstance()), cluster.network::getTrueNanos)
+              .thenCompose(reply -> reply.encodeAsync(
+                  encoded -> {
+                    cluster.network.runMillis(20);
+                    return encoded.checkAgeMillis();
+                  },
+                  encoderTasks::add)));
+    }
+    while (!ages.stream().allMatch(CompletableFuture::isDone)) {
+      cluster.network.runMillis(1);
+      while (!encoderTasks.isEmpty()) {
+        encoderTasks.remove().run();
+      }
+    }
+    assertEquals(0, ages.stream().filter(CompletableFuture::isCompletedExceptionally).count());
   }
 
   @Test

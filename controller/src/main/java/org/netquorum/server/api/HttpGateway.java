@@ -31,11 +31,21 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
 import org.netquorum.view.read.ViewReply;
+import org.netquorum.server.api.SessionCookies.JsonReply;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
   /** The approximate protobuf size of one link of a view. */
   private static final int VIEW_LINK_BYTES = 64;
+
+  /** With more threads than cores, the views of a burst would all age while they are encoded. */
+  private static final Executor VIEW_ENCODERS =
+      Executors.newFixedThreadPool(
+          Runtime.getRuntime().availableProcessors(),
+          Thread.ofPlatform().daemon().name("view-encoder-", 0).factory());
+
 
   private static final int CHUNK_BYTES = 64 << 10;
 
@@ -159,11 +169,10 @@ final class HttpGateway implements HttpService {
                   // The token may have been revoked while the body arrived.
                   caller.authorizeMethod(descriptor);
                   return SessionCookies.callInSession(
-                      context, descriptor, message, sent -> startCall(context, method, sent));
+                      context, descriptor, message, sent -> startCall(context, method, sent).thenCompose(response -> convertResponse(context, response)));
                 },
                 context.eventLoop())
-            .thenCompose(response -> convertResponse(context, response))
-            .thenApply(HttpGateway::createResponse));
+            .thenApply(reply -> createResponse(reply.parts())));
   }
 
   /** The call is cancelled if the connection closes first. */
@@ -192,17 +201,18 @@ final class HttpGateway implements HttpService {
     return call.getResult();
   }
 
-  private static CompletableFuture<List<byte[]>> convertResponse(
+  private static CompletableFuture<JsonReply> convertResponse(
       ServiceRequestContext context, Object response) {
     if (response instanceof ViewReply view) {
-      return convertMessage(
-          context,
-          VIEW_LINK_BYTES * view.getLinkCount(),
-          () -> JsonMessageWriter.toJsonParts(view));
+      return view.encodeAsync(
+          reply -> new JsonReply(JsonMessageWriter.toJsonParts(reply), reply.getSessionToken()),
+          VIEW_LINK_BYTES * view.getLinkCount() <= ApiServer.MAX_REQUEST_BYTES
+              ? context.eventLoop()
+              : VIEW_ENCODERS);
     }
     Message message = (Message) response;
     return convertMessage(
-        context, message.getSerializedSize(), () -> List.of(JsonMessageWriter.toJson(message)));
+        context, message.getSerializedSize(), () -> new JsonReply(List.of(JsonMessageWriter.toJson(message)), ""));
   }
 
   /** Takes arrays, since Armeria fails to send a large {@code ByteBuf} over HTTP/1.1 with TLS. */

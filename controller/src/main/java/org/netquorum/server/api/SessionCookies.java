@@ -10,7 +10,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.client.wire.SessionTokens;
-import org.netquorum.view.read.ViewReply;
+import java.util.List;
 
 /**
  * Keeps the {@code session_token} of an HTTP client in a cookie. Topology and load have one cookie
@@ -21,15 +21,18 @@ final class SessionCookies {
   private static final String TOPOLOGY_COOKIE = "netquorum_topology_session";
   private static final String LOAD_COOKIE = "netquorum_load_session";
 
+  /** An encoded reply, and its token if it is a view. */
+  record JsonReply(List<byte[]> parts, String sessionToken) {}
+
   private SessionCookies() {}
 
   /** Runs {@code call}. A request with its own token neither reads nor replaces the cookie. */
   @SuppressWarnings("unchecked") // Q is ViewRequest where the cast occurs.
-  static <Q, R> CompletableFuture<R> callInSession(
+  static <Q, R> CompletableFuture<JsonReply> callInSession(
       ServiceRequestContext context,
       MethodDescriptor<Q, R> method,
       Q request,
-      Function<Q, CompletableFuture<R>> call) {
+      Function<Q, CompletableFuture<JsonReply>> call) {
     if (!(request instanceof ViewRequest read) || !read.getSessionToken().isEmpty()) {
       return call.apply(request);
     }
@@ -43,7 +46,7 @@ final class SessionCookies {
         .whenComplete((reply, failure) -> {
           String nextToken =
               failure == null
-                  ? ((ViewReply) reply).getSessionToken()
+                  ? reply.sessionToken()
                   : ApiException.fromThrowable(failure).getSessionToken();
           if (!nextToken.isEmpty()) {
             setCookie(context, name, nextToken);

@@ -11,6 +11,11 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import org.netquorum.server.api.ApiCall;
+import org.netquorum.view.read.RenewableReply;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
@@ -65,14 +70,24 @@ public final class ViewGrpcService implements BindableService {
   }
 
   private void getTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
-    if (checkCaughtUp(observer)) {
-      Replies.reply(observer, () -> wideReads.startRead(request, () -> view.readTopology(request)));
-    }
+    serveRead(request, observer, () -> view.readTopology(request));
   }
 
   private void getLoad(ViewRequest request, StreamObserver<ViewReply> observer) {
+    serveRead(request, observer, () -> view.readLoad(request));
+  }
+
+  /** gRPC encodes the reply in the task of the event loop that passes it to {@code observer}. */
+  private void serveRead(
+      ViewRequest request,
+      StreamObserver<ViewReply> observer,
+      Supplier<CompletableFuture<? extends ViewReply>> reader) {
     if (checkCaughtUp(observer)) {
-      Replies.reply(observer, () -> wideReads.startRead(request, () -> view.readLoad(request)));
+      Executor eventLoop = ApiCall.getCurrent().getEventLoop();
+      Replies.reply(
+          observer,
+          () -> wideReads.startRead(request, () -> RenewableReply.readReply(reader, clock)
+              .thenCompose(reply -> reply.encodeAsync(Function.identity(), eventLoop))));
     }
   }
 

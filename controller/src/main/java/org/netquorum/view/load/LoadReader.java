@@ -160,11 +160,7 @@ public final class LoadReader {
                   .addAllSwitchIndexes(switchIndexes)
                   .setMinimumSequence(attempt.read.token().getLoadSequence(feed.stream))
                   .build();
-          List<Integer> replicaIds =
-              peers.getLoadReplicas(Peers.getControllerId(feed.stream), feed.loadWriteQuorum);
-          // A retry also asks the owner, in case the nearest replicas cannot reach it.
-          int count = attempt.number == 1 ? readQuorum : replicaIds.size();
-          for (int id : peers.selectNearest(replicaIds, count)) {
+          for (int id : selectReplicas(feed, attempt.number)) {
             sends.add(() -> sendRequest(id, request));
           }
         });
@@ -175,6 +171,18 @@ public final class LoadReader {
     if (sends.isEmpty()) {
       finishAttempt(requestId);
     }
+  }
+
+  /** If no replica can be expected to hear the owner, the nearest peers stand in. */
+  private List<Integer> selectReplicas(Feed feed, int attemptNumber) {
+    int ownerId = Peers.getControllerId(feed.stream);
+    List<Integer> replicaIds =
+        peers.getLoadReplicas(ownerId, feed.loadWriteQuorum).stream()
+            .filter(id -> id != peers.getLocalId() || peers.isAlive(ownerId))
+            .toList();
+    // A retry also asks the owner, in case the nearest replicas cannot reach it.
+    List<Integer> ids = peers.selectNearest(replicaIds, attemptNumber == 1 ? readQuorum : replicaIds.size());
+    return ids.isEmpty() ? peers.findNearestPeers(attemptNumber) : ids;
   }
 
   private Map<Feed, List<Integer>> groupByOwner(Attempt attempt) {

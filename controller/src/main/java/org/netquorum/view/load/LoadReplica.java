@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.netquorum.view.Peers;
@@ -40,6 +42,7 @@ public final class LoadReplica {
   private final Feed localFeed;
   private final LoadPoller poller;
   private final Map<Long, Copy> copiesByStream = new TreeMap<>();
+  private final Map<Integer, Long> interestTicksByPeer = new TreeMap<>();
   private List<HeldRequest> heldRequests = new ArrayList<>();
   private long localSequence;
 
@@ -63,7 +66,13 @@ public final class LoadReplica {
     }
   }
 
-  public void recordInterest(LoadRequest request) {
+  /** The sender gets the next samples, also if it only forwards them to a reader. */
+  public void receiveInterest(int senderId, LoadRequest request) {
+    interestTicksByPeer.put(senderId, clock.getTick());
+    recordInterest(request);
+  }
+
+  private void recordInterest(LoadRequest request) {
     request.getSwitchIndexesList().forEach(poller::recordInterest);
   }
 
@@ -109,7 +118,10 @@ public final class LoadReplica {
     long nowNanos = clock.getNanos();
     LoadUpdate update = createUpdate(localFeed.stream, ++localSequence, samples, nowNanos);
     applyUpdate(update, nowNanos);
-    for (int id : peers.getLoadReplicas(peers.getLocalId(), localFeed.loadWriteQuorum)) {
+    interestTicksByPeer.values().removeIf(tick -> clock.getTicksSince(tick) > ViewClock.MAX_AGE_TICKS);
+    Set<Integer> receiverIds = new LinkedHashSet<>(peers.getLoadReplicas(peers.getLocalId(), localFeed.loadWriteQuorum));
+    receiverIds.addAll(interestTicksByPeer.keySet());
+    for (int id : receiverIds) {
       if (id != peers.getLocalId()) {
         peers.send(id, ViewMessage.newBuilder().setLoadUpdate(update));
       }

@@ -5,6 +5,9 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.netquorum.inventory.Inventory;
 
 /**
@@ -30,6 +33,11 @@ public interface ViewReply {
   double getInventoryAgeMillis();
 
   String getSessionToken();
+
+  /** Passes {@code encoder} this reply, or a newer one for the same request. */
+  default <T> CompletableFuture<T> encodeAsync(Function<ViewReply, T> encoder, Executor executor) {
+    return CompletableFuture.supplyAsync(() -> encoder.apply(this), executor);
+  }
 
   /** Returns the protobuf encoding of all fields but the two ages. */
   default ByteString encodeWithoutAge() {
