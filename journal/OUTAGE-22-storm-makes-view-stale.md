@@ -6,6 +6,14 @@
 
 **Cause,** as reported; no patch has confirmed it. Not traced. `benchmarks/failure-scenario storm --seed 2701` refused 90 reads for their age, and 28% of its requests failed. 28 of 22,189 reservations were not restored; whether they had a path is unknown.
 
-**Fix.** Not reached.
+**Fix.** The storm is open. It has no test, since it needs 48 controllers on an otherwise idle machine.
 
-**Test.** None.
+## Bursts of reads
+
+**Cause.** Snapshots are taken much faster than they are encoded, so the last replies of a burst passed 500 ms in the encoder's queue. Large JSON replies were also all encoded at once, on up to 200 threads.
+
+**Fix.** `RenewableReply` repeats the read, for up to 10 s, if the reply has waited and is over 400 ms old when its encoder takes it. Large JSON views are encoded on one thread per core.
+
+**Test.** `ViewAvailabilityTest.burstThatWaitsForItsEncoderIsNotRefused`. On 3 controllers that shared 4 busy cores, 6 HTTP bursts of 900 reads of 2,400 links had 298 refusals before the fix. Two runs after it had 2 and 0, and 3,600 gRPC reads had none.
+
+**Cost.** A read in a burst may run several times. A reply whose own encoding takes over 100 ms can still be refused, as in a process that has just started.
