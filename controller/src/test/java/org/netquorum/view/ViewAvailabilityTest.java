@@ -4,22 +4,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
 
-import java.util.Arrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.netquorum.model.StateClass;
-import org.netquorum.view.read.RenewableReply;
-
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.view.read.RenewableReply;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Conditions under which every switch is verified in time, so no view may be stale. */
@@ -58,13 +57,16 @@ class ViewAvailabilityTest {
     List<CompletableFuture<Double>> ages = new ArrayList<>();
     for (int index = 0; index < 100; index++) {
       ages.add(
-          RenewableReply.readReply(() -> cluster.getView(1).readTopology(ViewRequest.getDefaultInstance()), cluster.network::getTrueNanos)
-              .thenCompose(reply -> reply.encodeAsync(
-                  encoded -> {
-                    cluster.network.runMillis(20);
-                    return encoded.checkAgeMillis();
-                  },
-                  encoderTasks::add)));
+          RenewableReply.readReply(
+                  () -> cluster.getView(1).readTopology(ViewRequest.getDefaultInstance()),
+                  cluster.network::getTrueNanos)
+              .thenCompose(reply ->
+                  reply.encodeAsync(
+                      encoded -> {
+                        cluster.network.runMillis(20);
+                        return encoded.checkAgeMillis();
+                      },
+                      encoderTasks::add)));
     }
     while (!ages.stream().allMatch(CompletableFuture::isDone)) {
       cluster.network.runMillis(1);

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
@@ -30,10 +32,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
-import org.netquorum.view.read.ViewReply;
 import org.netquorum.server.api.SessionCookies.JsonReply;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import org.netquorum.view.read.ViewReply;
 
 /** Serves the {@link HttpRoute}s by calling the gRPC handlers in this process. */
 final class HttpGateway implements HttpService {
@@ -45,7 +45,6 @@ final class HttpGateway implements HttpService {
       Executors.newFixedThreadPool(
           Runtime.getRuntime().availableProcessors(),
           Thread.ofPlatform().daemon().name("view-encoder-", 0).factory());
-
 
   private static final int CHUNK_BYTES = 64 << 10;
 
@@ -169,7 +168,12 @@ final class HttpGateway implements HttpService {
                   // The token may have been revoked while the body arrived.
                   caller.authorizeMethod(descriptor);
                   return SessionCookies.callInSession(
-                      context, descriptor, message, sent -> startCall(context, method, sent).thenCompose(response -> convertResponse(context, response)));
+                      context,
+                      descriptor,
+                      message,
+                      sent ->
+                          startCall(context, method, sent)
+                              .thenCompose(response -> convertResponse(context, response)));
                 },
                 context.eventLoop())
             .thenApply(reply -> createResponse(reply.parts())));
@@ -212,7 +216,9 @@ final class HttpGateway implements HttpService {
     }
     Message message = (Message) response;
     return convertMessage(
-        context, message.getSerializedSize(), () -> new JsonReply(List.of(JsonMessageWriter.toJson(message)), ""));
+        context,
+        message.getSerializedSize(),
+        () -> new JsonReply(List.of(JsonMessageWriter.toJson(message)), ""));
   }
 
   /** Takes arrays, since Armeria fails to send a large {@code ByteBuf} over HTTP/1.1 with TLS. */

@@ -4,13 +4,13 @@ import com.linecorp.armeria.common.Cookie;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.client.wire.SessionTokens;
-import java.util.List;
 
 /**
  * Keeps the {@code session_token} of an HTTP client in a cookie. Topology and load have one cookie

@@ -8,19 +8,19 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.ServerCalls.ServerStreamingMethod;
 import io.grpc.stub.ServerCalls.UnaryMethod;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import org.netquorum.server.api.ApiCall;
-import org.netquorum.view.read.RenewableReply;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.server.api.ApiCall;
 import org.netquorum.view.NetworkView;
+import org.netquorum.view.read.RenewableReply;
 import org.netquorum.view.read.ViewReply;
 
 /** Serves topology and load. The transport encodes each reply, off the switch thread. */
@@ -86,8 +86,13 @@ public final class ViewGrpcService implements BindableService {
       Executor eventLoop = ApiCall.getCurrent().getEventLoop();
       Replies.reply(
           observer,
-          () -> wideReads.startRead(request, () -> RenewableReply.readReply(reader, clock)
-              .thenCompose(reply -> reply.encodeAsync(Function.identity(), eventLoop))));
+          () ->
+              wideReads.startRead(
+                  request,
+                  () ->
+                      RenewableReply.readReply(reader, clock)
+                          .thenCompose(
+                              reply -> reply.encodeAsync(Function.identity(), eventLoop))));
     }
   }
 

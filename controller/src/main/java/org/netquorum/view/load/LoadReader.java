@@ -181,7 +181,8 @@ public final class LoadReader {
             .filter(id -> id != peers.getLocalId() || peers.isAlive(ownerId))
             .toList();
     // A retry also asks the owner, in case the nearest replicas cannot reach it.
-    List<Integer> ids = peers.selectNearest(replicaIds, attemptNumber == 1 ? readQuorum : replicaIds.size());
+    List<Integer> ids =
+        peers.selectNearest(replicaIds, attemptNumber == 1 ? readQuorum : replicaIds.size());
     return ids.isEmpty() ? peers.findNearestPeers(attemptNumber) : ids;
   }
 

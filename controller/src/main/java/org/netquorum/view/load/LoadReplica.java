@@ -2,10 +2,10 @@ package org.netquorum.view.load;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.netquorum.view.Peers;
@@ -118,8 +118,11 @@ public final class LoadReplica {
     long nowNanos = clock.getNanos();
     LoadUpdate update = createUpdate(localFeed.stream, ++localSequence, samples, nowNanos);
     applyUpdate(update, nowNanos);
-    interestTicksByPeer.values().removeIf(tick -> clock.getTicksSince(tick) > ViewClock.MAX_AGE_TICKS);
-    Set<Integer> receiverIds = new LinkedHashSet<>(peers.getLoadReplicas(peers.getLocalId(), localFeed.loadWriteQuorum));
+    interestTicksByPeer
+        .values()
+        .removeIf(tick -> clock.getTicksSince(tick) > ViewClock.MAX_AGE_TICKS);
+    Set<Integer> receiverIds =
+        new LinkedHashSet<>(peers.getLoadReplicas(peers.getLocalId(), localFeed.loadWriteQuorum));
     receiverIds.addAll(interestTicksByPeer.keySet());
     for (int id : receiverIds) {
       if (id != peers.getLocalId()) {

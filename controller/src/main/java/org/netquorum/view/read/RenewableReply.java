@@ -23,7 +23,9 @@ public final class RenewableReply implements ViewReply {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Source(
-      Supplier<CompletableFuture<? extends ViewReply>> reader, LongSupplier clock, long startNanos) {
+      Supplier<CompletableFuture<? extends ViewReply>> reader,
+      LongSupplier clock,
+      long startNanos) {
     CompletableFuture<ViewReply> readReply() {
       return reader.get().thenApply(reply -> new RenewableReply(this, reply));
     }
