@@ -19,6 +19,9 @@ This account also covers the pins of LOSS-2, and membership changes, drains and 
 A revocation or removal that finds nothing also writes an entry, so that a delayed creation or addition cannot follow it.
 One index for all tokens was rejected, because concurrent changes of different names would refuse each other.
 
+These fences are log indexes, which `accept-disks` can lower. A fence therefore names the last such recovery, and an earlier one is stale
+(`RestartTest.fullRebootWithoutOneControllerWaitsForAcceptDisks`). An independent model tester found that by reading. A controller that has not yet applied the recovery still forwards an old fence.
+
 **Tests.** The `abandoned*` cases of `TokenReplicationTest`, and the `delayed*` cases of `LifecycleTest`.
 
 **Cost.** New fields in the token state and in configuration entries. Of two concurrent calls for one object, one may be refused and must be repeated.

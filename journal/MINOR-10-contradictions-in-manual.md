@@ -22,6 +22,8 @@
 | `port_source`, `fiber_length` and "1 Gig" were replaced by defaults | Refused now: `StatedValuesTest.unreadableValueIsRefused` |
 | The shell example failed with a final slash in its URL | Fixed, without a test |
 | `init` with a bracketed host left a partial directory | Fixed as MINOR-2 |
+| Unescaped UTF-8 in a URL was stored as Latin-1 | Refused now: `ApiServerTest.unescapedUtf8InTheUrlIsRefused` |
+| A `session_token` of 5,000 characters got an undocumented 414 | The manual states the limit of a request line |
 | Directory modes | The manual now speaks only of the directories that have mode 700 |
 | Coordinates out of range refuse a file that needs none | Not reached |
 | Links of the archive's manual to files that the archive lacks | Not reached |

@@ -6,6 +6,7 @@
 
 **Fix.** A miss is `NO_QUORUM` unless the controller has a [lease](SECURITY-3-lagging-follower-accepts-revoked-token.md) or recent tables of a majority.
 That alone would leave the first seconds of a partition, so a creation now waits for unconfirmed members as a revocation does.
+`token recover` cannot collect confirmations, so it always waits out the leases (`TokenRecoveryTest`).
 
 **Tests.** `AuthorizationTest.isolatedControllerRefusesUnknownTokensAndAllChangesWithNoQuorum` and `TokenReplicationTest.isolatedControllerDoesNotClaimAllChangesAfterTheReplyToACreation`.
 

@@ -1,7 +1,13 @@
 package org.netquorum.operations;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.local.FaultInjector.Fault;
@@ -36,6 +42,7 @@ class RestartTest extends ClusterUnderLoad {
   @Test
   void fullRebootWithoutOneControllerWaitsForAcceptDisks() throws Exception {
     cluster.runCommand("accept-disks").assertFailure("has a leader");
+    String oldFence = sendHttp(createRequest("/v1/fence")).get("fence").asText();
     cluster.injectFault(Fault.KILL, "c1", "c2", "c3");
     cluster.injectFault(Fault.REBOOT, "c1", "c2");
     for (String id : List.of("c1", "c2")) {
@@ -49,5 +56,21 @@ class RestartTest extends ClusterUnderLoad {
     cluster.runCommand("remove-controller", "c3").assertSuccess();
     cluster.waitUntilHealthy(List.of("c1", "c2"));
     assertRecovered("c2");
+
+    // Its log index may have been lost, and then could follow those of later writes.
+    JsonNode refusal =
+        sendHttp(createRequest("/v1/reservations/absent").header("netquorum-fence", oldFence).DELETE());
+    assertEquals("STALE_FENCE", refusal.get("reason").asText());
+  }
+
+  private HttpRequest.Builder createRequest(String path) throws Exception {
+    return HttpRequest.newBuilder(cluster.getUrl("c1").resolve(path));
+  }
+
+  private static JsonNode sendHttp(HttpRequest.Builder request) throws Exception {
+    try (HttpClient http = TestCluster.createHttpClient()) {
+      return new ObjectMapper()
+          .readTree(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+    }
   }
 }

@@ -261,6 +261,7 @@ public final class ControllerAssembly {
             stateThread,
             log,
             reservationState::getLastSequence,
+            reservationState::getWatchPositionOffset,
             network.openChannel(stateThread, FENCE_TOPIC),
             health);
     services = createServices();

@@ -39,6 +39,8 @@ public final class TokenRecovery {
       while (System.nanoTime() - startNanos < timeout.toNanos()) {
         var table = new TokenTable(FileTokenStore.readMessage(tableFile, TokenState.parser()));
         if (table.findToken(token.getSha256()) != null) {
+          // Until its lease ends, a controller that lacks the token would call it invalid.
+          Thread.sleep(Duration.ofNanos(TokenLease.EXPIRY_NANOS));
           return secret;
         }
         if (table.getRevision() > 0 && !Files.exists(commandFile)) {

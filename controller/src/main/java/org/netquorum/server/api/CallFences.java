@@ -18,7 +18,6 @@ import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.Reason;
-import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.runtime.WriteFence;
 
 /**
@@ -59,12 +58,10 @@ public final class CallFences {
   static final Context.Key<Attempt> ATTEMPT = Context.key("attempt");
 
   private final FenceSource source;
-  private final long clusterKey;
   private final long processKey = new SecureRandom().nextLong();
 
   CallFences(FenceSource source) {
     this.source = source;
-    clusterKey = ReservationKeys.hashId(source.getClusterId());
   }
 
   /** Returns the fence of the write whose handler is running on this thread. */
@@ -119,9 +116,10 @@ public final class CallFences {
 
   /** Returns the text of a fence at the applied position. */
   String issueFence() {
+    long historyKey = source.getHistoryKey();
     WriteFence fence = source.getFenceAt(source.getNanos());
     return new FenceToken(
-            clusterKey,
+            historyKey,
             fence.logIndex(),
             fence.sequence(),
             processKey,
@@ -155,10 +153,10 @@ public final class CallFences {
           "netquorum-fence must be a value from GET /v1/fence, but is "
               + JsonMessageReader.quoteText(text));
     }
-    if (token.clusterKey() != clusterKey) {
+    if (token.clusterKey() != source.getHistoryKey()) {
       throw new ApiException(
           Reason.STALE_FENCE,
-          "another cluster issued the fence; repeat the request with a new fence");
+          "the fence is from another cluster, or from before accept-disks; repeat the request with a new fence");
     }
     return new WriteFence(
         token.logIndex(),

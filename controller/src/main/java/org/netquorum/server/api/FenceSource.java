@@ -15,8 +15,8 @@ public interface FenceSource {
         }
 
         @Override
-        public String getClusterId() {
-          return "";
+        public long getHistoryKey() {
+          return 0;
         }
 
         @Override
@@ -40,7 +40,11 @@ public interface FenceSource {
         }
       };
 
-  String getClusterId();
+  /**
+   * Identifies the cluster and its last recovery by {@code accept-disks}, which can reuse log
+   * indexes. A position that is read after it belongs to that history or a later one.
+   */
+  long getHistoryKey();
 
   /** Returns the time of the process, to which all times of this interface refer. */
   long getNanos();

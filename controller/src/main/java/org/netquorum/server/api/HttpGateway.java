@@ -107,6 +107,10 @@ final class HttpGateway implements HttpService {
 
   private static List<Map.Entry<String, String>> getParameters(
       HttpRoute route, Matcher match, QueryStringDecoder target) {
+    // The server library reads unescaped bytes as Latin-1, which would alter an id in UTF-8.
+    if (target.uri().chars().anyMatch(character -> character > 0x7f)) {
+      throw createEncodingError("each non-ASCII character", target);
+    }
     List<Map.Entry<String, String>> parameters = new ArrayList<>();
     String field = "the query";
     try {

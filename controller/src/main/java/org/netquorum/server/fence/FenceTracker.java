@@ -11,6 +11,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.ReservationLog;
+import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -32,10 +33,11 @@ public final class FenceTracker implements FenceSource {
 
   private static final long QUERY_TIMEOUT_NANOS = 500_000_000L;
 
-  private final String clusterId;
+  private final long clusterKey;
   private final Scheduler stateThread;
   private final ReplicatedLog log;
   private final LongSupplier lastSequence;
+  private final LongSupplier positionOffset;
   private final PeerChannel channel;
   private final PeerHealth health;
   private final PositionHistory recentPositions = new PositionHistory(1_000_000L);
@@ -43,6 +45,7 @@ public final class FenceTracker implements FenceSource {
   /** Reaches back over half an hour, for retries. */
   private final PositionHistory olderPositions = new PositionHistory(250_000_000L);
 
+  private volatile long historyKey;
   private volatile long minimumTimeoutNanos = BASE_TIMEOUT_NANOS;
 
   // State thread.
@@ -51,15 +54,22 @@ public final class FenceTracker implements FenceSource {
   private long lastQueryId;
   private long recordedIndex;
 
-  /** Runs on {@code stateThread}, to which {@code channel} is bound. */
+  /**
+   * Runs on {@code stateThread}, to which {@code channel} is bound.
+   *
+   * @param positionOffset grows with each recovery by {@code accept-disks}
+   */
   public FenceTracker(
       String clusterId,
       Scheduler stateThread,
       ReplicatedLog log,
       LongSupplier lastSequence,
+      LongSupplier positionOffset,
       PeerChannel channel,
       PeerHealth health) {
-    this.clusterId = clusterId;
+    clusterKey = ReservationKeys.hashId(clusterId);
+    historyKey = clusterKey;
+    this.positionOffset = positionOffset;
     this.stateThread = stateThread;
     this.log = log;
     this.lastSequence = lastSequence;
@@ -77,8 +87,8 @@ public final class FenceTracker implements FenceSource {
   }
 
   @Override
-  public String getClusterId() {
-    return clusterId;
+  public long getHistoryKey() {
+    return historyKey;
   }
 
   @Override
@@ -201,6 +211,7 @@ public final class FenceTracker implements FenceSource {
               stateThread.getMonotonicNanos());
       recentPositions.addPosition(position);
       olderPositions.addPosition(position);
+      historyKey = clusterKey + positionOffset.getAsLong();
     }
   }
 

@@ -123,6 +123,19 @@ class ApiServerTest {
     assertEquals(match, call.getReserve().getMatch());
   }
 
+  @ParameterizedTest
+  @CsvSource({"caf\u00e9", "?id=caf\u00e9"})
+  void unescapedUtf8InTheUrlIsRefused(String target) throws Exception {
+    String request =
+        "GET /v1/reservations/" + target + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      String response = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertTrue(response.startsWith("HTTP/1.1 400"), response);
+      assertTrue(response.contains("percent-encoded UTF-8"), response);
+    }
+  }
+
   @Test
   void cleartextUpgradeIsDeclined() throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
