@@ -10,4 +10,6 @@
 
 **Test.** `UnconfirmedReleaseTest.waitingRequestHasNoEffectOnceItsTokenIsRevoked` and `AbandonedInventoryWriteTest.proposalNamesTheTokenThatTheLeaderMustCheck`.
 
+At first the test passed without the fix, since its leader did not search, and the request returned through the queue.
+
 **Cost.** One more token lookup per write. The caller gets `OVERLOADED`, and `UNAUTHENTICATED` when it retries.

@@ -52,6 +52,8 @@ class UnconfirmedReleaseTest {
 
   @Test
   void waitingRequestHasNoEffectOnceItsTokenIsRevoked() {
+    // Otherwise the request would return through the queue, for a search at its origin.
+    cluster.leaderRepairs = true;
     startShrink(0);
     cluster.replicas.getFirst().writer.delayedFence = cluster.takeFence().withTokenId(77);
     var reply = cluster.reserve(1, "new", "a", "b", 800);
