@@ -1,0 +1,61 @@
+package org.netquorum.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.client.FakeController.sendError;
+
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
+
+/** Writes that the client must not send. */
+@Timeout(60)
+class WriteGuardTest {
+  @Test
+  void dryRunIsNotSentToAReleaseThatWouldApplyIt() throws Exception {
+    try (FakeController controller = new FakeController();
+        NetquorumClient client = NetquorumClient.newBuilder(List.of(controller.url)).build()) {
+      controller.issuesFences = false;
+      controller.setHandler(
+          InventoryServiceGrpc.getLoadTopologyMethod(),
+          (_, observer) -> sendError(observer, Reason.NO_CAPACITY));
+      NetquorumException refusal =
+          assertThrows(
+              NetquorumException.class,
+              () -> client.loadTopology(Topology.newBuilder().setDryRun(true).build()));
+      assertEquals(List.of(), controller.requests);
+      assertTrue(refusal.getMessage().contains("before 0.3.0"), refusal.getMessage());
+    }
+  }
+
+  @Test
+  void cancelledWriteIsNotRepeatedWithANewFence() throws Exception {
+    try (FakeController controller = new FakeController();
+        NetquorumClient client = NetquorumClient.newBuilder(List.of(controller.url)).build()) {
+      Semaphore arrivals = new Semaphore(0);
+      Semaphore replies = new Semaphore(0);
+      controller.setHandler(
+          InventoryServiceGrpc.getLoadTopologyMethod(),
+          (_, observer) -> {
+            arrivals.release();
+            replies.acquireUninterruptibly();
+            sendError(observer, Reason.STALE_FENCE);
+          });
+      var write = client.loadTopologyAsync(Topology.getDefaultInstance());
+      replies.release();
+      // The second arrival shows that a write whose caller waits is repeated.
+      arrivals.acquire(2);
+
+      assertTrue(write.cancel(false));
+      replies.release(1 << 20);
+      assertFalse(arrivals.tryAcquire(1, TimeUnit.SECONDS));
+    }
+  }
+}
