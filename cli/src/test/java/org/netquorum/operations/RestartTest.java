@@ -59,7 +59,8 @@ class RestartTest extends ClusterUnderLoad {
 
     // Its log index may have been lost, and then could follow those of later writes.
     JsonNode refusal =
-        sendHttp(createRequest("/v1/reservations/absent").header("netquorum-fence", oldFence).DELETE());
+        sendHttp(
+            createRequest("/v1/reservations/absent").header("netquorum-fence", oldFence).DELETE());
     assertEquals("STALE_FENCE", refusal.get("reason").asText());
   }
 
