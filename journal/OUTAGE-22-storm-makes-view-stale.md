@@ -8,6 +8,9 @@
 
 **Fix.** The storm is open. It has no test, since it needs 48 controllers on an otherwise idle machine.
 
+**Attempt.** `storm --controllers 3 --switches 3000 --rate 300 --seed 2701`, on 4 cores of a machine with a load average near 80, refused 21 reads. The client's retries hid them, and the history had no violation. 8 of 6,239 reservations were not restored.
+Ages stayed above 400 ms only in the first 12 s. The run cannot separate the storm from the lack of CPU, so nothing was changed for it.
+
 ## Bursts of reads
 
 **Cause.** Snapshots are taken much faster than they are encoded, so the last replies of a burst passed 500 ms in the encoder's queue. Large JSON replies were also all encoded at once, on up to 200 threads.

@@ -10,6 +10,6 @@
 | No token form after a mistyped token without a majority, or one in curly quotes | Only status 401 showed the form | It shows until the stored token is accepted |
 | A late error for the previous id appeared under the selected reservation | Only successes were compared with the selection | A refresh aborts the previous one of its section |
 
-**Test.** `WebPageTest` in Chromium, with a real background tab. Its browser accepts the test's certificate without trusting its authority.
+**Test.** `WebPageTest` in Chromium, with a real background tab. That browser accepts any certificate, so the pause, the background tab and the mistyped token were also tried once on three real controllers, with their authority in Chromium's trust store.
 
 **Cost.** A section is dimmed between polls if its replies take over 750 ms.
