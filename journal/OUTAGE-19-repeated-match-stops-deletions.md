@@ -1,11 +1,11 @@
-# OUTAGE-19: repeated match stops deletions
+# OUTAGE-19: a repeated match stops all deletions
 
-**Found by** an independent model tester of real switches.
+**Found by** an independent model tester of real switches. Reserving a released match again, 8 times per second, left 397 stray meters after 30 s.
 
-**How it shows.** Reserving released matches again, several times per second, stops all deletions on the switch.
+**Cause.** `FLOW_REMOVED` arrived after the match had a new rule, so the owner took its own deletion for another writer's. Each resulting listing restarted every grace period.
 
-**Cause,** as reported; no patch has confirmed it. `FLOW_REMOVED` arrives after the match has a new rule, so `RuleTable.isRemovalExpected` attributes the deletion to another writer. The resulting listing restarts every grace period.
+**Fix.** A removal counts only if its cookie is that of a rule that must stay.
 
-**Fix.** Not reached.
+**Test.** `TableRepairTest.lateReportOfOurOwnDeletionCausesNoListing`.
 
-**Test.** `known-issues/run OUTAGE-19` is an expected failure. It covers one case.
+**Cost.** None. Another writer that deletes our rules every second still postpones the deletions.

@@ -156,6 +156,15 @@ abstract class DatapathContract {
   }
 
   @Test
+  void frameThatArrivesOverTheFirstLinkOfItsPathIsDelivered() throws Exception {
+    Match match = TO_H2.toBuilder().clearInPort().setIpv4Destination(H2_ADDRESS + "/32").build();
+    assertEquals(SHORT_PATH, listSwitches(reservePath("returned", 1, match)));
+    addForeignRule("s1", "priority=50000,in_port=%d,actions=output:1".formatted(H1_PORT));
+    addForeignRule("s2", "ip,in_port=1,actions=in_port");
+    assertDelivered("h2", createFrame());
+  }
+
+  @Test
   void vlanMatchCarriesOnlyFramesWithThatOuterTag() throws Exception {
     reservePath("vlan", 1, VLAN_7_TO_H2);
     assertDelivered("h2", createFrame(VLAN_7));

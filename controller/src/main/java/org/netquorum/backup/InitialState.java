@@ -19,10 +19,9 @@ public final class InitialState {
   private final long index;
   private final List<Snapshot> states;
 
-  private InitialState(long index, Snapshot reservations, long epochFloor, int firstMeterId) {
+  private InitialState(long index, Snapshot reservations, Snapshot owners) {
     this.index = index;
-    states =
-        List.of(reservations, OwnershipStateMachine.createEmptySnapshot(epochFloor, firstMeterId));
+    states = List.of(reservations, owners);
   }
 
   /** Returns a state without inventory and reservations. */
@@ -30,7 +29,7 @@ public final class InitialState {
     // The content does not depend on the controller id, and is written once per member.
     ByteString.Output reservations = ByteString.newOutput();
     new ReservationStateMachine(1).captureSnapshot().writeTo(reservations);
-    return new InitialState(1, reservations::writeTo, 0, firstMeterId);
+    return new InitialState(1, reservations::writeTo, OwnershipStateMachine.createEmptySnapshot(0, firstMeterId));
   }
 
   /** Returns the state of {@code backup}, with identifiers above those of all earlier clusters. */
@@ -42,8 +41,7 @@ public final class InitialState {
     return new InitialState(
         IdentifierFloors.computeIndexFloor(backup.index(), nowMicros),
         RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
-        IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros),
-        firstMeterId);
+        OwnershipStateMachine.createEmptySnapshot(IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros), firstMeterId, backup.firstMeterId()));
   }
 
   public void writeDataDirectory(ControllerConfig config) throws IOException {

@@ -32,6 +32,14 @@ public interface OwnerTable {
   int getFirstMeterId();
 
   /**
+   * Returns the lowest id that a meter of ours can have. It is below the first id only if a restore
+   * raised that. Callable from any thread.
+   */
+  default int getLowestMeterId() {
+    return getFirstMeterId();
+  }
+
+  /**
    * Calls {@code listener} on the state thread with the switches that an entry or snapshot changed.
    */
   void addListener(Consumer<int[]> listener);

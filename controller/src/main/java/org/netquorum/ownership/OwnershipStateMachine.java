@@ -42,15 +42,21 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   private volatile AtomicReferenceArray<Owner> owners = new AtomicReferenceArray<>(0);
   private long epochFloor;
   private volatile int firstMeterId = MeterIds.MIN_FIRST_ID;
+  private volatile int previousFirstMeterId;
 
   /** Returns a state without owners, in which all future epochs exceed {@code epochFloor}. */
   public static Snapshot createEmptySnapshot(long epochFloor, int firstMeterId) {
+    return createEmptySnapshot(epochFloor, firstMeterId, /* previousFirstMeterId= */ 0);
+  }
+
+  /** {@code previousFirstMeterId} is the first meter id of the restored backup, or 0. */
+  public static Snapshot createEmptySnapshot(long epochFloor, int firstMeterId, int previousFirstMeterId) {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
     if (epochFloor < 0 || epochFloor >= MAX_EPOCH) {
       throw new IllegalArgumentException(
           "epoch floor " + epochFloor + " must be in the range 0 to " + (MAX_EPOCH - 1));
     }
-    return createSnapshot(epochFloor, firstMeterId, new Owner[0], TokenState.getDefaultInstance());
+    return createSnapshot(epochFloor, firstMeterId, previousFirstMeterId, new Owner[0], TokenState.getDefaultInstance());
   }
 
   /** Returns the log key of a switch. */
@@ -76,6 +82,11 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   @Override
   public int getFirstMeterId() {
     return firstMeterId;
+  }
+
+  @Override
+  public int getLowestMeterId() {
+    return previousFirstMeterId == 0 ? firstMeterId : Math.min(previousFirstMeterId, firstMeterId);
   }
 
   @Override
@@ -130,7 +141,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   @Override
   public Snapshot captureSnapshot() {
-    return createSnapshot(epochFloor, firstMeterId, copyOwners(0), tokens.getTable().getState());
+    return createSnapshot(epochFloor, firstMeterId, previousFirstMeterId, copyOwners(0), tokens.getTable().getState());
   }
 
   @Override
@@ -149,6 +160,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       Owner[] previous = copyOwners(loaded.length);
       epochFloor = snapshot.getEpochFloor();
       firstMeterId = snapshot.getFirstMeterId();
+      previousFirstMeterId = snapshot.getPreviousFirstMeterId();
       owners = new AtomicReferenceArray<>(loaded);
       tokens.restoreState(snapshot.getTokens());
       notifyListeners(
@@ -159,12 +171,13 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   }
 
   private static Snapshot createSnapshot(
-      long epochFloor, int firstMeterId, Owner[] owners, TokenState tokens) {
+      long epochFloor, int firstMeterId, int previousFirstMeterId, Owner[] owners, TokenState tokens) {
     return output -> {
       OwnershipSnapshot.Builder snapshot =
           OwnershipSnapshot.newBuilder()
               .setEpochFloor(epochFloor)
               .setFirstMeterId(firstMeterId)
+              .setPreviousFirstMeterId(previousFirstMeterId)
               .setTokens(tokens);
       for (Owner owner : owners) {
         snapshot.addOwners(

@@ -81,6 +81,7 @@ public final class Southbound {
             switchScheduler,
             reservations::getInventory,
             owners::getFirstMeterId,
+            owners::getLowestMeterId,
             meterBurst,
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),

@@ -20,6 +20,7 @@ public record SwitchContext(
     Scheduler scheduler,
     Supplier<Inventory> inventory,
     IntSupplier firstMeterId,
+    IntSupplier lowestMeterId,
     MeterBurst meterBurst,
     FencingReads fencingReads,
     IngressGate ingressGate,

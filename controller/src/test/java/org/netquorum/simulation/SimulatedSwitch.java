@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.netquorum.model.EventQueue;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.Scheduler;
@@ -14,7 +15,6 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
-import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchConnection;
@@ -176,10 +176,10 @@ public final class SimulatedSwitch {
     }
   }
 
-  private void reportRemoval(FlowMatch match) {
+  private void reportRemoval(FlowRule rule) {
     connections.values().stream()
         .filter(connection -> connection.role != Role.SLAVE)
-        .forEach(connection -> connection.sendReply(0, new SwitchMessage.RuleRemoved(match)));
+        .forEach(connection -> connection.sendReply(0, new SwitchMessage.RuleRemoved(rule.match(), rule.createdRevision())));
   }
 
   private record Frame(int xid, ControllerMessage message) {}
@@ -283,6 +283,8 @@ public final class SimulatedSwitch {
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
         case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.ListRulePage page -> sendRules(frame.xid(), rule -> rule.createdRevision() % page.pageCount() == page.pageIndex());
+        case ControllerMessage.ListMeter list -> sendReply(frame.xid(), new SwitchMessage.Meters(tables.listMeters().stream().filter(meter -> meter.meterId() == list.meterId()).toList(), true));
       }
     }
 
@@ -308,6 +310,13 @@ public final class SimulatedSwitch {
                 busy = false;
                 processMessages();
               });
+    }
+
+    private void sendRules(int xid, Predicate<FlowRule> filter) {
+      for (FlowRule rule : tables.listRules().stream().filter(filter).toList()) {
+        sendReply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
+      }
+      sendReply(xid, new SwitchMessage.Rules(List.of(), List.of(), List.of(), true));
     }
 
     private void changeRole(int xid, RoleRequest request) {
@@ -363,12 +372,7 @@ public final class SimulatedSwitch {
                     new long[upByPort.size()],
                     0,
                     true));
-        case RULES -> {
-          for (FlowRule rule : tables.listRules()) {
-            sendReply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
-          }
-          sendReply(xid, new SwitchMessage.Rules(List.of(), List.of(), List.of(), true));
-        }
+        case RULES -> sendRules(xid, _ -> true);
         case RULE_COUNT, OWN_RULE_COUNT ->
             sendReply(xid, new SwitchMessage.RuleCount(tables.listRules().size()));
         case METERS -> sendReply(xid, new SwitchMessage.Meters(tables.listMeters(), true));

@@ -68,7 +68,7 @@ public final class SwitchTables {
   }
 
   /** Returns the error, or null after success. {@code onRemoved} receives each deleted rule. */
-  ErrorReply executeCommand(ControllerMessage.Command command, Consumer<FlowMatch> onRemoved) {
+  ErrorReply executeCommand(ControllerMessage.Command command, Consumer<FlowRule> onRemoved) {
     switch (command) {
       case AddRule(FlowRule rule) -> {
         if (rule.meterId() != 0 && !meters.containsKey(rule.meterId())) {
@@ -102,9 +102,10 @@ public final class SwitchTables {
     return null;
   }
 
-  private void removeRule(FlowMatch match, Consumer<FlowMatch> onRemoved) {
-    if (rules.remove(match) != null) {
-      onRemoved.accept(match);
+  private void removeRule(FlowMatch match, Consumer<FlowRule> onRemoved) {
+    FlowRule removed = rules.remove(match);
+    if (removed != null) {
+      onRemoved.accept(removed);
     }
   }
 }

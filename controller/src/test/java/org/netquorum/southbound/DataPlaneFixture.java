@@ -51,6 +51,7 @@ public final class DataPlaneFixture {
   public final List<AppendedBlock> appendedBlocks = new ArrayList<>();
   public BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
+  int previousFirstMeterId = MeterIds.DEFAULT_FIRST_ID;
 
   /** Entries after this index are committed but not visible. */
   public long visibleLimit = Long.MAX_VALUE;

@@ -381,6 +381,11 @@ public final class FakeController
   }
 
   @Override
+  public int getLowestMeterId() {
+    return Math.min(fixture.previousFirstMeterId, fixture.firstMeterId);
+  }
+
+  @Override
   public int getFirstMeterId() {
     return fixture.firstMeterId;
   }

@@ -67,6 +67,10 @@ public final class FakeSwitch {
   boolean ignoresStatistics;
   long statisticsDelayNanos;
   long nanosPerCommand;
+  long removalDelayNanos;
+
+  /** The most rules or meters in the reply to one request. */
+  int maxListedCount;
 
   /** Whether an echo request bypasses the queued commands, as on a switch with a separate agent. */
   boolean prioritizesEchoes;
@@ -144,10 +148,16 @@ public final class FakeSwitch {
   }
 
   void removeRule(FlowMatch match) {
-    if (rules.remove(match) != null) {
-      connections.stream()
+    FlowRule removed = rules.remove(match);
+    if (removed != null) {
+      Runnable report = () -> connections.stream()
           .filter(c -> c.role != Role.SLAVE)
-          .forEach(c -> c.reply(0, new SwitchMessage.RuleRemoved(match)));
+          .forEach(c -> c.reply(0, new SwitchMessage.RuleRemoved(match, removed.createdRevision())));
+      if (removalDelayNanos == 0) {
+        report.run();
+      } else {
+        fixture.events.schedule(removalDelayNanos, report);
+      }
     }
   }
 
@@ -289,6 +299,12 @@ public final class FakeSwitch {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
         case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.ListRulePage page -> {
+          listingCount += page.pageIndex() == 0 ? 1 : 0;
+          replyWithRules(xid, rule -> rule.createdRevision() % page.pageCount() == page.pageIndex(),
+              page.includesForeignRules() && page.pageIndex() == 0);
+        }
+        case ControllerMessage.ListMeter list -> replyWithMeters(xid, meterId -> meterId == list.meterId());
         case Command command -> {
           ErrorReply error = role == Role.SLAVE ? new ErrorReply(1, 10) : execute(command);
           if (error == null) {
@@ -328,6 +344,24 @@ public final class FakeSwitch {
         role = request.role();
       }
       reply(xid, new SwitchMessage.RoleReply(role, generation));
+    }
+
+    private void replyWithRules(int xid, Predicate<FlowRule> filter, boolean withForeignRules) {
+      List<FlowRule> listed = listRules().stream().filter(filter).toList();
+      maxListedCount = Math.max(maxListedCount, listed.size());
+      for (FlowRule rule : listed) {
+        reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
+      }
+      List<ForeignRule> foreign = new ArrayList<>(foreignRules);
+      foreignMeterIds.forEach(meterId -> foreign.add(new ForeignRule(1, 0, 0, meterId, List.of())));
+      reply(xid, new SwitchMessage.Rules(List.of(), List.of(), withForeignRules ? foreign : List.of(), true));
+    }
+
+    private void replyWithMeters(int xid, Predicate<Integer> filter) {
+      List<SwitchMessage.Meter> meters = meterRates.keySet().stream().filter(filter)
+          .map(meterId -> new SwitchMessage.Meter(meterId, meterRates.get(meterId), meterBursts.getOrDefault(meterId, 0L))).toList();
+      maxListedCount = Math.max(maxListedCount, meters.size());
+      reply(xid, new SwitchMessage.Meters(meters, true));
     }
 
     private void answer(int xid, Request request) {
@@ -373,24 +407,12 @@ public final class FakeSwitch {
         }
         case RULES -> {
           listingCount++;
-          for (FlowRule rule : listRules()) {
-            reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
-          }
-          List<ForeignRule> foreign = new ArrayList<>(foreignRules);
-          foreignMeterIds.forEach(
-              meterId -> foreign.add(new ForeignRule(1, 0, 0, meterId, List.of())));
-          reply(xid, new SwitchMessage.Rules(List.of(), List.of(), foreign, true));
+          replyWithRules(xid, _ -> true, true);
         }
         case RULE_COUNT ->
             reply(xid, new SwitchMessage.RuleCount(listRules().size() + foreignRules.size()));
         case OWN_RULE_COUNT -> reply(xid, new SwitchMessage.RuleCount(listRules().size()));
-        case METERS -> {
-          List<SwitchMessage.Meter> meters = new ArrayList<>();
-          meterRates.forEach((meterId, rate) ->
-              meters.add(
-                  new SwitchMessage.Meter(meterId, rate, meterBursts.getOrDefault(meterId, 0L))));
-          reply(xid, new SwitchMessage.Meters(meters, true));
-        }
+        case METERS -> replyWithMeters(xid, _ -> true);
       }
     }
   }

@@ -288,6 +288,7 @@ class InstallationTest {
 
   @Test
   void meterBelowTheFirstIdStaysUntilItsReservationIsReleased() {
+    fixture.previousFirstMeterId = 1;
     int slot = fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
     source.rules.replaceAll((match, rule) ->

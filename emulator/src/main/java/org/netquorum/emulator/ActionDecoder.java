@@ -28,7 +28,9 @@ final class ActionDecoder {
   private static final int FIELD_HEADER_VLAN_TCI = 0x0802;
   private static final int MAX_LENGTH = 1024;
 
-  // The supported Nicira actions: push:vlan_tci, pop:vlan_tci and clone(decap()).
+  // The supported Nicira actions: load:0->in_port, push:vlan_tci, pop:vlan_tci and clone(decap()).
+  private static final ByteBuf CLEAR_IN_PORT =
+      parseHex("ffff0018000023200007000f000000020000000000000000");
   private static final ByteBuf SAVE_TAG =
       parseHex("ffff001800002320001b0000000008020010000000000000");
   private static final ByteBuf RESTORE_TAG =
@@ -42,6 +44,7 @@ final class ActionDecoder {
   private boolean labeled;
   private boolean pushesLabel;
   private boolean popsLabel;
+  private boolean clearsInPort;
   private int outLabel;
   private int queueId;
   private int outPort;
@@ -86,6 +89,7 @@ final class ActionDecoder {
         popsLabel,
         outLabel,
         queueId,
+        clearsInPort,
         outPort);
   }
 
@@ -159,7 +163,9 @@ final class ActionDecoder {
 
   private void decodeNiciraAction(ByteBuf action) {
     ErrorCode.BAD_ACTION_EXPERIMENTER.require(isOpenVSwitch);
-    if (action.equals(SAVE_TAG)) {
+    if (action.equals(CLEAR_IN_PORT)) {
+      clearsInPort = true;
+    } else if (action.equals(SAVE_TAG)) {
       savedTags.push(hasPendingTag);
     } else if (action.equals(RESTORE_TAG)) {
       ErrorCode.BAD_ACTION_ARGUMENT.require(!savedTags.isEmpty());

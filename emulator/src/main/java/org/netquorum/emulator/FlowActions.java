@@ -21,6 +21,7 @@ record FlowActions(
     boolean popsLabel,
     int outLabel,
     int queueId,
+    boolean clearsInPort,
     int outPort) {
   /** Returns the actions that send a packet unchanged to {@code outPort}, or drop it for 0. */
   static FlowActions createOutput(FlowMatch match, int outPort) {
@@ -37,8 +38,9 @@ record FlowActions(
     return outLabel != 0 || popsLabel ? outLabel : inLabel;
   }
 
-  /** Returns the port that the packet leaves on, or 0: only IN_PORT sends a packet back. */
-  int computeOutPort(int inPort) {
+  /** Returns the port that the packet leaves on, or 0 if that is the port it is known to come from. */
+  int computeOutPort(int arrivalPort) {
+    int inPort = clearsInPort ? 0 : arrivalPort;
     if (outPort == OpenFlow.PORT_IN) {
       return inPort;
     }

@@ -30,6 +30,16 @@ public sealed interface ControllerMessage {
   /** Reads or changes the role of the connection. */
   record RoleRequest(Role role, long generation) implements ControllerMessage {}
 
+  /**
+   * Lists the rules of table 0 whose cookie ends with {@code pageIndex}.
+   *
+   * @param pageCount a power of two
+   */
+  record ListRulePage(int pageIndex, int pageCount, boolean includesForeignRules) implements ControllerMessage {}
+
+  /** Lists one meter. */
+  record ListMeter(int meterId) implements ControllerMessage {}
+
   /** A message that changes the tables of the switch. */
   sealed interface Command extends ControllerMessage {}
 

@@ -137,12 +137,13 @@ final class MessageDecoder {
   }
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {
-    boolean ours = (body.readLong() & COOKIE_MARKER_MASK) == COOKIE_MARKER;
+    long cookie = body.readLong();
+    boolean ours = (cookie & COOKIE_MARKER_MASK) == COOKIE_MARKER;
     int priority = body.getUnsignedShort(body.readerIndex());
     FlowMatch match = ours ? RuleCodec.readMatch(readElement(body.skipBytes(32), 2, 4)) : null;
     return match == null || priority != match.getPriority()
         ? Signal.OTHER
-        : new SwitchMessage.RuleRemoved(match);
+        : new SwitchMessage.RuleRemoved(match, cookie & ~COOKIE_MARKER_MASK);
   }
 
   private static SwitchMessage readMultipart(ByteBuf body, Dialect dialect) {

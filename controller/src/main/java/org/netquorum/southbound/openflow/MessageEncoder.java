@@ -35,6 +35,8 @@ import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.ControllerMessage.EchoReply;
+import org.netquorum.southbound.openflow.ControllerMessage.ListMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.ListRulePage;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
@@ -59,6 +61,9 @@ final class MessageEncoder {
     int type =
         switch (message) {
           case Request request -> writeRequest(request, output);
+          case ListRulePage page -> writeRuleQuery(MULTIPART_FLOW, 0, COOKIE_MARKER | page.pageIndex(),
+              (page.includesForeignRules() ? 0 : COOKIE_MARKER_MASK) | (page.pageCount() - 1), output);
+          case ListMeter list -> writeMeterQuery(list.meterId(), output);
           case AddRule add -> writeAddRule(add.rule(), dialect, output);
           case DeleteRule delete -> {
             writeDeleteHeader(0, delete.match().getPriority(), output);
@@ -134,21 +139,23 @@ final class MessageEncoder {
         writeMultipartHeader(MULTIPART_PORT_STATS, output).writeInt(ANY).writeInt(0);
         yield MULTIPART_REQUEST;
       }
-      case METERS -> {
-        writeMultipartHeader(MULTIPART_METER_CONFIG, output).writeInt(ANY).writeInt(0);
-        yield MULTIPART_REQUEST;
-      }
-      case RULES -> writeRuleQuery(MULTIPART_FLOW, ALL_TABLES, 0, output);
-      case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, output);
-      case OWN_RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, COOKIE_MARKER_MASK, output);
+      case METERS -> writeMeterQuery(ANY, output);
+      case RULES -> writeRuleQuery(MULTIPART_FLOW, ALL_TABLES, 0, 0, output);
+      case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, 0, output);
+      case OWN_RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
     };
   }
 
+  private static int writeMeterQuery(int meterId, ByteBuf output) {
+    writeMultipartHeader(MULTIPART_METER_CONFIG, output).writeInt(meterId).writeInt(0);
+    return MULTIPART_REQUEST;
+  }
+
   private static int writeRuleQuery(
-      int multipartType, int tableId, long cookieMask, ByteBuf output) {
+      int multipartType, int tableId, long cookie, long cookieMask, ByteBuf output) {
     writeMultipartHeader(multipartType, output).writeByte(tableId).writeZero(3);
     output.writeInt(ANY).writeInt(ANY).writeInt(0); // out_port, out_group
-    output.writeLong(COOKIE_MARKER & cookieMask).writeLong(cookieMask);
+    output.writeLong(cookie & cookieMask).writeLong(cookieMask);
     output.writeShort(MATCH_TYPE_OXM).writeShort(4).writeInt(0);
     return MULTIPART_REQUEST;
   }

@@ -53,6 +53,10 @@ final class RuleCodec {
   private static final byte[] DETACH_TAGS =
       HexFormat.of().parseHex(REMOVE_TAGS + FLUSH_CHANGES + RESTORE_TAGS);
 
+  /** {@code load:0->in_port}, after which the output may be the port of arrival. */
+  private static final byte[] CLEAR_IN_PORT =
+      HexFormat.of().parseHex("ffff0018000023200007000f000000020000000000000000");
+
   /** {@code set_queue:1}, the queue of reserved traffic on a link. */
   private static final byte[] SET_RESERVED_QUEUE = HexFormat.of().parseHex("0015000800000001");
 
@@ -108,6 +112,9 @@ final class RuleCodec {
     }
     int start = output.writerIndex();
     output.writeShort(INSTRUCTION_APPLY_ACTIONS).writeShort(0).writeInt(0);
+    if (mustClearInPort(rule.match(), dialect)) {
+      output.writeBytes(CLEAR_IN_PORT);
+    }
     if (rule.outLabel() == 0) {
       if (dialect == Dialect.OPEN_VSWITCH) {
         output.writeBytes(DETACH_TAGS);
@@ -127,6 +134,10 @@ final class RuleCodec {
     int port = rule.outPort() == rule.match().inPort() ? PORT_IN_PORT : rule.outPort();
     output.writeShort(ACTION_OUTPUT).writeShort(16).writeInt(port).writeLong(0);
     output.setShort(start + 2, output.writerIndex() - start);
+  }
+
+  private static boolean mustClearInPort(FlowMatch match, Dialect dialect) {
+    return dialect == Dialect.OPEN_VSWITCH && match.inPort() == 0;
   }
 
   /** Parses an {@code ofp_match} without padding; returns null for one outside the rule layout. */
@@ -229,6 +240,7 @@ final class RuleCodec {
       return unrecognized;
     }
     actions.skipBytes(8);
+    boolean clearsInPort = skipActions(actions, CLEAR_IN_PORT);
     boolean removesTags = skipActions(actions, match.isMpls() ? DETACH_TAGS : PUSH_UNTAGGED);
     if (!match.isMpls()
         && !removesTags
@@ -252,7 +264,7 @@ final class RuleCodec {
     int outPort = port == PORT_IN_PORT ? match.inPort() : port;
     boolean mustRemoveTags = dialect == Dialect.OPEN_VSWITCH && (!match.isMpls() || outLabel == 0);
     FlowRule.Format format =
-        removesTags == mustRemoveTags && setsQueue == (outLabel != 0)
+        removesTags == mustRemoveTags && setsQueue == (outLabel != 0) && clearsInPort == mustClearInPort(match, dialect)
             ? FlowRule.Format.CURRENT
             : FlowRule.Format.LEGACY_ACTIONS;
     return new FlowRule(match, createdRevision, meterId, outLabel, outPort, format);

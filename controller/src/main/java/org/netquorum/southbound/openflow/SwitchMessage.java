@@ -129,7 +129,7 @@ public sealed interface SwitchMessage {
   record RuleCount(long count) implements SwitchMessage {}
 
   /** A rule with our cookie and a match of our layout was deleted, by any connection. */
-  record RuleRemoved(FlowMatch match) implements SwitchMessage {}
+  record RuleRemoved(FlowMatch match, long createdRevision) implements SwitchMessage {}
 
   /**
    * A meter.

@@ -58,6 +58,9 @@ public final class CommandWriter {
    */
   private static final long DELETION_OVERDUE_NANOS = 5 * GRACE_PERIOD_NANOS;
 
+  /** Retries get this fraction of the free window, so they delay a new command only briefly. */
+  private static final int RETRY_DIVISOR = 4;
+
   private record Deferral(TableEntry entry, long dueNanos) {}
 
   private static final class SentCommand {
@@ -103,7 +106,6 @@ public final class CommandWriter {
   private int measuredCapacity = MIN_MEASURED_CAPACITY;
 
   private int inFlightCount;
-  private long batchCount;
 
   /** The remainder of the deletions' share in quarters of a command, for the next batch. */
   private int deletionCredit;
@@ -144,6 +146,10 @@ public final class CommandWriter {
    * Evaluates {@code entry} in the next flush, or after its outstanding command or grace period.
    */
   void enqueue(TableEntry entry) {
+    entry.hasChanged = true;
+    if (entry.stage == Stage.REFUSED || entry.stage == Stage.RETRYING) {
+      entry.stage = Stage.IDLE;
+    }
     if (entry.needsGracePeriod()) {
       if (entry.stage == Stage.IDLE || entry.stage == Stage.QUEUED) {
         entry.stage = Stage.DEFERRED;
@@ -189,11 +195,6 @@ public final class CommandWriter {
     closed = true;
   }
 
-  /** Returns the number of batches sent so far. */
-  long getBatchCount() {
-    return batchCount;
-  }
-
   public int getInFlightCount() {
     return inFlightCount;
   }
@@ -205,6 +206,9 @@ public final class CommandWriter {
 
   public void tick(long nowNanos, int elapsedTicks) {
     refusals.tick(nowNanos);
+    if (refusals.hasRetries()) {
+      scheduleFlush();
+    }
     checkBarrierTimeout(elapsedTicks);
     while (!deferred.isEmpty() && nowNanos - deferred.element().dueNanos() >= 0) {
       expired.add(deferred.remove());
@@ -243,7 +247,6 @@ public final class CommandWriter {
     batches.add(
         new Batch(session.sendNow(ControllerMessage.Request.BARRIER), nowNanos, commands, backlog));
     inFlightCount += commands.size();
-    batchCount++;
     monitor.onProbeSent(nowNanos);
   }
 
@@ -262,8 +265,12 @@ public final class CommandWriter {
       takeExpiredCommands(limit, commands);
     }
     takeQueuedCommands(limit, commands);
+    boolean backlog = commands.size() == limit;
+    if (batches.isEmpty() || !commands.isEmpty()) {
+      takeRetriedCommands(Math.min(limit, commands.size() + Math.ceilDiv(limit, RETRY_DIVISOR)), commands);
+    }
     if (!commands.isEmpty()) {
-      sendBarrier(commands, commands.size() == limit);
+      sendBarrier(commands, backlog);
     } else if (batches.isEmpty()) {
       markDifferenceWritten();
     }
@@ -297,6 +304,13 @@ public final class CommandWriter {
     }
   }
 
+  private void takeRetriedCommands(int limit, List<SentCommand> commands) {
+    TableEntry entry;
+    while (commands.size() < limit && (entry = refusals.pollRetry()) != null) {
+      sendNextCommand(entry, commands);
+    }
+  }
+
   private void takeExpiredCommands(int limit, List<SentCommand> commands) {
     while (commands.size() < limit && !expired.isEmpty()) {
       Deferral deferral = expired.remove();
@@ -310,6 +324,7 @@ public final class CommandWriter {
   private void sendNextCommand(TableEntry entry, List<SentCommand> commands) {
     Command command = entry.getNextCommand();
     entry.stage = Stage.IDLE;
+    entry.hasChanged = false;
     if (command != null) {
       entry.stage =
           command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
@@ -350,10 +365,14 @@ public final class CommandWriter {
       sent.entry.stage = Stage.IDLE;
       if (sent.error == null) {
         sent.entry.onSucceeded(sent.command);
+        if (sent.command instanceof ControllerMessage.DeleteRule) {
+          refusals.onRuleDeleted();
+        }
       } else {
         refusals.addRefusal(sent.entry, sent.command, sent.error, nowNanos);
-        if (!sent.entry.onRefused()) {
+        if (!sent.entry.onRefused() && !sent.entry.hasChanged) {
           sent.entry.stage = Stage.REFUSED;
+          continue;
         }
       }
       enqueue(sent.entry);

@@ -11,7 +11,7 @@ import org.netquorum.southbound.session.SwitchSession;
 /**
  * Reports a rule of another writer that can take reserved packets. OpenFlow 1.3 does not announce
  * added rules, and a listing is expensive, so the foreign rules are counted often and listed when
- * their count changes.
+ * their count changes. So are the rules with our cookie, which a restored dump can add.
  */
 public final class ForeignRuleAudit {
   private static final int PERIOD_TICKS = 250;
@@ -24,6 +24,10 @@ public final class ForeignRuleAudit {
   private List<ForeignRule> candidates = List.of();
   private int candidateIndex;
   private long listedCount;
+
+  /** The rules with our cookie that the last count found beyond the known ones. */
+  private long surplusCount;
+
   private int remainingTicks;
   private int totalCountXid;
   private int ownCountXid;
@@ -43,6 +47,11 @@ public final class ForeignRuleAudit {
     updateCondition();
   }
 
+  /** Returns the number of foreign rules of table 0 in the last listing. */
+  long getListedCount() {
+    return listedCount;
+  }
+
   public void tick(int elapsedTicks) {
     remainingTicks -= elapsedTicks;
     if (remainingTicks > 0) {
@@ -50,19 +59,23 @@ public final class ForeignRuleAudit {
     }
     remainingTicks = PERIOD_TICKS;
     updateCondition(); // Our own rules may have changed.
-    if (!owned.getRules().isEmpty()) {
-      totalCount = -1;
-      totalCountXid = session.send(Request.RULE_COUNT);
-      ownCountXid = session.sendNow(Request.OWN_RULE_COUNT);
-    }
+    totalCount = -1;
+    totalCountXid = session.send(Request.RULE_COUNT);
+    ownCountXid = session.sendNow(Request.OWN_RULE_COUNT);
   }
 
-  /** Returns whether the number of foreign rules differs from that of the last listing. */
+  /** Returns whether a number of rules has changed in a way that our commands do not explain. */
   public boolean findDifference(int xid, long ruleCount) {
     if (xid == totalCountXid) {
       totalCount = ruleCount;
     }
-    return xid == ownCountXid && totalCount >= 0 && totalCount - ruleCount != listedCount;
+    if (xid != ownCountXid) {
+      return false;
+    }
+    long previousSurplusCount = surplusCount;
+    surplusCount = ruleCount - owned.getRules().countInstalledRules();
+    return (surplusCount != 0 && surplusCount != previousSurplusCount)
+        || (totalCount >= 0 && totalCount - ruleCount != listedCount);
   }
 
   private void updateCondition() {

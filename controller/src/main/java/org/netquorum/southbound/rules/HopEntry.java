@@ -28,6 +28,10 @@ final class HopEntry extends TableEntry {
   private @Nullable EarlyRule earlyRule;
   private Content content = Content.NO_RULE;
   private boolean confirmationDue;
+
+  /** Whether the committed rule was confirmed, by this owner or an earlier one. */
+  private boolean mayCarryTraffic;
+
   private boolean earlyRuleConfirmed;
 
   HopEntry(RuleTable table, long key) {
@@ -39,6 +43,7 @@ final class HopEntry extends TableEntry {
   void setCommitted(@Nullable HopRule rule, boolean awaited) {
     HopRule previousTarget = getTarget();
     committed = rule;
+    mayCarryTraffic = !awaited;
     confirmationDue = awaited && !(earlyRuleConfirmed && isEarlyRuleCommitted());
     updateContent(previousTarget);
   }
@@ -69,6 +74,17 @@ final class HopEntry extends TableEntry {
   @Nullable FlowRule getInstalledRule() {
     HopRule target = getTarget();
     return target != null && content == Content.TARGET_RULE ? target.toFlowRule() : null;
+  }
+
+  @Override
+  boolean needsCookie(long createdRevision) {
+    HopRule target = getTarget();
+    return target != null && target.toFlowRule().hasCookieOf(createdRevision);
+  }
+
+  @Override
+  boolean isUrgent() {
+    return committed != null && mayCarryTraffic;
   }
 
   @Override
@@ -108,6 +124,7 @@ final class HopEntry extends TableEntry {
     } else if (content != Content.TARGET_RULE) {
       return new AddRule(target.toFlowRule());
     } else if (committed != null && holdsCommittedRule()) {
+      mayCarryTraffic = true;
       if (confirmationDue) {
         confirmationDue = false;
         exchange.sendConfirmation(committed);

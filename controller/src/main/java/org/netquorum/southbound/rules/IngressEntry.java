@@ -131,6 +131,39 @@ public final class IngressEntry extends TableEntry {
     return installed;
   }
 
+  /** Returns false if the installed rule belongs to a record that never asked for the rate. */
+  boolean mayHaveRate(long rateKbps) {
+    Claim holder = findHolder();
+    return holder == null
+        || holder.record.bandwidthMbps() == rateKbps / 1000
+        || holder.record.paths().stream().anyMatch(path -> path.bookedMbps() == rateKbps / 1000);
+  }
+
+  int countInstalledRules() {
+    return (installed == null ? 0 : 1) + (shadowsLegacyRule ? 1 : 0);
+  }
+
+  boolean holdsPriorityOf(FlowRule rule) {
+    return rule.format() == Format.LEGACY_PRIORITY
+        ? hasLegacyPriority() || shadowsLegacyRule
+        : installed != null && !hasLegacyPriority();
+  }
+
+  @Override
+  boolean needsCookie(long createdRevision) {
+    return claims.stream()
+        .anyMatch(claim ->
+            claim.record.phase() != ReservationRecord.Phase.RELEASED
+                && FlowRule.createDropRule(match, claim.record.createdRevision()).hasCookieOf(createdRevision));
+  }
+
+  @Override
+  boolean isUrgent() {
+    Claim unreleased = findUnreleasedClaim();
+    return unreleased != null
+        && (unreleased.record.retiredRevision() != 0 || table.getRefusedMatches().blocksWiderMatch(this));
+  }
+
   void suspendHopWaits() {
     claims.forEach(claim -> context.ingressGate().suspendWait(claim.record.slot()));
   }

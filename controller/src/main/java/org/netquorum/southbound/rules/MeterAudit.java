@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import java.util.Arrays;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.session.SwitchSession;
@@ -7,33 +8,54 @@ import org.netquorum.southbound.session.SwitchSession;
 /**
  * Periodically compares the meters of a switch with the known ones. Deleting a meter also deletes
  * its rules, and OpenFlow 1.3 reports neither.
+ *
+ * <p>Commands continue during the listing. The barrier replies of earlier commands precede its
+ * reply and those of later ones follow it, so the known meters are those that it must list. A
+ * switch that executes later commands first causes only a needless reconciliation.
  */
 public final class MeterAudit {
   private static final int PERIOD_TICKS = 500;
 
+  /** Probe replies wait behind a listing, so more meters are read singly, spread over the period. */
+  private static final int MAX_LISTED_COUNT = 1024;
+
   private final SwitchSession session;
-  private final CommandWriter writer;
   private final MeterTable known;
   private int remainingTicks;
   private int requestXid;
-  private long batchCountAtRequest;
   private int matchingCount;
+  private int[] singleIds = new int[0];
+  private int requestedCount;
 
   public MeterAudit(
-      SwitchSession session, CommandWriter writer, MeterTable known, int switchIndex) {
+      SwitchSession session, MeterTable known, int switchIndex) {
     this.session = session;
-    this.writer = writer;
     this.known = known;
     remainingTicks = PERIOD_TICKS / 2 + switchIndex % PERIOD_TICKS;
   }
 
   public void tick(int elapsedTicks) {
     remainingTicks = Math.max(0, remainingTicks - elapsedTicks);
-    if (remainingTicks == 0 && known.getMeterCount() > 0 && writer.getInFlightCount() == 0) {
+    int dueCount = (int) ((long) singleIds.length * (PERIOD_TICKS - remainingTicks) / PERIOD_TICKS);
+    for (; requestedCount < dueCount; requestedCount++) {
+      ControllerMessage request = new ControllerMessage.ListMeter(singleIds[requestedCount]);
+      if (requestedCount + 1 < dueCount) {
+        session.send(request);
+      } else {
+        session.sendNow(request);
+      }
+    }
+    if (remainingTicks == 0 && known.getMeterCount() > 0) {
       remainingTicks = PERIOD_TICKS;
-      matchingCount = 0;
-      batchCountAtRequest = writer.getBatchCount();
-      requestXid = session.sendRequest(ControllerMessage.Request.METERS);
+      requestedCount = 0;
+      if (known.getMeterCount() > MAX_LISTED_COUNT) {
+        singleIds = known.listMeterIds();
+        Arrays.sort(singleIds);
+      } else {
+        singleIds = new int[0];
+        matchingCount = 0;
+        requestXid = session.sendRequest(ControllerMessage.Request.METERS);
+      }
     }
   }
 
@@ -41,9 +63,9 @@ public final class MeterAudit {
    * Returns whether the reply is complete and lacks a known meter or lists it with other settings.
    */
   public boolean findDifference(int xid, SwitchMessage.Meters part) {
-    // A listing that overlaps our own commands proves nothing.
-    if (xid != requestXid || writer.getBatchCount() != batchCountAtRequest) {
-      return false;
+    if (xid != requestXid) {
+      // A deleted meter is missed here, but the count of the rules shows it.
+      return part.meters().stream().anyMatch(meter -> known.getRate(meter.meterId()) != MeterTable.ABSENT && !known.containsMeter(meter));
     }
     for (SwitchMessage.Meter meter : part.meters()) {
       matchingCount += known.containsMeter(meter) ? 1 : 0;

@@ -89,6 +89,10 @@ final class MeterTable {
     return ratesKbps.size();
   }
 
+  int[] listMeterIds() {
+    return ratesKbps.keySet().toIntArray();
+  }
+
   long getRate(int meterId) {
     return ratesKbps.getOrDefault(meterId, ABSENT);
   }

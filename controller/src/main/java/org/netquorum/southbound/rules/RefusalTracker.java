@@ -4,9 +4,12 @@ import static org.netquorum.model.SwitchCondition.REFUSED_METER;
 import static org.netquorum.model.SwitchCondition.REFUSED_REQUEST;
 import static org.netquorum.model.SwitchCondition.REFUSED_RULE;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -24,6 +27,8 @@ import org.netquorum.southbound.session.OwnedSwitch;
 
 /**
  * Retries the commands that a switch refused, and reports them as conditions.
+ *
+ * <p>Retries take only the capacity that other commands leave, urgent ones first.
  *
  * <p>Paths avoid a switch that refuses rules, so soon no command tests it any more. The condition
  * therefore ends only when the switch has accepted a probe rule or meter.
@@ -44,6 +49,12 @@ final class RefusalTracker {
 
   /** The entries that were refused and have not been idle since. */
   private final Map<TableEntry, SwitchCondition> refused = new LinkedHashMap<>();
+
+  /** The refused entries whose retry is due. */
+  private final ArrayDeque<TableEntry> retries = new ArrayDeque<>();
+
+  /** The refused entries that were urgent at their last refusal or retry period. */
+  private final SequencedSet<TableEntry> urgentEntries = new LinkedHashSet<>();
 
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private long retryNanos;
@@ -72,6 +83,9 @@ final class RefusalTracker {
     owned.raiseCondition(condition, "refused " + subject + " with " + error);
     retryNanos = refused.isEmpty() ? nowNanos + retryDelayNanos : retryNanos;
     refused.put(entry, condition);
+    if (entry.isUrgent()) {
+      urgentEntries.add(entry);
+    }
     // A full meter table refuses the probe indefinitely, and a listing would find no difference.
     metersDiffer |= error.isMeterMismatch() && !(entry instanceof Probe && error.isInvalidMeter());
   }
@@ -87,6 +101,7 @@ final class RefusalTracker {
     if (refused.isEmpty()) {
       retryDelayNanos = MIN_RETRY_NANOS;
       metersDiffer = false;
+      urgentEntries.clear();
     } else if (nowNanos - retryNanos >= 0) {
       retryEntries(nowNanos);
     }
@@ -110,8 +125,37 @@ final class RefusalTracker {
     }
     for (TableEntry entry : refused.keySet()) {
       if (entry.stage == Stage.REFUSED) {
-        entry.stage = Stage.IDLE;
+        entry.stage = Stage.RETRYING;
+        if (entry.isUrgent()) {
+          urgentEntries.add(entry);
+          retries.addFirst(entry);
+        } else {
+          retries.addLast(entry);
+        }
+      }
+    }
+  }
+
+  boolean hasRetries() {
+    return !retries.isEmpty();
+  }
+
+  /** Returns the next entry to retry, or null. */
+  @Nullable TableEntry pollRetry() {
+    TableEntry entry = retries.poll();
+    while (entry != null && entry.stage != Stage.RETRYING) {
+      entry = retries.poll();
+    }
+    return entry;
+  }
+
+  /** Gives the table entry that a deletion has freed to an urgent rule. */
+  void onRuleDeleted() {
+    while (!urgentEntries.isEmpty()) {
+      TableEntry entry = urgentEntries.removeFirst();
+      if (entry.stage == Stage.REFUSED || entry.stage == Stage.RETRYING) {
         table.enqueue(entry);
+        return;
       }
     }
   }

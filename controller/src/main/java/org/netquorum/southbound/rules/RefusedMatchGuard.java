@@ -55,6 +55,11 @@ final class RefusedMatchGuard {
     }
   }
 
+  boolean blocksWiderMatch(IngressEntry entry) {
+    Refusal refusal = refusalsByPriority.getOrDefault(entry.getMatch().getPriority(), Map.of()).get(entry);
+    return refusal != null && !refusal.blockedEntries.isEmpty();
+  }
+
   /** Returns whether {@code entry} may forward; if not, wakes it when that may have changed. */
   boolean awaitRefusedMatches(IngressEntry entry) {
     int priority = entry.getMatch().getPriority();

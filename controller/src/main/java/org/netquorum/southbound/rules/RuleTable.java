@@ -114,16 +114,41 @@ public final class RuleTable {
   }
 
   /**
-   * Returns whether our own deletion explains the removal, which a switch may report after the
-   * barrier reply.
+   * Returns whether the removed rule is not needed. A switch may report our own deletion long after
+   * the barrier reply, when the match already has the rule of another reservation.
    */
-  public boolean isRemovalExpected(FlowMatch match) {
-    TableEntry entry =
-        isHopMatch(match) ? hops.get(HopRule.createKey(match)) : ingresses.get(match);
-    if (entry == null || entry.stage == TableEntry.Stage.DELETING) {
+  public boolean isRemovalExpected(SwitchMessage.RuleRemoved removed) {
+    TableEntry entry = findEntry(removed.match());
+    return entry == null
+        || !entry.needsCookie(removed.createdRevision())
+        || (writer != null && entry.stage != TableEntry.Stage.IN_FLIGHT && !entry.hasInstalledRule());
+  }
+
+  private @Nullable TableEntry findEntry(FlowMatch match) {
+    return isHopMatch(match) ? hops.get(HopRule.createKey(match)) : ingresses.get(match);
+  }
+
+  /** Returns whether the switch is known to hold, or may just have added, a rule with the match and priority of {@code rule}. */
+  boolean isKnownRule(FlowRule rule) {
+    TableEntry entry = findEntry(rule.match());
+    if (entry != null && entry.stage == TableEntry.Stage.IN_FLIGHT) {
       return true;
     }
-    return writer != null && entry.stage != TableEntry.Stage.IN_FLIGHT && !entry.hasInstalledRule();
+    return entry instanceof IngressEntry ingress
+        ? ingress.holdsPriorityOf(rule)
+        : entry != null && entry.hasInstalledRule();
+  }
+
+  /** Returns whether the switch is known to hold exactly {@code rule}. */
+  boolean isInstalled(FlowRule rule) {
+    TableEntry entry = findEntry(rule.match());
+    return entry != null && rule.equals(entry.getInstalledRule());
+  }
+
+  /** Returns the number of our rules that the switch is known to hold. */
+  int countInstalledRules() {
+    return (int) hops.values().stream().filter(HopEntry::hasInstalledRule).count()
+        + ingresses.values().stream().mapToInt(IngressEntry::countInstalledRules).sum();
   }
 
   /** Records {@code actual} as the state of the switch, and queues the difference. */
@@ -132,7 +157,7 @@ public final class RuleTable {
     hasOmittedRules = actual.hasOmittedRules;
     attachNanos = context.scheduler().getNanos();
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
-    IntSet unalteredRuleMeterIds = new IntOpenHashSet();
+    Map<Integer, IngressEntry> entriesByLowMeterId = new HashMap<>();
     IntSet usedMeterIds = new IntOpenHashSet();
     actual.foreignRules.forEach(rule -> usedMeterIds.add(rule.meterId()));
     for (FlowRule rule : actual.rules) {
@@ -141,14 +166,15 @@ public final class RuleTable {
         getHopEntry(HopRule.createKey(match)).setInstalled(rule);
       } else {
         getIngressEntry(match).addListedRule(rule);
-        if (rule.outPort() != 0) {
-          unalteredRuleMeterIds.add(rule.meterId());
+        if (rule.outPort() != 0 && rule.meterId() >= context.lowestMeterId().getAsInt() && rule.meterId() < context.firstMeterId().getAsInt()) {
+          entriesByLowMeterId.put(rule.meterId(), getIngressEntry(match));
         }
       }
     }
     for (SwitchMessage.Meter meter : actual.meters) {
+      IngressEntry user = entriesByLowMeterId.get(meter.meterId());
       if (!usedMeterIds.contains(meter.meterId())
-          && meters.mayOwnMeter(meter, unalteredRuleMeterIds.contains(meter.meterId()))) {
+          && meters.mayOwnMeter(meter, user != null && user.mayHaveRate(meter.rateKbps()))) {
         meters.addListedMeter(meter);
       } else {
         meters.addForeignMeter(meter.meterId());
@@ -156,6 +182,8 @@ public final class RuleTable {
     }
     ingresses.values().forEach(entry -> usedMeterIds.add(entry.getMeterId()));
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
+    hops.values().stream().filter(HopEntry::isUrgent).forEach(newWriter::enqueue);
+    ingresses.values().stream().filter(IngressEntry::isUrgent).forEach(newWriter::enqueue);
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
     for (SwitchMessage.Meter meter : actual.meters) {

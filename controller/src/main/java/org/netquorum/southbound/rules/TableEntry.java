@@ -18,10 +18,15 @@ abstract class TableEntry {
     IN_FLIGHT,
     /** In flight, and the command deletes a rule. */
     DELETING,
-    REFUSED
+    REFUSED,
+    /** Refused, and queued behind all other commands. */
+    RETRYING
   }
 
   Stage stage = Stage.IDLE;
+
+  /** Whether the entry was enqueued again while its command was in flight. */
+  boolean hasChanged;
 
   /** The end of the grace period, while the stage is {@code DEFERRED}. */
   long dueNanos;
@@ -42,6 +47,19 @@ abstract class TableEntry {
    */
   @Nullable FlowRule getInstalledRule() {
     return null;
+  }
+
+  /** Returns whether a rule with the cookie of {@code createdRevision} must stay on the switch. */
+  boolean needsCookie(long createdRevision) {
+    return false;
+  }
+
+  /**
+   * Returns whether the missing rule interrupts traffic that was confirmed. Such rules get the free
+   * entries of a table first.
+   */
+  boolean isUrgent() {
+    return false;
   }
 
   /** Returns the next command, or null if the entry has converged or is waiting. */

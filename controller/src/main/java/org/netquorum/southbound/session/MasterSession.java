@@ -8,7 +8,6 @@ import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
-import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
@@ -202,10 +201,10 @@ final class MasterSession {
       }
       case SwitchMessage.RuleCount reply -> {
         if (ruleAudit != null && foreignAudit.findDifference(xid, reply.count())) {
-          ruleAudit.startListing();
+          ruleAudit.onCountChanged();
         }
       }
-      case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed.match());
+      case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed);
       case ErrorReply error -> onError(xid, error);
       default -> {}
     }
@@ -309,7 +308,7 @@ final class MasterSession {
       owned.getRules().attach(writer, actual);
       writer.runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       writer.scheduleFlush();
-      audit = new MeterAudit(session, writer, owned.getRules().getMeters(), owned.getIndex());
+      audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
       ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
       foreignAudit.setListedRules(actual.foreignRules);
     }
@@ -327,9 +326,9 @@ final class MasterSession {
   /**
    * Reconciles again after another writer, such as an operator's tool, deleted one of our rules.
    */
-  private void onRuleRemoved(FlowMatch match) {
+  private void onRuleRemoved(SwitchMessage.RuleRemoved removed) {
     // Before the records are loaded, the rule may be expected although the table lacks its entry.
-    if (barrierPassed && owned.hasRecords() && owned.getRules().isRemovalExpected(match)) {
+    if (barrierPassed && owned.hasRecords() && owned.getRules().isRemovalExpected(removed)) {
       return;
     }
     if (state == State.WRITING) {
