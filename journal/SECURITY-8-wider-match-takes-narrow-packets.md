@@ -11,5 +11,10 @@
 **Cost.** Those wider reservations deliver nothing until an entry is free or the narrow one is released. They stay `INSTALLED`, with the fault `RULES_REFUSED`.
 One table entry cannot both forward the wide match and spare the narrow one, and the narrow reservation is committed, so loss was preferred to misdelivery.
 
+This is an exception to "after `INSTALLED`, packets arrive". The controller simulation does not exercise it, since its full tables refuse overwrites too.
+
+**Regression.** The first version retried a refused overwrite after the table had recovered, which the simulation's `InstalledDelivery` reported. Only a new refusal
+of the narrow match repeats it now (`wideRuleIsNotStoppedAfterItsSwitchHasRecovered`).
+
 **Rejected.** A spare entry covers only the first refusal. Refusing such reserves at admission covers only those after the first. A second table depends on the switch.
 A wide rule of release 0.1.0 that a full table keeps from being converted is not overwritten.

@@ -6,7 +6,8 @@
 because the rule was not its own.
 
 **Fix.** No inactive record is confirmed while the match has a forwarding rule, unless that rule belongs to an active reservation.
+The same mistake followed a restore: the release of a record that was `DOWN` in the backup counted as confirmed. A restore now discards that confirmation.
 
-**Test.** `OverlappingMatchesTest.releaseIsUnconfirmedWhileAnEarlierRuleOfItsMatchForwards`.
+**Test.** `OverlappingMatchesTest.releaseIsUnconfirmedWhileAnEarlierRuleOfItsMatchForwards`, `ReservationViewTest`.
 
 **Cost.** Such a release waits for the deletion of the earlier rule.

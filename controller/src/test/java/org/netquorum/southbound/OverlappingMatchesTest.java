@@ -157,6 +157,18 @@ class OverlappingMatchesTest {
   }
 
   @Test
+  void wideRuleIsNotStoppedAfterItsSwitchHasRecovered() {
+    awaitConvergence();
+    source.refusal = command -> command instanceof AddRule;
+    reserveVlan(7, 0, 1);
+    reserveVlan(8, 0, 1);
+    fixture.events.runFor(1000);
+    source.refusal = _ -> false;
+    source.commandListener = () -> assertFalse(findRule(UNTAGGED).isDropRule());
+    awaitConvergence();
+  }
+
+  @Test
   void continuousNarrowReservesDoNotStarveAnEnclosingMatch() {
     awaitConvergence();
     int middle = -1;

@@ -61,6 +61,9 @@ public final class IngressEntry extends TableEntry {
   /** Whether the switch has no rule for the match, and has refused its drop rule. */
   private boolean isDropRuleRefused;
 
+  /** Whether the switch refused to stop this rule, and has refused no narrower match since. */
+  private boolean isOverwriteRefused;
+
   /** See {@link IngressOrder#awaitNarrowerRules}. */
   private long sequenceLimit = NO_SEQUENCE_LIMIT;
 
@@ -196,7 +199,7 @@ public final class IngressEntry extends TableEntry {
     }
     Claim unreleased = findUnreleasedClaim();
     boolean obsolete = settleInactiveClaims(unreleased != null);
-    if (unreleased != null && forwardsRefusedMatch()) {
+    if (unreleased != null && forwardsRefusedMatch() && !isOverwriteRefused) {
       return new AddRule(FlowRule.createDropRule(match, unreleased.record.createdRevision()));
     }
     Command command = null;
@@ -221,6 +224,12 @@ public final class IngressEntry extends TableEntry {
       }
     }
     return command;
+  }
+
+  /** Only a new refusal repeats an overwrite, since the switch may accept the narrow rule by now. */
+  void onNarrowerMatchRefused() {
+    isOverwriteRefused = false;
+    resumeUpdate();
   }
 
   private boolean forwardsRefusedMatch() {
@@ -410,6 +419,8 @@ public final class IngressEntry extends TableEntry {
   boolean onRefused() {
     boolean triesDropRule = !lastCommandRefused && isUncovered();
     isDropRuleRefused = lastCommandRefused && installed == null;
+    isOverwriteRefused = forwardsRefusedMatch();
+    table.getRefusedMatches().onRefusedAgain(this);
     lastCommandRefused = true;
     updateOrder();
     return triesDropRule;

@@ -55,9 +55,18 @@ final class RefusedMatchGuard {
     }
   }
 
+  void onRefusedAgain(IngressEntry entry) {
+    getBlockedEntries(entry).forEach(IngressEntry::onNarrowerMatchRefused);
+  }
+
   boolean blocksWiderMatch(IngressEntry entry) {
-    Refusal refusal = refusalsByPriority.getOrDefault(entry.getMatch().getPriority(), Map.of()).get(entry);
-    return refusal != null && !refusal.blockedEntries.isEmpty();
+    return !getBlockedEntries(entry).isEmpty();
+  }
+
+  private Set<IngressEntry> getBlockedEntries(IngressEntry entry) {
+    Refusal refusal =
+        refusalsByPriority.getOrDefault(entry.getMatch().getPriority(), Map.of()).get(entry);
+    return refusal == null ? Set.of() : refusal.blockedEntries;
   }
 
   /** Returns whether {@code entry} may forward; if not, wakes it when that may have changed. */
@@ -82,7 +91,7 @@ final class RefusedMatchGuard {
     for (var entries : coveredByPriority.headMap(priority, false).reversed().values()) {
       for (IngressEntry wider : entries) {
         if (wider.getMatch().overlaps(refused.getMatch())) {
-          wider.resumeUpdate();
+          wider.onNarrowerMatchRefused();
           if (wider.getMatch().contains(refused.getMatch())) {
             refusal.enclosingEntry = wider;
             return;
