@@ -7,7 +7,7 @@ final class LegacyTables {
   private static final Pattern LATER_ACTIONS =
       Pattern.compile(
           "((push|pop):NXM_OF_VLAN_TCI\\[]|set_field:0->vlan_tci|clone\\(decap\\(\\)\\)|set_queue:1"
- + "|load:0->NXM_OF_IN_PORT\\[]),");
+              + "|load:0->NXM_OF_IN_PORT\\[]),");
   private static final Pattern IPV4_PRIORITY = Pattern.compile("(?<=priority=)\\d+(?=,ip)");
   private static final int PRIORITY_INCREASE = 5000;
   private static final Pattern METER = Pattern.compile("(meter=\\d+) .*?(rate=\\d+)");

@@ -29,7 +29,8 @@ public final class InitialState {
     // The content does not depend on the controller id, and is written once per member.
     ByteString.Output reservations = ByteString.newOutput();
     new ReservationStateMachine(1).captureSnapshot().writeTo(reservations);
-    return new InitialState(1, reservations::writeTo, OwnershipStateMachine.createEmptySnapshot(0, firstMeterId));
+    return new InitialState(
+        1, reservations::writeTo, OwnershipStateMachine.createEmptySnapshot(0, firstMeterId));
   }
 
   /** Returns the state of {@code backup}, with identifiers above those of all earlier clusters. */
@@ -41,7 +42,10 @@ public final class InitialState {
     return new InitialState(
         IdentifierFloors.computeIndexFloor(backup.index(), nowMicros),
         RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
-        OwnershipStateMachine.createEmptySnapshot(IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros), firstMeterId, backup.firstMeterId()));
+        OwnershipStateMachine.createEmptySnapshot(
+            IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros),
+            firstMeterId,
+            backup.firstMeterId()));
   }
 
   public void writeDataDirectory(ControllerConfig config) throws IOException {

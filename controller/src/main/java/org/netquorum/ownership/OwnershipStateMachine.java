@@ -50,13 +50,19 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   }
 
   /** {@code previousFirstMeterId} is the first meter id of the restored backup, or 0. */
-  public static Snapshot createEmptySnapshot(long epochFloor, int firstMeterId, int previousFirstMeterId) {
+  public static Snapshot createEmptySnapshot(
+      long epochFloor, int firstMeterId, int previousFirstMeterId) {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
     if (epochFloor < 0 || epochFloor >= MAX_EPOCH) {
       throw new IllegalArgumentException(
           "epoch floor " + epochFloor + " must be in the range 0 to " + (MAX_EPOCH - 1));
     }
-    return createSnapshot(epochFloor, firstMeterId, previousFirstMeterId, new Owner[0], TokenState.getDefaultInstance());
+    return createSnapshot(
+        epochFloor,
+        firstMeterId,
+        previousFirstMeterId,
+        new Owner[0],
+        TokenState.getDefaultInstance());
   }
 
   /** Returns the log key of a switch. */
@@ -141,7 +147,12 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   @Override
   public Snapshot captureSnapshot() {
-    return createSnapshot(epochFloor, firstMeterId, previousFirstMeterId, copyOwners(0), tokens.getTable().getState());
+    return createSnapshot(
+        epochFloor,
+        firstMeterId,
+        previousFirstMeterId,
+        copyOwners(0),
+        tokens.getTable().getState());
   }
 
   @Override
@@ -171,7 +182,11 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   }
 
   private static Snapshot createSnapshot(
-      long epochFloor, int firstMeterId, int previousFirstMeterId, Owner[] owners, TokenState tokens) {
+      long epochFloor,
+      int firstMeterId,
+      int previousFirstMeterId,
+      Owner[] owners,
+      TokenState tokens) {
     return output -> {
       OwnershipSnapshot.Builder snapshot =
           OwnershipSnapshot.newBuilder()

@@ -13,9 +13,26 @@ class ReservationViewTest {
   /** A restore sets the retired revision of a {@code DOWN} record to 0. */
   @ParameterizedTest
   @CsvSource({"5, true", "0, false"})
-  void releaseWithoutPathsIsConfirmedOnlyIfTheIngressHadStopped(long retiredRevision, boolean expected) {
-    ReservationRecord record = new ReservationRecord("r", 0, 1, new Demand(0, 1, 1000, null), 1 << 19,
-        ReservationRecord.Phase.RELEASED, 100, 6, retiredRevision, 6, List.of(), 0, 0, 1);
-    assertEquals(expected, new ReservationView(record, Inventory.EMPTY, /* installed= */ false).isTrafficStopped());
+  void releaseWithoutPathsIsConfirmedOnlyIfTheIngressHadStopped(
+      long retiredRevision, boolean expected) {
+    ReservationRecord record =
+        new ReservationRecord(
+            "r",
+            0,
+            1,
+            new Demand(0, 1, 1000, null),
+            1 << 19,
+            ReservationRecord.Phase.RELEASED,
+            100,
+            6,
+            retiredRevision,
+            6,
+            List.of(),
+            0,
+            0,
+            1);
+    assertEquals(
+        expected,
+        new ReservationView(record, Inventory.EMPTY, /* installed= */ false).isTrafficStopped());
   }
 }

@@ -179,7 +179,9 @@ public final class SimulatedSwitch {
   private void reportRemoval(FlowRule rule) {
     connections.values().stream()
         .filter(connection -> connection.role != Role.SLAVE)
-        .forEach(connection -> connection.sendReply(0, new SwitchMessage.RuleRemoved(rule.match(), rule.createdRevision())));
+        .forEach(connection ->
+            connection.sendReply(
+                0, new SwitchMessage.RuleRemoved(rule.match(), rule.createdRevision())));
   }
 
   private record Frame(int xid, ControllerMessage message) {}
@@ -283,8 +285,17 @@ public final class SimulatedSwitch {
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
         case ControllerMessage.EchoReply _ -> {}
-        case ControllerMessage.ListRulePage page -> sendRules(frame.xid(), rule -> rule.createdRevision() % page.pageCount() == page.pageIndex());
-        case ControllerMessage.ListMeter list -> sendReply(frame.xid(), new SwitchMessage.Meters(tables.listMeters().stream().filter(meter -> meter.meterId() == list.meterId()).toList(), true));
+        case ControllerMessage.ListRulePage page ->
+            sendRules(
+                frame.xid(), rule -> rule.createdRevision() % page.pageCount() == page.pageIndex());
+        case ControllerMessage.ListMeter list ->
+            sendReply(
+                frame.xid(),
+                new SwitchMessage.Meters(
+                    tables.listMeters().stream()
+                        .filter(meter -> meter.meterId() == list.meterId())
+                        .toList(),
+                    true));
       }
     }
 

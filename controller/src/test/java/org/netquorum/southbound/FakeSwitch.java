@@ -150,9 +150,12 @@ public final class FakeSwitch {
   void removeRule(FlowMatch match) {
     FlowRule removed = rules.remove(match);
     if (removed != null) {
-      Runnable report = () -> connections.stream()
-          .filter(c -> c.role != Role.SLAVE)
-          .forEach(c -> c.reply(0, new SwitchMessage.RuleRemoved(match, removed.createdRevision())));
+      Runnable report =
+          () ->
+              connections.stream()
+                  .filter(c -> c.role != Role.SLAVE)
+                  .forEach(c ->
+                      c.reply(0, new SwitchMessage.RuleRemoved(match, removed.createdRevision())));
       if (removalDelayNanos == 0) {
         report.run();
       } else {
@@ -301,10 +304,13 @@ public final class FakeSwitch {
         case ControllerMessage.EchoReply _ -> {}
         case ControllerMessage.ListRulePage page -> {
           listingCount += page.pageIndex() == 0 ? 1 : 0;
-          replyWithRules(xid, rule -> rule.createdRevision() % page.pageCount() == page.pageIndex(),
+          replyWithRules(
+              xid,
+              rule -> rule.createdRevision() % page.pageCount() == page.pageIndex(),
               page.includesForeignRules() && page.pageIndex() == 0);
         }
-        case ControllerMessage.ListMeter list -> replyWithMeters(xid, meterId -> meterId == list.meterId());
+        case ControllerMessage.ListMeter list ->
+            replyWithMeters(xid, meterId -> meterId == list.meterId());
         case Command command -> {
           ErrorReply error = role == Role.SLAVE ? new ErrorReply(1, 10) : execute(command);
           if (error == null) {
@@ -354,12 +360,20 @@ public final class FakeSwitch {
       }
       List<ForeignRule> foreign = new ArrayList<>(foreignRules);
       foreignMeterIds.forEach(meterId -> foreign.add(new ForeignRule(1, 0, 0, meterId, List.of())));
-      reply(xid, new SwitchMessage.Rules(List.of(), List.of(), withForeignRules ? foreign : List.of(), true));
+      reply(
+          xid,
+          new SwitchMessage.Rules(
+              List.of(), List.of(), withForeignRules ? foreign : List.of(), true));
     }
 
     private void replyWithMeters(int xid, Predicate<Integer> filter) {
-      List<SwitchMessage.Meter> meters = meterRates.keySet().stream().filter(filter)
-          .map(meterId -> new SwitchMessage.Meter(meterId, meterRates.get(meterId), meterBursts.getOrDefault(meterId, 0L))).toList();
+      List<SwitchMessage.Meter> meters =
+          meterRates.keySet().stream()
+              .filter(filter)
+              .map(meterId ->
+                  new SwitchMessage.Meter(
+                      meterId, meterRates.get(meterId), meterBursts.getOrDefault(meterId, 0L)))
+              .toList();
       maxListedCount = Math.max(maxListedCount, meters.size());
       reply(xid, new SwitchMessage.Meters(meters, true));
     }

@@ -41,7 +41,8 @@ class TableRepairTest {
   }
 
   private void limitDestinationTable(int ruleCount) {
-    destination.refusal = command -> command instanceof AddRule && destination.rules.size() >= ruleCount;
+    destination.refusal =
+        command -> command instanceof AddRule && destination.rules.size() >= ruleCount;
   }
 
   @Test
@@ -96,7 +97,8 @@ class TableRepairTest {
 
     source.meterRates.put(meterId, 500L);
     FlowRule rule = destination.listRules().get(333);
-    destination.rules.put(rule.match(), FlowRule.createDropRule(rule.match(), rule.createdRevision()));
+    destination.rules.put(
+        rule.match(), FlowRule.createDropRule(rule.match(), rule.createdRevision()));
     fixture.events.runFor(10_500);
     assertEquals(1000L, source.meterRates.get(meterId));
     fixture.events.runFor(110_000);
@@ -134,13 +136,15 @@ class TableRepairTest {
 
   @ParameterizedTest
   @CsvSource({"101, 2000, 0", "101, 100000, 600", "1, 2000, 600"})
-  void lowMeterThatAnotherWriterPutsIntoOurRuleIsKept(int previousFirstMeterId, long rateKbps, long burstKilobits) {
+  void lowMeterThatAnotherWriterPutsIntoOurRuleIsKept(
+      int previousFirstMeterId, long rateKbps, long burstKilobits) {
     fixture.previousFirstMeterId = previousFirstMeterId;
     int slot = fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
     source.meterRates.put(5, rateKbps);
     source.meterBursts.put(5, burstKilobits);
-    source.rules.replaceAll((match, rule) -> new FlowRule(match, rule.createdRevision(), 5, rule.outLabel(), rule.outPort()));
+    source.rules.replaceAll((match, rule) ->
+        new FlowRule(match, rule.createdRevision(), 5, rule.outLabel(), rule.outPort()));
     fixture.assignOwner(0, 2);
     fixture.events.runFor(2000);
     fixture.deactivate(slot, Phase.RELEASED);

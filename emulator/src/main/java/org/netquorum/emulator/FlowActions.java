@@ -38,7 +38,9 @@ record FlowActions(
     return outLabel != 0 || popsLabel ? outLabel : inLabel;
   }
 
-  /** Returns the port that the packet leaves on, or 0 if that is the port it is known to come from. */
+  /**
+   * Returns the port that the packet leaves on, or 0 if that is the port it is known to come from.
+   */
   int computeOutPort(int arrivalPort) {
     int inPort = clearsInPort ? 0 : arrivalPort;
     if (outPort == OpenFlow.PORT_IN) {

@@ -35,7 +35,8 @@ public sealed interface ControllerMessage {
    *
    * @param pageCount a power of two
    */
-  record ListRulePage(int pageIndex, int pageCount, boolean includesForeignRules) implements ControllerMessage {}
+  record ListRulePage(int pageIndex, int pageCount, boolean includesForeignRules)
+      implements ControllerMessage {}
 
   /** Lists one meter. */
   record ListMeter(int meterId) implements ControllerMessage {}

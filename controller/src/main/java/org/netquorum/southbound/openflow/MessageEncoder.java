@@ -61,8 +61,13 @@ final class MessageEncoder {
     int type =
         switch (message) {
           case Request request -> writeRequest(request, output);
-          case ListRulePage page -> writeRuleQuery(MULTIPART_FLOW, 0, COOKIE_MARKER | page.pageIndex(),
-              (page.includesForeignRules() ? 0 : COOKIE_MARKER_MASK) | (page.pageCount() - 1), output);
+          case ListRulePage page ->
+              writeRuleQuery(
+                  MULTIPART_FLOW,
+                  0,
+                  COOKIE_MARKER | page.pageIndex(),
+                  (page.includesForeignRules() ? 0 : COOKIE_MARKER_MASK) | (page.pageCount() - 1),
+                  output);
           case ListMeter list -> writeMeterQuery(list.meterId(), output);
           case AddRule add -> writeAddRule(add.rule(), dialect, output);
           case DeleteRule delete -> {
@@ -142,7 +147,8 @@ final class MessageEncoder {
       case METERS -> writeMeterQuery(ANY, output);
       case RULES -> writeRuleQuery(MULTIPART_FLOW, ALL_TABLES, 0, 0, output);
       case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, 0, output);
-      case OWN_RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
+      case OWN_RULE_COUNT ->
+          writeRuleQuery(MULTIPART_AGGREGATE, 0, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
     };
   }
 

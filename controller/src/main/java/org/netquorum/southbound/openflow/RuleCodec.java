@@ -264,7 +264,9 @@ final class RuleCodec {
     int outPort = port == PORT_IN_PORT ? match.inPort() : port;
     boolean mustRemoveTags = dialect == Dialect.OPEN_VSWITCH && (!match.isMpls() || outLabel == 0);
     FlowRule.Format format =
-        removesTags == mustRemoveTags && setsQueue == (outLabel != 0) && clearsInPort == mustClearInPort(match, dialect)
+        removesTags == mustRemoveTags
+                && setsQueue == (outLabel != 0)
+                && clearsInPort == mustClearInPort(match, dialect)
             ? FlowRule.Format.CURRENT
             : FlowRule.Format.LEGACY_ACTIONS;
     return new FlowRule(match, createdRevision, meterId, outLabel, outPort, format);

@@ -267,7 +267,8 @@ public final class CommandWriter {
     takeQueuedCommands(limit, commands);
     boolean backlog = commands.size() == limit;
     if (batches.isEmpty() || !commands.isEmpty()) {
-      takeRetriedCommands(Math.min(limit, commands.size() + Math.ceilDiv(limit, RETRY_DIVISOR)), commands);
+      takeRetriedCommands(
+          Math.min(limit, commands.size() + Math.ceilDiv(limit, RETRY_DIVISOR)), commands);
     }
     if (!commands.isEmpty()) {
       sendBarrier(commands, backlog);

@@ -157,14 +157,16 @@ public final class IngressEntry extends TableEntry {
     return claims.stream()
         .anyMatch(claim ->
             claim.record.phase() != ReservationRecord.Phase.RELEASED
-                && FlowRule.createDropRule(match, claim.record.createdRevision()).hasCookieOf(createdRevision));
+                && FlowRule.createDropRule(match, claim.record.createdRevision())
+                    .hasCookieOf(createdRevision));
   }
 
   @Override
   boolean isUrgent() {
     Claim unreleased = findUnreleasedClaim();
     return unreleased != null
-        && (unreleased.record.retiredRevision() != 0 || table.getRefusedMatches().blocksWiderMatch(this));
+        && (unreleased.record.retiredRevision() != 0
+            || table.getRefusedMatches().blocksWiderMatch(this));
   }
 
   void suspendHopWaits() {
@@ -226,7 +228,9 @@ public final class IngressEntry extends TableEntry {
     return command;
   }
 
-  /** Only a new refusal repeats an overwrite, since the switch may accept the narrow rule by now. */
+  /**
+   * Only a new refusal repeats an overwrite, since the switch may accept the narrow rule by now.
+   */
   void onNarrowerMatchRefused() {
     isOverwriteRefused = false;
     resumeUpdate();

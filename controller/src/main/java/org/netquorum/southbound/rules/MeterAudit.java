@@ -16,7 +16,9 @@ import org.netquorum.southbound.session.SwitchSession;
 public final class MeterAudit {
   private static final int PERIOD_TICKS = 500;
 
-  /** Probe replies wait behind a listing, so more meters are read singly, spread over the period. */
+  /**
+   * Probe replies wait behind a listing, so more meters are read singly, spread over the period.
+   */
   private static final int MAX_LISTED_COUNT = 1024;
 
   private final SwitchSession session;
@@ -27,8 +29,7 @@ public final class MeterAudit {
   private int[] singleIds = new int[0];
   private int requestedCount;
 
-  public MeterAudit(
-      SwitchSession session, MeterTable known, int switchIndex) {
+  public MeterAudit(SwitchSession session, MeterTable known, int switchIndex) {
     this.session = session;
     this.known = known;
     remainingTicks = PERIOD_TICKS / 2 + switchIndex % PERIOD_TICKS;
@@ -65,7 +66,9 @@ public final class MeterAudit {
   public boolean findDifference(int xid, SwitchMessage.Meters part) {
     if (xid != requestXid) {
       // A deleted meter is missed here, but the count of the rules shows it.
-      return part.meters().stream().anyMatch(meter -> known.getRate(meter.meterId()) != MeterTable.ABSENT && !known.containsMeter(meter));
+      return part.meters().stream()
+          .anyMatch(meter ->
+              known.getRate(meter.meterId()) != MeterTable.ABSENT && !known.containsMeter(meter));
     }
     for (SwitchMessage.Meter meter : part.meters()) {
       matchingCount += known.containsMeter(meter) ? 1 : 0;

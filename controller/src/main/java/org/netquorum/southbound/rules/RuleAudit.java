@@ -11,8 +11,9 @@ import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.session.SwitchSession;
 
 /**
- * Periodically checks that a switch holds the rules that it confirmed, and no others with our cookie. OpenFlow 1.3 does not
- * report a rule that another writer adds, modifies or overwrites. Commands continue during the listing.
+ * Periodically checks that a switch holds the rules that it confirmed, and no others with our
+ * cookie. OpenFlow 1.3 does not report a rule that another writer adds, modifies or overwrites.
+ * Commands continue during the listing.
  *
  * <p>Probe replies wait behind a listing, so it is requested in pages, one after the other.
  */
@@ -89,18 +90,22 @@ public final class RuleAudit {
   }
 
   private void requestPage() {
-    requestXid = session.sendRequest(new ControllerMessage.ListRulePage(pageIndex, pageCount, includesForeignRules));
+    requestXid =
+        session.sendRequest(
+            new ControllerMessage.ListRulePage(pageIndex, pageCount, includesForeignRules));
   }
 
   /**
-   * Returns whether the reply has an unknown rule with our cookie, or is complete and lacks a rule. A switch that executes later commands
-   * before it lists its rules causes only a needless reconciliation.
+   * Returns whether the reply has an unknown rule with our cookie, or is complete and lacks a rule.
+   * A switch that executes later commands before it lists its rules causes only a needless
+   * reconciliation.
    */
   public boolean findDifference(int xid, SwitchMessage.Rules part) {
     if (xid != requestXid || xid == SwitchSession.NO_XID) {
       return false;
     }
-    if (!part.unrecognizedRules().isEmpty() || !part.rules().stream().allMatch(rules::isKnownRule)) {
+    if (!part.unrecognizedRules().isEmpty()
+        || !part.rules().stream().allMatch(rules::isKnownRule)) {
       return true;
     }
     part.rules().forEach(unlistedRules::remove);

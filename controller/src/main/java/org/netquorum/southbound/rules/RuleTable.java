@@ -121,14 +121,19 @@ public final class RuleTable {
     TableEntry entry = findEntry(removed.match());
     return entry == null
         || !entry.needsCookie(removed.createdRevision())
-        || (writer != null && entry.stage != TableEntry.Stage.IN_FLIGHT && !entry.hasInstalledRule());
+        || (writer != null
+            && entry.stage != TableEntry.Stage.IN_FLIGHT
+            && !entry.hasInstalledRule());
   }
 
   private @Nullable TableEntry findEntry(FlowMatch match) {
     return isHopMatch(match) ? hops.get(HopRule.createKey(match)) : ingresses.get(match);
   }
 
-  /** Returns whether the switch is known to hold, or may just have added, a rule with the match and priority of {@code rule}. */
+  /**
+   * Returns whether the switch is known to hold, or may just have added, a rule with the match and
+   * priority of {@code rule}.
+   */
   boolean isKnownRule(FlowRule rule) {
     TableEntry entry = findEntry(rule.match());
     if (entry != null && entry.stage == TableEntry.Stage.IN_FLIGHT) {
@@ -166,7 +171,9 @@ public final class RuleTable {
         getHopEntry(HopRule.createKey(match)).setInstalled(rule);
       } else {
         getIngressEntry(match).addListedRule(rule);
-        if (rule.outPort() != 0 && rule.meterId() >= context.lowestMeterId().getAsInt() && rule.meterId() < context.firstMeterId().getAsInt()) {
+        if (rule.outPort() != 0
+            && rule.meterId() >= context.lowestMeterId().getAsInt()
+            && rule.meterId() < context.firstMeterId().getAsInt()) {
           entriesByLowMeterId.put(rule.meterId(), getIngressEntry(match));
         }
       }

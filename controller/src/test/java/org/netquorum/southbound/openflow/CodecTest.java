@@ -230,10 +230,17 @@ class CodecTest {
             .setOutGroup(OFGroup.ANY)
             .build(),
         encode(Request.RULES));
-    assertEquals(7, ((OFMeterConfigStatsRequest) encode(new ControllerMessage.ListMeter(7))).getMeterId());
     assertEquals(
-        FACTORY.buildFlowStatsRequest().setXid(5).setTableId(TableId.of(0)).setOutGroup(OFGroup.ANY)
-            .setCookie(U64.of(0x4e51L << 48 | 3)).setCookieMask(U64.of(0xffffL << 48 | 7)).build(),
+        7, ((OFMeterConfigStatsRequest) encode(new ControllerMessage.ListMeter(7))).getMeterId());
+    assertEquals(
+        FACTORY
+            .buildFlowStatsRequest()
+            .setXid(5)
+            .setTableId(TableId.of(0))
+            .setOutGroup(OFGroup.ANY)
+            .setCookie(U64.of(0x4e51L << 48 | 3))
+            .setCookieMask(U64.of(0xffffL << 48 | 7))
+            .build(),
         encode(new ControllerMessage.ListRulePage(3, 8, false)));
     byte[] data = {1, 2, 3};
     assertArrayEquals(
@@ -286,7 +293,8 @@ class CodecTest {
             .setMatch(listRule(EGRESS).getMatch());
     assertEquals(SwitchMessage.Signal.OTHER, decode(removed.build()));
     assertEquals(
-        new SwitchMessage.RuleRemoved(EGRESS.match(), 42), decode(removed.setCookie(COOKIE).build()));
+        new SwitchMessage.RuleRemoved(EGRESS.match(), 42),
+        decode(removed.setCookie(COOKIE).build()));
   }
 
   @Test
