@@ -1,0 +1,53 @@
+# Review of the changed tests
+
+An independent model reviewer read every line that was removed or changed in the tests, simulators, checkers, models and guarantees between release 0.2.0 (40f6dde)
+and b2def74d, and the lines that were added to existing tests. It wrote none of those changes. Mechanical API changes are left out below.
+A verdict comes from reading, unless its row names a run.
+
+## Weakened
+
+The reviewer wrote the replacements, and nobody else has checked them.
+
+| Test | Change | Evidence | Replacement |
+|---|---|---|---|
+| `AbandonedWriteTest`, `WriteScenariosTest`, `WriteQueueTest`, `RetryScenariosTest` | The fixture supplies the old fence, and the case of a short pause was deleted | No directed test made the product derive a fence from a pause | `PausedWriteTest` and `ArrivalTrackerTest`. Both fail if a request is dated when it is read |
+| `MutationTest`: all keys, membership record | Scenarios catch the mutants instead of the random simulation | Run: its 200 and 100 seeds missed them. They fail 7 of 800 and 13 of 1,000 seeds | 600 and 400 seeds, and both old rows beside the new ones. This adds about 3 minutes |
+| `AdmissionTest`: earlier inventory | The new inventory also breaks the delay bound | Run: it passed with the check of a first attempt's inventory removed | A case with the old inventory, which catches that mutant |
+| `PeerNetworkTest`: oversized message | It is discarded, not refused (CRASH-1) | The assertion did not wait for the message that must not arrive | The next message must be the first to arrive |
+| `TokenReplicationTest.briefContacts*` | Reports with tables are withheld too | The expected outcome depended on the random sequence, but the old fault was no longer tested | A second case with the old fault and the safety assertion |
+| `LoadSheddingTest` | Loosened before 0.2.0 (TEST-1) | The old bound holds again at twofold overload | None. Tenfold overload and the stall are expected failures |
+
+## Justified by a change of behavior
+
+| Test | Change | Reason |
+|---|---|---|
+| `DiskScenarioTest`, `DuplicateProcessScenarioTest`, `QuorumRulesTest`, P6 | Six members instead of four; no tolerated rollback; fewer damaged disks in a quorum | LOSS-1 removed the quorum that they used. Run: the two old disk scenarios time out in their setup, and the new ones catch their mutants |
+| `MutationTest`: fork without a majority | Another scenario | Run: the old scenario passes with the mutant, and the new one catches it. LOSS-9 added a second rule that stops a side |
+| `LaggingOriginTest` | The lag begins later | OUTAGE-6. Run: the old form gets `NO_QUORUM`. The new form catches a write that accepts an earlier call's decision; with a restart, neither form does |
+| `TokenTest` | A controller that has not joined answers `NO_QUORUM` | SECURITY-10 and WRONG-15. It still accepts no token |
+| `LoadViewTest`, `TopologyViewTest`, P4, P5 | Reads in a minority set `partial` | WRONG-4. Run: the old read is refused, which is now asserted. The bound of 245 ms still applies to the samples; with the inventory, the age is 246 ms |
+| `ViewEncodingTest` | A watch merges two states of a link, and adds its time in the client. Cookies share the inventory revision | WRONG-3 and WRONG-4 |
+| `DirectNoticeTest`, `notices.pml`, `UnconfirmedReleaseTest`, `InstallationTest`, `SeededBugTest`, `HopFuzzTest` | The cases of notices were deleted or rewritten | WRONG-1 removed the notices |
+| `DataPlaneInvariants` | The first hop of a `DOWN` or released path may be deleted | OUTAGE-15. Run: requiring its 3 s timeout fails. `RuleFeed` omits that rule at a takeover, without a timeout |
+| `ForwardingCheck` | One rewrite per rule is allowed after an upgrade | MINOR-8. It applies only to histories with a rule of 0.1.0 |
+| `CompatibilityTest` | Restored reservations are `COMMITTED`, and `faults` is not compared | WRONG-27. Faults are not stored |
+| `InstallationTest`, `OverlappingMatchesTest`, `MonitoringTest` | Orphaned meters have a burst, and a kept low meter needs an earlier first id; a refused match has a drop rule; `LOCAL` is listed | LOSS-16, SECURITY-8 and WRONG-30 |
+| `RetryScenariosTest`, `ChangeFeedTest`, `CallStreamTest` | Only applied requests evict the history; a watch resumes with the newest states; the first batch has a fence | LOSS-11, WRONG-1 and LOSS-4 |
+| `ScriptedCluster`, `ReservationWorkload`, `DataPlaneFixture` | No flow cache lag | They keep their old timing. The controller simulator, `FlowCacheLagTest`, half as many further data plane seeds and all cluster tests use the default |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| `RollbackBudget`, `FaultInjector` | Several second processes, also beside rollbacks, and a new fault |
+| Spin bounds | `BARE_MAJORITY=1` adds quorums to two bounds, so they cover the real rule. Two new bounds have two duplicates |
+| `EarlierMembershipScenarioTest` | Announcements in flight are lost first, so the restarted hosts know less. Run: the old form passes too |
+| `UnconfirmedReleaseTest`: revoked token (new) | The leader searches, so the request does not pass the queue's check again. Run: the earlier form passes too |
+| `RestartScenarioTest` | A second downtime beside the old one |
+| `MutationTest`: vote for an older log | One more invariant may catch it. Run: the old row passes too |
+| `InvalidProposalTest` (new) | 100 ms between two invalid proposals, with the same assertion |
+| `RestorationPacingTest`, `test_reference.py` | The bound and the order from before their loosening. A drain that lacks a majority is repeated for a bounded time |
+| `FrameWriterTest` | It replaces the send queue case of `PeerNetworkTest`, with the same exact count |
+| `ClientLimitsTest` | A longer timeout, but only the state limit counts as a refusal |
+| `DatapathContract` | No purge of the flow caches |
+| `audit/checks.py` | `expected_revision` admits no second revision, and `STALE_FENCE` must have no effect |
