@@ -48,6 +48,7 @@ final class Endpoint {
   private final Channel authenticatedChannel;
   private final Set<ActiveCall> activeCalls = ConcurrentHashMap.newKeySet();
   private final Supplier<CallMultiplexer> multiplexerFactory;
+  private final CallQueue callQueue = new CallQueue(System::nanoTime);
   private final Runnable onUnresponsive;
   private final AtomicLong callCount = new AtomicLong();
   private volatile long lastActivityNanos = System.nanoTime();
@@ -76,6 +77,10 @@ final class Endpoint {
 
   URI getUrl() {
     return url;
+  }
+
+  CallQueue getCallQueue() {
+    return callQueue;
   }
 
   Channel getChannel() {

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 
 /**
  * The sequential attempts of one unary call.
@@ -66,7 +67,7 @@ final class RetryingCall<Q, R> {
   /** The future that the caller holds. It may complete it, to abandon the call. */
   private CompletableFuture<?> callerResult = result;
 
-  private volatile @Nullable Transmission lastTransmission;
+  private volatile @Nullable Attempt lastAttempt;
 
   /** The fence of the first attempt that may have taken effect, or else of the last attempt. */
   private long firstSequence;
@@ -100,7 +101,7 @@ final class RetryingCall<Q, R> {
     CompletableFuture<T> converted = result.thenApply(converter);
     callerResult = converted;
     converted.whenComplete((_, _) -> {
-      Transmission started = lastTransmission;
+      Attempt started = lastAttempt;
       if (started != null && !result.isDone()) {
         started.cancel("the caller has abandoned the call");
       }
@@ -174,8 +175,9 @@ final class RetryingCall<Q, R> {
   }
 
   private void sendAttempt(Endpoint endpoint) {
-    // A retry must not inherit the cancellation of the call whose callback started it.
-    Context.ROOT.run(() -> new Attempt(endpoint).send());
+    Attempt attempt = new Attempt(endpoint);
+    lastAttempt = attempt;
+    attempt.submit();
   }
 
   private void handleFailure(@Nullable Endpoint endpoint, NetquorumException failure) {
@@ -286,8 +288,11 @@ final class RetryingCall<Q, R> {
     return detail == null ? status.getCode().name() : detail.lines().findFirst().orElse("");
   }
 
-  private final class Attempt implements Transmission.Listener<R>, Endpoint.ActiveCall {
+  private final class Attempt implements Transmission.Listener<R>, Endpoint.ActiveCall, CallQueue.Entry {
     private final Endpoint endpoint;
+    private final long enqueueNanos = System.nanoTime();
+    private volatile boolean occupiesWindow;
+    private volatile @Nullable Future<?> queueTimer;
     private volatile @Nullable Transmission transmission;
     private volatile @Nullable Future<?> stallTimer;
     private volatile long lastProgressNanos = System.nanoTime();
@@ -297,8 +302,64 @@ final class RetryingCall<Q, R> {
       this.endpoint = endpoint;
     }
 
-    void send() {
+    void submit() {
       endpoint.addCall(this);
+      boolean isUrgent = kind == Kind.PROBE || request instanceof ReleaseRequest;
+      if (settings.singleAttempt()) {
+        // The caller does its own pacing, as it does its own retries.
+        Context.ROOT.run(this::send);
+      } else if (endpoint.getCallQueue().startOrEnqueue(this, isUrgent)) {
+        start();
+      } else {
+        // The other half of the time is left for the answer.
+        queueTimer =
+            settings.pool().scheduleTask(this::onQueueTimeout, (deadlineNanos - enqueueNanos) / 2);
+      }
+    }
+
+    private void onQueueTimeout() {
+      if (!endpoint.isSilent() && !settings.pool().isClosed()) {
+        endpoint.getCallQueue().expireEntry(this);
+      } else if (endpoint.getCallQueue().removeEntry(this)) {
+        onFailure(Status.DEADLINE_EXCEEDED, /* transmitted= */ false);
+      }
+    }
+
+    @Override
+    public long getEnqueueNanos() {
+      return enqueueNanos;
+    }
+
+    @Override
+    public void start() {
+      occupiesWindow = true;
+      cancelTimer(queueTimer);
+      // An attempt must not inherit the cancellation of the call whose callback started it.
+      Context.ROOT.run(this::send);
+    }
+
+    @Override
+    public void shed() {
+      unregisterCall(/* isAnswered= */ false);
+      lastRefusal =
+          new NetquorumException(
+              Reason.OVERLOADED,
+              "this client starts calls faster than %s answers them".formatted(endpoint.getUrl()),
+              endpoint.getUrl());
+      handleFailure(endpoint, lastRefusal);
+    }
+
+    void cancel(String description) {
+      Transmission started = transmission;
+      if (started != null) {
+        started.cancel(description);
+      } else if (endpoint.getCallQueue().removeEntry(this)) {
+        onFailure(Status.CANCELLED.withDescription(description), /* transmitted= */ false);
+      }
+    }
+
+    private void send() {
+      lastProgressNanos = System.nanoTime();
       long remainingNanos = deadlineNanos - System.nanoTime();
       boolean canHaveLargeReply = !kind.isWrite() && !CallMultiplexer.canCarry(request);
       Q sessionRequest = session == null ? request : session.startRead(request);
@@ -318,7 +379,6 @@ final class RetryingCall<Q, R> {
                   ? remainingNanos
                   : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
               this);
-      lastTransmission = transmission;
     }
 
     /** A reply that keeps arriving may use all the time of the call. */
@@ -341,10 +401,17 @@ final class RetryingCall<Q, R> {
       endpoint.recordActivity();
     }
 
-    private void unregisterCall() {
+    private void unregisterCall(boolean isAnswered) {
       isEnded = true;
       endpoint.removeCall(this);
-      Future<?> timer = stallTimer;
+      cancelTimer(stallTimer);
+      cancelTimer(queueTimer);
+      if (occupiesWindow) {
+        endpoint.getCallQueue().endCall(isAnswered);
+      }
+    }
+
+    private static void cancelTimer(@Nullable Future<?> timer) {
       if (timer != null) {
         timer.cancel(false);
       }
@@ -353,17 +420,16 @@ final class RetryingCall<Q, R> {
     @Override
     public void failOver() {
       Transmission started = transmission;
-      if (started != null
-          && !settings.singleAttempt()
-          && (kind != Kind.WRITE || !started.isTransmitted())
+      if (!settings.singleAttempt()
+          && (kind != Kind.WRITE || started == null || !started.isTransmitted())
           && settings.selector().hasAlternative(endpoint)) {
-        started.cancel("the controller is unresponsive or not ready");
+        cancel("the controller is unresponsive or not ready");
       }
     }
 
     @Override
     public void onResponse(R response) {
-      unregisterCall();
+      unregisterCall(/* isAnswered= */ true);
       endpoint.recordActivity();
       settings.pool().getRetryBudget().recordResponse();
       if (session != null) {
@@ -375,7 +441,7 @@ final class RetryingCall<Q, R> {
 
     @Override
     public void onRefusal(NetquorumException refusal) {
-      unregisterCall();
+      unregisterCall(/* isAnswered= */ true);
       if (session != null) {
         session.recordRefusal(refusal);
       }
@@ -389,7 +455,7 @@ final class RetryingCall<Q, R> {
 
     @Override
     public void onFailure(Status status, boolean transmitted) {
-      unregisterCall();
+      unregisterCall(/* isAnswered= */ false);
       if (callerResult.isDone()) {
         // The caller may have had any reason to abandon the call.
         endpoint.requestProbe();
