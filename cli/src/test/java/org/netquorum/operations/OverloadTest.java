@@ -64,11 +64,10 @@ class OverloadTest extends ClusterUnderLoad {
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     cluster.connect("c1").reserve(TestCluster.createRequest("after-overload").build());
     assertRecovered("c1");
+    assertEquals(
+        Set.of(Reason.REASON_UNSPECIFIED, Reason.OVERLOADED), Set.copyOf(outcomes.values()));
     Set<String> ids = TestCluster.listReservations(cluster.client).keySet();
-    outcomes.forEach((id, reason) -> {
-      if (reason != Reason.OUTCOME_UNKNOWN) {
-        assertEquals(reason == Reason.REASON_UNSPECIFIED, ids.contains(id), id + ": " + reason);
-      }
-    });
+    outcomes.forEach((id, reason) ->
+        assertEquals(reason == Reason.REASON_UNSPECIFIED, ids.contains(id), id + ": " + reason));
   }
 }

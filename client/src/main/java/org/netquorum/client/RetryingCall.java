@@ -318,7 +318,7 @@ final class RetryingCall<Q, R> {
     }
 
     private void onQueueTimeout() {
-      if (!endpoint.isSilent() && !settings.pool().isClosed()) {
+      if (!endpoint.isSuspended() && !settings.pool().isClosed()) {
         endpoint.getCallQueue().expireEntry(this);
       } else if (endpoint.getCallQueue().removeEntry(this)) {
         onFailure(Status.DEADLINE_EXCEEDED, /* transmitted= */ false);

@@ -1,5 +1,6 @@
 package org.netquorum.runtime;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.IntSupplier;
 
 /**
@@ -9,14 +10,22 @@ import java.util.function.IntSupplier;
  *
  * <p>The window is a base size plus the completions of the last {@link #TARGET_LATENCY_NANOS}. By
  * Little's law, that keeps a bottleneck busy at a latency just above the target, and classes share
- * it in proportion to their base sizes. Unless most recent items were late, the window is {@link
- * #BURST_FACTOR} times as large. A burst then starts at once, and a minority of slow items, such as
- * those for one busy switch, does not delay the others.
+ * it in proportion to their base sizes. While most recent items were late, the base is limited by
+ * those completions too, so that it cannot keep a slow cluster busy with work that times out.
+ *
+ * <p>An item that a later one has overtaken is slow for a reason of its own, such as one busy
+ * switch. Unless most recent items were late, such items do not count, up to a total of {@link
+ * #BURST_FACTOR} windows. Until the completions are measured, that many bases may start at once.
  */
 public final class InFlightWindow {
   public static final long TARGET_LATENCY_NANOS = WorkScheduler.MAX_DELAY_NANOS / 4;
 
   private static final long LATE_NANOS = TARGET_LATENCY_NANOS * 4 / 5;
+
+  /** A late window has at most this many times the recent completions as its base. */
+  private static final int LATE_BASE_FACTOR = 3;
+
+  private static final int MIN_BASE_DIVISOR = 8;
   private static final int BURST_FACTOR = 6;
   private static final int BUCKET_COUNT = 16;
   private static final long BUCKET_NANOS = TARGET_LATENCY_NANOS / BUCKET_COUNT;
@@ -35,6 +44,10 @@ public final class InFlightWindow {
   /** The late items minus the items that completed in time. */
   private final int[] lateSurpluses = new int[BUCKET_COUNT];
 
+  /** The start times of the items in flight that no completed item has overtaken. */
+  private final LongArrayFIFOQueue backlogStartNanos = new LongArrayFIFOQueue();
+
+  private long clockNanos = Long.MIN_VALUE;
   private long currentBucket = Long.MIN_VALUE;
   private int position;
   private int gapBucketCount;
@@ -49,12 +62,23 @@ public final class InFlightWindow {
   /** Returns how many more items may start; negative if the window has shrunk. */
   public int getFreeCount(long nowNanos) {
     expireBuckets(nowNanos);
-    int factor = recentLateSurplus > 0 ? 1 : BURST_FACTOR;
     int recentCompletionCount = (int) (recentCreditNanos / TARGET_LATENCY_NANOS);
-    return factor * (baseSize.getAsInt() + recentCompletionCount) - inFlightCount;
+    int base = baseSize.getAsInt();
+    if (recentLateSurplus > 0) {
+      int lateBase =
+          Math.clamp(
+              (long) LATE_BASE_FACTOR * recentCompletionCount, Math.ceilDiv(base, MIN_BASE_DIVISOR), base);
+      return lateBase + recentCompletionCount - inFlightCount;
+    }
+    int size = base + recentCompletionCount;
+    boolean isMeasured = creditNanos[(position + 1) % BUCKET_COUNT] > 0;
+    int maxBacklogCount = isMeasured ? size : Math.max(size, BURST_FACTOR * base);
+    return Math.min(BURST_FACTOR * size - inFlightCount, maxBacklogCount - backlogStartNanos.size());
   }
 
+  /** The item starts at the latest time that this window was given. */
   public void recordStart() {
+    backlogStartNanos.enqueue(clockNanos);
     inFlightCount++;
   }
 
@@ -78,6 +102,10 @@ public final class InFlightWindow {
     long addedNanos = completionCount * (TARGET_LATENCY_NANOS + fixedDelayNanos);
     creditNanos[position] += addedNanos;
     recentCreditNanos += addedNanos;
+    while (backlogStartNanos.size() > inFlightCount
+        || (isCompleted && !backlogStartNanos.isEmpty() && backlogStartNanos.firstLong() < startNanos)) {
+      backlogStartNanos.dequeueLong();
+    }
     int lateSurplus = nowNanos - startNanos - fixedDelayNanos > LATE_NANOS ? 1 : -completionCount;
     lateSurpluses[position] += lateSurplus;
     recentLateSurplus += lateSurplus;
@@ -96,5 +124,6 @@ public final class InFlightWindow {
     }
     // Threads read the clock before they take the scheduler's lock, so nowNanos can decrease.
     currentBucket = Math.max(currentBucket, bucket);
+    clockNanos = Math.max(clockNanos, nowNanos);
   }
 }

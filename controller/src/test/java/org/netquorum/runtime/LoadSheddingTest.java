@@ -2,7 +2,6 @@ package org.netquorum.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
@@ -164,7 +163,7 @@ class LoadSheddingTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 10})
   void overloadKeepsTheGoodputAndBoundsTheLatencyAndEndsAtOnce(int overloadFactor) {
-    runLoad(overloadFactor * capacityPerSecond, 15_000);
+    runLoad(overloadFactor * capacityPerSecond, 10_000);
     completedCount = 0;
     maxLatencyMillis = 0;
     runLoad(overloadFactor * capacityPerSecond, 10_000);
@@ -195,9 +194,8 @@ class LoadSheddingTest {
     runLoad(500, 2000);
     capacityPerSecond = 0;
     runLoad(500, 10_000);
-    // Six times the base size and the completions of 500 ms.
-    assertTrue(serverQueue.size() <= 6 * (128 + 250), "in flight: " + serverQueue.size());
-    assertTrue(shedCount > 2500, "shedCount " + shedCount);
+    assertTrue(serverQueue.size() <= 400, "in flight: " + serverQueue.size());
+    assertTrue(shedCount > 4000, "shedCount " + shedCount);
 
     capacityPerSecond = 4000;
     runLoad(500, 1000);
@@ -207,35 +205,23 @@ class LoadSheddingTest {
   }
 
   @Test
-  void twofoldOverloadIsBoundedWithin10Seconds() {
-    assertLatencyBoundAfter10Seconds(2);
-  }
-
-  @Test
-  void tenfoldOverloadIsBoundedWithin10Seconds() {
-    expectFailure("TEST-1", "maxLatencyMillis", () -> assertLatencyBoundAfter10Seconds(10));
-  }
-
-  @Test
-  void stallKeepsAtMost400CallsInFlight() {
-    runLoad(500, 2000);
-    capacityPerSecond = 0;
-    runLoad(500, 10_000);
-    expectFailure(
-        "TEST-1",
-        "in flight",
-        () -> assertTrue(serverQueue.size() <= 400, "in flight: " + serverQueue.size()));
-    expectFailure(
-        "TEST-1", "shedCount", () -> assertTrue(shedCount > 4000, "shedCount " + shedCount));
-  }
-
-  private void assertLatencyBoundAfter10Seconds(int overloadFactor) {
-    runLoad(overloadFactor * capacityPerSecond, 10_000);
+  void baseWindowThatExceedsTheCapacityCausesNoTimeouts() {
+    scheduler.addWindow(WorkClass.REQUEST, () -> 512);
+    capacityPerSecond = 100;
+    runLoad(100, 2000);
+    runLoad(1000, 10_000);
     completedCount = 0;
     maxLatencyMillis = 0;
-    runLoad(overloadFactor * capacityPerSecond, 10_000);
-    assertEquals(10 * capacityPerSecond, completedCount);
-    assertTrue(maxLatencyMillis <= 900, "maxLatencyMillis " + maxLatencyMillis);
+    runLoad(1000, 10_000);
+    assertEquals(1000, completedCount);
+    assertTrue(maxLatencyMillis <= 3000, "maxLatencyMillis " + maxLatencyMillis);
+  }
+
+  @Test
+  void stepToAnOverloadTimesNoCallOut() {
+    runLoad(500, 2000);
+    runLoad(40_000, 10_000);
+    assertTrue(maxLatencyMillis <= 3000, "maxLatencyMillis " + maxLatencyMillis);
   }
 
   private void submitCalls(ClientId client, int count) {
