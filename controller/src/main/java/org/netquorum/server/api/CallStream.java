@@ -23,12 +23,17 @@ import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResultBatch;
+import org.netquorum.runtime.WorkScheduler;
+import org.netquorum.transport.ProcessClock;
 
 /**
  * Serves one {@code MultiplexCalls} stream by calling the unary handlers in this process. Confined
  * to the stream's event loop. It starts no call while the client does not read its results or
  * memory is short, and reads the next batch only once the previous one has started. Every call
  * therefore has the arrival time of its own batch.
+ *
+ * <p>While the controller sheds this stream's calls, one that cannot start is refused too. It would
+ * otherwise wait in the connection until its caller timed out.
  */
 final class CallStream extends ServerCall.Listener<CallBatchReader> {
   static final int MAX_BATCH_BYTES = 1 << 20;
@@ -38,6 +43,8 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
 
   /** A stream may run this many calls whatever memory the other clients hold. */
   private static final int MIN_CONCURRENT_CALLS = 64;
+
+  private static final long SHEDDING_NANOS = WorkScheduler.MAX_DELAY_NANOS / 2;
 
   private final ServerCall<CallBatchReader, ResultBatch> stream;
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
@@ -55,6 +62,9 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
 
   /** The connection's read event in or after which the next batch was requested. */
   private long requestEventCount = apiCall.connection.arrivals.getEventCount();
+
+  /** Until this time, the controller counts as shedding the calls of this stream. */
+  private long sheddingEndNanos = ProcessClock.getNanos();
 
   private boolean batchRequested = true;
   private boolean halfClosed;
@@ -144,7 +154,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
   }
 
   private void startCalls() {
-    while (pendingBatch != null && canStartCall()) {
+    while (pendingBatch != null && canReadCall()) {
       Call call = pendingBatch.readCall();
       if (call == null) {
         apiCall.addBytes(-pendingBatch.getHeapBytes());
@@ -170,15 +180,23 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
     requestBatch();
   }
 
-  private boolean canStartCall() {
+  private boolean canReadCall() {
     return !closed
         && stream.isReady()
-        && callsById.size() < ApiServer.MAX_CALLS_PER_CONNECTION
+        && (canStartCall() || isShedding());
+  }
+
+  private boolean isShedding() {
+    return ProcessClock.getNanos() - sheddingEndNanos < 0;
+  }
+
+  private boolean canStartCall() {
+    return callsById.size() < ApiServer.MAX_CALLS_PER_CONNECTION
         && (callsById.size() < MIN_CONCURRENT_CALLS || apiCall.hasSpareMemory());
   }
 
   private void requestBatch() {
-    if (!batchRequested && canStartCall()) {
+    if (!batchRequested && canReadCall()) {
       batchRequested = true;
       requestEventCount = apiCall.connection.arrivals.getEventCount();
       stream.request(1);
@@ -197,6 +215,10 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
       return;
     }
     try {
+      if (isShedding() && !canStartCall()) {
+        throw new ApiException(
+            Reason.OVERLOADED, "this stream already has " + callsById.size() + " calls in progress");
+      }
       switch (call.getActionCase()) {
         case RESERVE ->
             startMethod(call, ReservationServiceGrpc.getReserveMethod(), call.getReserve());
@@ -241,6 +263,9 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
                   : response instanceof Reservation reservation
                       ? CallResult.newBuilder().setReservation(reservation)
                       : CallResult.newBuilder().setReleased((ReleaseResponse) response);
+          if (result.getFailure().getReason() == Reason.OVERLOADED) {
+            sheddingEndNanos = ProcessClock.getNanos() + SHEDDING_NANOS;
+          }
           addResult(result.setCallId(callId).build());
         });
   }

@@ -11,7 +11,10 @@ import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -26,6 +29,7 @@ import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResultBatch;
 
@@ -123,6 +127,28 @@ class CallStreamLimitsTest {
     ReservationServiceGrpc.newBlockingV2Stub(channel)
         .getReservation(createCall(0, "r").getGetReservation());
     assertEquals(0, services.hangingCalls.size());
+  }
+
+  @Test
+  void callsBeyondTheLimitAreRefusedOnceTheControllerSheds() throws Exception {
+    CallBatch.Builder batch = CallBatch.newBuilder();
+    batch.addCalls(Call.newBuilder().setCallId(0).setRelease(ReleaseRequest.newBuilder().setId("r")));
+    for (int callId = 1; callId <= ApiServer.MAX_CALLS_PER_CONNECTION + 10; callId++) {
+      batch.addCalls(createCall(callId, "hang"));
+    }
+    stream.write(batch.build());
+    for (int count = 1; count < ApiServer.MAX_CALLS_PER_CONNECTION; count++) {
+      services.hangingCalls.take();
+    }
+    services.releases.take().onError(new ApiException(Reason.OVERLOADED, "shed").toStatusException());
+    List<Reason> reasons = new ArrayList<>();
+    while (reasons.size() < 11) {
+      stream
+          .read(30, TimeUnit.SECONDS)
+          .getResultsList()
+          .forEach(result -> reasons.add(result.getFailure().getReason()));
+    }
+    assertEquals(Collections.nCopies(11, Reason.OVERLOADED), reasons);
   }
 
   @Test
