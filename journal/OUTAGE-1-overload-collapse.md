@@ -2,10 +2,35 @@
 
 **Found by** an independent model tester of overload.
 
-**How it shows.** Overload collapses throughput and outlasts its cause, with `OUTCOME_UNKNOWN` instead of `OVERLOADED`.
+**How it showed.** Overload collapses throughput and outlasts its cause, with `OUTCOME_UNKNOWN` instead of `OVERLOADED`.
 
-**Cause,** as reported; no patch has confirmed it. Suspected: unbounded catch-up traffic. `PeerProgress.canUseRelay` bypasses the relay for late followers, `rewindTo` resends queued bytes, and `LeaderRole.grantCredit` ignores both. With 8 controllers on 4 cores, 20 s at 40,000 writes/s stopped writes for 32 s, with 223,159 `OUTCOME_UNKNOWN` and 3,491 `OVERLOADED`.
+**Cause.** Four queues held seconds of work where nothing could refuse it.
 
-**Fix.** Not reached.
+1. **The Java client's connection.** With the API thread short of CPU, calls waited in the stream until they timed out. Each timeout suspended the controller and moved all its calls to another, with
+   retries after 5 ms that no budget limited. Thread dumps showed the client in that failover, and an idle state thread at the controller.
+2. **`CallStream`** stopped reading while call memory was short, so the calls behind were never shed.
+3. **`InFlightWindow`** started six windows, or 3 s of work, on a step to overload, and its base did not shrink for a slow cluster.
+4. **Replication** admitted 2 MiB, and sent each lagging follower 4 MiB, on links of any speed.
 
-**Test.** The expected failures of `LoadSheddingTest` and `RestorationDurationTest` show the exceeded bounds in simulated time. No test shows a whole cluster's collapse.
+**Fix.** Each is now bounded by its measured throughput, and the excess is refused unsent or unstarted: `CallQueue` in the client, refusals in `CallStream` while the controller sheds,
+a burst only for items that others have overtaken, and `ThroughputWindow`.
+
+**Results.** One run per row, with 300 switches and 20 s of overload, on a host with a load average of 50 to 80 on 32 cores. The counts are those of `bench` for the requests of that phase.
+
+| Limit | Code | Offered per second | Succeeded | `OVERLOADED` | `NO_QUORUM` | `OUTCOME_UNKNOWN` | Failures from 10 s after the end |
+|---|---|---:|---:|---:|---:|---:|---:|
+| 3 controllers and the emulator on 2 cores | Fix 4 only | 15,000 | 3,078 | 0 | 253,589 | 41,504 | 581 |
+| The same | Fixes 1 and 4 | 15,000 | 43,601 | 254,965 | 0 | 13 | 0 |
+| 5 controllers on 3 cores, each sending at most 6 Mbit/s | All | 8,000 | 32,704 | 125,636 | 2 | 493 | 0 |
+
+No run had an election. The original case, with 8 controllers and `bench` on 8 cores, was not repeated.
+
+**Tests.** `ClientOverloadTest`, `CallStreamLimitsTest.callsBeyondTheLimitAreRefusedOnceTheControllerSheds`, and `BandwidthScenarioTest.overloadOfTheLeadersUplinkKeepsItsThroughputAndEndsAtOnce`.
+`LoadSheddingTest` has its two original bounds again (TEST-1), and two new cases. `OverloadTest` permits 1% of unknown outcomes (TEST-3); it had 6% before fix 2.
+
+**Cost.** A burst needs a few round trips to reach its full rate. The Java client's first refusals come after half of a call's timeout, so that a large burst still succeeds.
+
+**What remains.** In the last row, one follower fell over 5 s behind on the leader's saturated link, and lost its switches, which returned within 13 s.
+A client that opens unlimited plain calls can still saturate the API thread, since a refusal costs it as much as a start.
+
+**Wrong guess and failed attempt.** The suspect had been catch-up traffic, but the first row has that fixed. Shrinking the base by the measured latency oscillated, since that signal is seconds old.
