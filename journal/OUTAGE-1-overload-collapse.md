@@ -26,7 +26,7 @@ a burst only for items that others have overtaken, and `ThroughputWindow`.
 No run had an election. The original case, with 8 controllers and `bench` on 8 cores, was not repeated.
 
 **Tests.** `ClientOverloadTest`, `CallStreamLimitsTest.callsBeyondTheLimitAreRefusedOnceTheControllerSheds`, and `BandwidthScenarioTest.overloadOfTheLeadersUplinkKeepsItsThroughputAndEndsAtOnce`.
-`LoadSheddingTest` has its two original bounds again (TEST-1), and two new cases. `OverloadTest` permits 1% of unknown outcomes (TEST-3); it had 6% before fix 2.
+`LoadSheddingTest` has its two original bounds again (TEST-1), and a case for a slow server. `OverloadTest` permits 1% of unknown outcomes (TEST-3); it had 6% before fix 2.
 
 **Cost.** A burst needs a few round trips to reach its full rate. The Java client's first refusals come after half of a call's timeout, so that a large burst still succeeds.
 

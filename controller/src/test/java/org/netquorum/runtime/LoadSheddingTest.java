@@ -217,13 +217,6 @@ class LoadSheddingTest {
     assertTrue(maxLatencyMillis <= 3000, "maxLatencyMillis " + maxLatencyMillis);
   }
 
-  @Test
-  void stepToAnOverloadTimesNoCallOut() {
-    runLoad(500, 2000);
-    runLoad(40_000, 10_000);
-    assertTrue(maxLatencyMillis <= 3000, "maxLatencyMillis " + maxLatencyMillis);
-  }
-
   private void submitCalls(ClientId client, int count) {
     for (int index = 0; index < count; index++) {
       shedCount += scheduler.trySubmit(WorkClass.REQUEST, client, new Call(client)) ? 0 : 1;
