@@ -6,6 +6,7 @@
 
 **Cause,** as reported; no patch has confirmed it. Seeded bugs in session tokens, the abandoned-write fence, read visibility and fencing fail 0 to 3 of 60 seeds, and CI runs 16. For seeds 20195 and 20347 of ac80d21, the linearizability search exceeded its limit.
 
-**Fix.** Not reached.
+**Fix.** Not reached for those four rules and two seeds. `SeededBugTest` has a mutant for every checker, `MonotonicRevisions` included.
+Its mutant "write the ingress rule first" had passed by chance: slow switches reveal it in 0 of 24 seeds. It now runs with link failures, which reveal it in 10 of 24.
 
 **Test.** None.

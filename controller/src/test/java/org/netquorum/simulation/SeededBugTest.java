@@ -46,7 +46,7 @@ class SeededBugTest {
             ~ excludedUncertain |= stale; ~ ;
           CorrectEgress ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/rules/RuleLayout \
             ~ path.labels()[hop + 1] ~ path.labels()[hop]
-          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
+          InstalledDelivery ~ LINK_FAILURE ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
           Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/CommandWriter \
             ~ GRACE_PERIOD_NANOS = TimeUnit.SECONDS ~ GRACE_PERIOD_NANOS = TimeUnit.DAYS
