@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -55,8 +55,8 @@ class OverloadTest extends ClusterUnderLoad {
                           : NetquorumException.fromThrowable(failure).getReason();
                   outcomes.put(id, reason);
                   if (reason == Reason.OUTCOME_UNKNOWN) {
- unknownOutcomes.add(NetquorumException.fromThrowable(failure).getMessage());
-}
+                    unknownOutcomes.add(NetquorumException.fromThrowable(failure).getMessage());
+                  }
                   refusalCount.addAndGet(reason == Reason.OVERLOADED ? 1 : 0);
                   permits.release();
                   return reason;
@@ -72,7 +72,14 @@ class OverloadTest extends ClusterUnderLoad {
     assertRecovered("c1");
     // A call that waited for call memory and then for a saturated switch can exceed the client's
     // 6 s.
-    assertTrue(unknownOutcomes.size() <= outcomes.size() / 100, () -> unknownOutcomes.size() + " of " + outcomes.size() + " outcomes are unknown: " + unknownOutcomes.peek());
+    assertTrue(
+        unknownOutcomes.size() <= outcomes.size() / 100,
+        () ->
+            unknownOutcomes.size()
+                + " of "
+                + outcomes.size()
+                + " outcomes are unknown: "
+                + unknownOutcomes.peek());
     Set<String> ids = TestCluster.listReservations(cluster.client).keySet();
     outcomes.forEach((id, reason) ->
         assertEquals(reason == Reason.REASON_UNSPECIFIED, ids.contains(id), id + ": " + reason));

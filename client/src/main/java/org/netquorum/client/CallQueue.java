@@ -97,7 +97,8 @@ final class CallQueue {
 
   private synchronized @Nullable Runnable pollAction() {
     long nowNanos = clock.getAsLong();
-    boolean isOtherExpired = !otherEntries.isEmpty() && isExpired(otherEntries.getFirst(), nowNanos);
+    boolean isOtherExpired =
+        !otherEntries.isEmpty() && isExpired(otherEntries.getFirst(), nowNanos);
     SequencedSet<Entry> entries =
         isOtherExpired || urgentEntries.isEmpty() ? otherEntries : urgentEntries;
     if (!entries.isEmpty() && isExpired(entries.getFirst(), nowNanos)) {

@@ -288,7 +288,8 @@ final class RetryingCall<Q, R> {
     return detail == null ? status.getCode().name() : detail.lines().findFirst().orElse("");
   }
 
-  private final class Attempt implements Transmission.Listener<R>, Endpoint.ActiveCall, CallQueue.Entry {
+  private final class Attempt
+      implements Transmission.Listener<R>, Endpoint.ActiveCall, CallQueue.Entry {
     private final Endpoint endpoint;
     private final long enqueueNanos = System.nanoTime();
     private volatile boolean occupiesWindow;

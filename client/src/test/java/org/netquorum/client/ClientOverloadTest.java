@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.GetOwnerRequest;
-import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Reason;
+import org.netquorum.api.SwitchOwner;
 
 @Timeout(60)
 class ClientOverloadTest {

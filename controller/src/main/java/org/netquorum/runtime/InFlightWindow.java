@@ -67,13 +67,16 @@ public final class InFlightWindow {
     if (recentLateSurplus > 0) {
       int lateBase =
           Math.clamp(
-              (long) LATE_BASE_FACTOR * recentCompletionCount, Math.ceilDiv(base, MIN_BASE_DIVISOR), base);
+              (long) LATE_BASE_FACTOR * recentCompletionCount,
+              Math.ceilDiv(base, MIN_BASE_DIVISOR),
+              base);
       return lateBase + recentCompletionCount - inFlightCount;
     }
     int size = base + recentCompletionCount;
     boolean isMeasured = creditNanos[(position + 1) % BUCKET_COUNT] > 0;
     int maxBacklogCount = isMeasured ? size : Math.max(size, BURST_FACTOR * base);
-    return Math.min(BURST_FACTOR * size - inFlightCount, maxBacklogCount - backlogStartNanos.size());
+    return Math.min(
+        BURST_FACTOR * size - inFlightCount, maxBacklogCount - backlogStartNanos.size());
   }
 
   /** The item starts at the latest time that this window was given. */
@@ -103,7 +106,9 @@ public final class InFlightWindow {
     creditNanos[position] += addedNanos;
     recentCreditNanos += addedNanos;
     while (backlogStartNanos.size() > inFlightCount
-        || (isCompleted && !backlogStartNanos.isEmpty() && backlogStartNanos.firstLong() < startNanos)) {
+        || (isCompleted
+            && !backlogStartNanos.isEmpty()
+            && backlogStartNanos.firstLong() < startNanos)) {
       backlogStartNanos.dequeueLong();
     }
     int lateSurplus = nowNanos - startNanos - fixedDelayNanos > LATE_NANOS ? 1 : -completionCount;

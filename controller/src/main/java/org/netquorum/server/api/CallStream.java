@@ -181,9 +181,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
   }
 
   private boolean canReadCall() {
-    return !closed
-        && stream.isReady()
-        && (canStartCall() || isShedding());
+    return !closed && stream.isReady() && (canStartCall() || isShedding());
   }
 
   private boolean isShedding() {
@@ -217,7 +215,8 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
     try {
       if (isShedding() && !canStartCall()) {
         throw new ApiException(
-            Reason.OVERLOADED, "this stream already has " + callsById.size() + " calls in progress");
+            Reason.OVERLOADED,
+            "this stream already has " + callsById.size() + " calls in progress");
       }
       switch (call.getActionCase()) {
         case RESERVE ->

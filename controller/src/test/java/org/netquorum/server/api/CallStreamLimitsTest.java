@@ -132,7 +132,8 @@ class CallStreamLimitsTest {
   @Test
   void callsBeyondTheLimitAreRefusedOnceTheControllerSheds() throws Exception {
     CallBatch.Builder batch = CallBatch.newBuilder();
-    batch.addCalls(Call.newBuilder().setCallId(0).setRelease(ReleaseRequest.newBuilder().setId("r")));
+    batch.addCalls(
+        Call.newBuilder().setCallId(0).setRelease(ReleaseRequest.newBuilder().setId("r")));
     for (int callId = 1; callId <= ApiServer.MAX_CALLS_PER_CONNECTION + 10; callId++) {
       batch.addCalls(createCall(callId, "hang"));
     }
@@ -140,7 +141,10 @@ class CallStreamLimitsTest {
     for (int count = 1; count < ApiServer.MAX_CALLS_PER_CONNECTION; count++) {
       services.hangingCalls.take();
     }
-    services.releases.take().onError(new ApiException(Reason.OVERLOADED, "shed").toStatusException());
+    services
+        .releases
+        .take()
+        .onError(new ApiException(Reason.OVERLOADED, "shed").toStatusException());
     List<Reason> reasons = new ArrayList<>();
     while (reasons.size() < 11) {
       stream
