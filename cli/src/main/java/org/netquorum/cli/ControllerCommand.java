@@ -6,7 +6,6 @@ import java.util.concurrent.Callable;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.server.Controller;
 import org.netquorum.transport.ConnectionInterceptor;
-import org.netquorum.transport.SocketTransport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,7 +21,6 @@ final class ControllerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    SocketTransport.requireEpoll();
     Controller.start(ConfigFile.read(configFile), ConnectionInterceptor.NONE);
     Thread.currentThread().join();
     return 0;

@@ -27,12 +27,15 @@ import org.netquorum.api.GetStatusRequest;
  *
  * <p>A paused or partitioned controller closes no connection, so a controller that has calls in
  * flight and sends nothing is probed with a status request. It is suspended from a failure until a
- * probe finds it ready. A connection that leaves a probe unanswered gets no further calls, since a
+ * probe finds it ready. A connection that leaves a probe unanswered, or whose controller stays unready, gets no further calls, since a
  * proxy may connect the next one to another controller.
  */
 final class Endpoint {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+
+  /** Longer than an election, after which a new connection would only add to the load. */
+  private static final int UNREADY_PROBES_PER_CONNECTION = 8;
 
   /** A program that makes fewer calls than this does not repay the set-up of a stream. */
   private static final int UNARY_CALL_COUNT = 16;
@@ -55,6 +58,7 @@ final class Endpoint {
   private volatile long busySinceNanos = lastActivityNanos;
   private volatile long lastProbeNanos = lastActivityNanos;
   private volatile CallMultiplexer multiplexer;
+  private int unreadyProbeCount;
   private volatile boolean isProbeRequested;
   private volatile boolean isUnresponsive;
   private volatile boolean suspended;
@@ -172,6 +176,11 @@ final class Endpoint {
           public void onNext(ClusterStatus status) {
             recordActivity();
             isUnresponsive = false;
+            unreadyProbeCount = status.getReady() ? 0 : unreadyProbeCount + 1;
+            if (unreadyProbeCount == UNREADY_PROBES_PER_CONNECTION) {
+              unreadyProbeCount = 0;
+              replaceConnection();
+            }
             setSuspended(!status.getReady());
           }
 
@@ -200,6 +209,10 @@ final class Endpoint {
     }
     isUnresponsive = true;
     onUnresponsive.run();
+    replaceConnection();
+  }
+
+  private void replaceConnection() {
     if (channel.getState(/* requestConnection= */ false) == ConnectivityState.READY) {
       // Calls in flight continue on the old connection.
       channel.enterIdle();

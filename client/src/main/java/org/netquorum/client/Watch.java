@@ -2,7 +2,9 @@ package org.netquorum.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -179,10 +181,9 @@ public final class Watch implements AutoCloseable {
       try {
         Throwable failure =
             reader.readStream(
-                endpoint.getChannel().newCall(method, CallOptions.DEFAULT),
+                endpoint.getChannel().newCall(method, CallOptions.DEFAULT.withStreamTracerFactory(createProgressTracer(endpoint))),
                 Objects.requireNonNull(request.get()),
                 message -> {
-                  endpoint.recordActivity();
                   if (firstRequest instanceof ViewRequest scope && scope.getPartial()) {
                     // A controller without a quorum ends every other watch.
                     endpoint.requestProbe();
@@ -200,6 +201,21 @@ public final class Watch implements AutoCloseable {
       previous = endpoint;
       Thread.sleep(RECONNECT_DELAY_MILLIS);
     }
+  }
+
+  /** A probe waits behind a large message, so each of its bytes shows that the controller works. */
+  private static ClientStreamTracer.Factory createProgressTracer(Endpoint endpoint) {
+    return new ClientStreamTracer.Factory() {
+      @Override
+      public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+        return new ClientStreamTracer() {
+          @Override
+          public void inboundWireSize(long bytes) {
+            endpoint.recordActivity();
+          }
+        };
+      }
+    };
   }
 
   private static void handleFailure(Endpoint endpoint, Throwable failure) {

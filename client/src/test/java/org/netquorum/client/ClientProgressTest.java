@@ -173,6 +173,40 @@ class ClientProgressTest {
   }
 
   @Test
+  void clientBehindAProxyLeavesAControllerThatStaysUnready() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    TcpProxy proxy = addResource(new TcpProxy(first.url));
+    NetquorumClient client = createClient(proxy.url);
+    assertEquals(first.url.toString(), client.listReservations(LISTING).getNextPageToken());
+    first.ready = false;
+    first.setHandler(
+        ReservationServiceGrpc.getListReservationsMethod(),
+        (_, observer) -> sendError(observer, Reason.NO_QUORUM));
+    proxy.target = second.url;
+    assertEquals(second.url.toString(), client.listReservations(LISTING).getNextPageToken());
+  }
+
+  @Test
+  void watchStaysWhileItsMessageKeepsArriving() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    TopologyView large = TopologyView.newBuilder().setSessionToken("x".repeat(80 << 10)).build();
+    first.setHandler(ViewServiceGrpc.getWatchTopologyMethod(), (_, observer) -> observer.onNext(large));
+    second.setHandler(
+        ViewServiceGrpc.getWatchTopologyMethod(),
+        (_, observer) -> observer.onNext(TopologyView.getDefaultInstance()));
+    TcpProxy proxy = addResource(new TcpProxy(first.url));
+    proxy.replyDelayMillis = 50;
+    CompletableFuture<Integer> tokenLength = new CompletableFuture<>();
+    addResource(
+        createClient(proxy.url, second.url)
+            .withPreferredControllers(List.of(proxy.url))
+            .watchTopology(SCOPE.toBuilder().setSessionToken("first").build(), view -> tokenLength.complete(view.getSessionToken().length())));
+    assertEquals(80 << 10, tokenLength.get());
+  }
+
+  @Test
   void replyThatKeepsArrivingIsNotRequestedAgain() throws Exception {
     FakeController controller = startController();
     String text = "x".repeat(140 << 10);

@@ -1,6 +1,7 @@
 package org.netquorum.server;
 
 import java.io.IOException;
+import org.netquorum.transport.SocketTransport;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,6 +30,7 @@ public final class Controller {
    */
   public static void start(ControllerConfig config, ConnectionInterceptor interceptor)
       throws IOException {
+    SocketTransport.requireEpoll();
     ProcessEnvironment environment = new ProcessEnvironment(config, interceptor);
     bindListeners(config, environment, startAssembly(config, environment));
   }

@@ -36,7 +36,11 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   /** Also matches the rates that {@link #RATE} cannot read, such as "2,5 Gbit/s". */
   private static final Pattern RATE_MENTION =
       Pattern.compile(
-          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit|(?:gig|meg)s?\\b)|[0-9],[0-9]+ ?[gt]\\b");
+          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit|(?:gig|meg)s?\\b)|[0-9],[0-9]+ ?[gt]\\b" + "|(?s)[0-9].*\\b[kmgt](?:bps|b/s|bit)");
+
+  /** Also matches names such as "Gi0/1", and counts such as "2 x", which are no rates. */
+  private static final Pattern NUMBER_OR_NAME =
+      Pattern.compile("\\p{L}[\\w-]*(?:[/.:][0-9]+)*|[0-9]+\\h*[x*\\u00d7]|(?<bare>%s)".formatted(NUMBER));
 
   private static final Map<String, String> LEVEL_MBPS =
       Map.of(
@@ -56,6 +60,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     List<MatchResult> rates =
         RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
     if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
+        || rates.stream().anyMatch(rate -> followsLowerNumber(rate, text))
         || rates.stream()
             .anyMatch(
                 rate -> rate.group("grouped") != null || (isName && isAmbiguous(rate, text)))) {
@@ -85,6 +90,16 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   private static boolean isAmbiguous(MatchResult rate, String text) {
     return !rate.group().equals(text)
         && (isRange(rate) || (rate.group("prefix") != null && rate.group("unit") == null));
+  }
+
+  /** Whatever joins them, an earlier number without a unit may share that of {@code rate}. */
+  private static boolean followsLowerNumber(MatchResult rate, String text) {
+    return rate.group("number") != null
+        && NUMBER_OR_NAME
+            .matcher(RATE.matcher(text.substring(0, rate.start())).replaceAll(";"))
+            .results()
+            .flatMap(token -> Stream.ofNullable(token.group("bare")))
+            .anyMatch(number -> new BigDecimal(number).compareTo(getLowestNumber(rate)) < 0);
   }
 
   private static boolean isRange(MatchResult rate) {

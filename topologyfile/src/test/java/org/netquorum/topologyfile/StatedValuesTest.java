@@ -49,6 +49,8 @@ class StatedValuesTest {
           LinkLabel | 2 to 34 Mbit/s | 2
           LinkLabel | 10/100/1000 Mbps | 10
           label | 50/500 Mbps | 50
+          LinkLabel | 2 x 10 Gbps | 10000
+          label | Gi0/1, 100 Mbps | 100
           """)
   void rateIsRead(String key, String value, long expectedMbps) throws IOException {
     assertEquals(
@@ -70,6 +72,9 @@ class StatedValuesTest {
         "'fiber_length': 5000",
         "'port_source': 5",
         "'label': '1 Gig'",
+        "'LinkLabel': '2 up to 34 Mbit/s'",
+        "'LinkLabel': '10, 100 Mbps'",
+        "'LinkLabel': '100 down / 20 up Mbps'",
         "'source_port_id': 5"
       })
   void unreadableValueIsRefused(String field) {
