@@ -137,9 +137,12 @@ class LauncherTest {
 
   @Test
   void controllerWithoutEpollNamesTheRemedy() throws Exception {
-    Path members = Files.writeString(outputDirectory.resolve("members.json"), """
-        {"controllers": [{"host": "127.0.0.1", "region": "west"}]}
-        """);
+    Path members =
+        Files.writeString(
+            outputDirectory.resolve("members.json"),
+            """
+            {"controllers": [{"host": "127.0.0.1", "region": "west"}]}
+            """);
     Path cluster = outputDirectory.resolve("cluster");
     assertEquals(0, runInProcess(createArguments("init " + members, cluster)).exitCode());
     ProcessBuilder launcher = createLauncher("controller", "--config", cluster + "/c1/config.json");

@@ -15,8 +15,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.Random;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -230,7 +230,11 @@ class CompatibilityTest {
       assertEquals(expected.has("match"), actual.has("match"), path + ".match");
       // The releases returned the match of all traffic without a selector (WRONG-20).
       if (expected.get("match") instanceof ObjectNode match
-          && match.propertyStream().allMatch(field -> field.getKey().equals("egress_port") || Set.of("", "0").contains(field.getValue().asText()))) {
+          && match
+              .propertyStream()
+              .allMatch(field ->
+                  field.getKey().equals("egress_port")
+                      || Set.of("", "0").contains(field.getValue().asText()))) {
         match.put("ipv4_destination", "0.0.0.0/0");
       }
       // Faults are observed, not stored.

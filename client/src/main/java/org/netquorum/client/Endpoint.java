@@ -27,8 +27,8 @@ import org.netquorum.api.GetStatusRequest;
  *
  * <p>A paused or partitioned controller closes no connection, so a controller that has calls in
  * flight and sends nothing is probed with a status request. It is suspended from a failure until a
- * probe finds it ready. A connection that leaves a probe unanswered, or whose controller stays unready, gets no further calls, since a
- * proxy may connect the next one to another controller.
+ * probe finds it ready. A connection that leaves a probe unanswered, or whose controller stays
+ * unready, gets no further calls, since a proxy may connect the next one to another controller.
  */
 final class Endpoint {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);

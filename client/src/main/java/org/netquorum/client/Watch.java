@@ -181,7 +181,12 @@ public final class Watch implements AutoCloseable {
       try {
         Throwable failure =
             reader.readStream(
-                endpoint.getChannel().newCall(method, CallOptions.DEFAULT.withStreamTracerFactory(createProgressTracer(endpoint))),
+                endpoint
+                    .getChannel()
+                    .newCall(
+                        method,
+                        CallOptions.DEFAULT.withStreamTracerFactory(
+                            createProgressTracer(endpoint))),
                 Objects.requireNonNull(request.get()),
                 message -> {
                   if (firstRequest instanceof ViewRequest scope && scope.getPartial()) {
@@ -207,7 +212,8 @@ public final class Watch implements AutoCloseable {
   private static ClientStreamTracer.Factory createProgressTracer(Endpoint endpoint) {
     return new ClientStreamTracer.Factory() {
       @Override
-      public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+      public ClientStreamTracer newClientStreamTracer(
+          ClientStreamTracer.StreamInfo info, Metadata headers) {
         return new ClientStreamTracer() {
           @Override
           public void inboundWireSize(long bytes) {

@@ -192,7 +192,8 @@ class ClientProgressTest {
     FakeController first = startController();
     FakeController second = startController();
     TopologyView large = TopologyView.newBuilder().setSessionToken("x".repeat(80 << 10)).build();
-    first.setHandler(ViewServiceGrpc.getWatchTopologyMethod(), (_, observer) -> observer.onNext(large));
+    first.setHandler(
+        ViewServiceGrpc.getWatchTopologyMethod(), (_, observer) -> observer.onNext(large));
     second.setHandler(
         ViewServiceGrpc.getWatchTopologyMethod(),
         (_, observer) -> observer.onNext(TopologyView.getDefaultInstance()));
@@ -202,7 +203,9 @@ class ClientProgressTest {
     addResource(
         createClient(proxy.url, second.url)
             .withPreferredControllers(List.of(proxy.url))
-            .watchTopology(SCOPE.toBuilder().setSessionToken("first").build(), view -> tokenLength.complete(view.getSessionToken().length())));
+            .watchTopology(
+                SCOPE.toBuilder().setSessionToken("first").build(),
+                view -> tokenLength.complete(view.getSessionToken().length())));
     assertEquals(80 << 10, tokenLength.get());
   }
 

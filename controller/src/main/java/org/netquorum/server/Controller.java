@@ -1,7 +1,6 @@
 package org.netquorum.server;
 
 import java.io.IOException;
-import org.netquorum.transport.SocketTransport;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,6 +12,7 @@ import org.netquorum.security.TlsContexts;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.transport.ConnectionInterceptor;
 import org.netquorum.transport.PeerNetwork;
+import org.netquorum.transport.SocketTransport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -36,11 +36,13 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   /** Also matches the rates that {@link #RATE} cannot read, such as "2,5 Gbit/s". */
   private static final Pattern RATE_MENTION =
       Pattern.compile(
-          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit|(?:gig|meg)s?\\b)|[0-9],[0-9]+ ?[gt]\\b" + "|(?s)[0-9].*\\b[kmgt](?:bps|b/s|bit)");
+          "(?i)[0-9][\\h_-]*(?:[kmgt]b|(?:kilo|mega|giga|tera)bit|(?:gig|meg)s?\\b)|[0-9],[0-9]+ ?[gt]\\b"
+              + "|(?s)[0-9].*\\b[kmgt](?:bps|b/s|bit)");
 
   /** Also matches names such as "Gi0/1", and counts such as "2 x", which are no rates. */
   private static final Pattern NUMBER_OR_NAME =
-      Pattern.compile("\\p{L}[\\w-]*(?:[/.:][0-9]+)*|[0-9]+\\h*[x*\\u00d7]|(?<bare>%s)".formatted(NUMBER));
+      Pattern.compile(
+          "\\p{L}[\\w-]*(?:[/.:][0-9]+)*|[0-9]+\\h*[x*\\u00d7]|(?<bare>%s)".formatted(NUMBER));
 
   private static final Map<String, String> LEVEL_MBPS =
       Map.of(
