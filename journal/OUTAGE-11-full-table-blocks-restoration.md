@@ -6,9 +6,8 @@
 
 **Cause.** A circular wait: the old rules are deleted once the ingress confirms the new path, which waits for the refused new rule.
 
-**Fix.** `PathHealth.isDeadlocked` recognizes a record of which every path is broken, or unconfirmed at a refusing switch. After 1.5 s plus the flow cache lag, `Restorer` marks it `DOWN`, unless
+**Fix.** `PathHealth.isDeadlocked` recognizes a record of which every path is broken, or unconfirmed at a refusing switch. While its ingress is blocked (see OUTAGE-35), `Restorer` marks it `DOWN`, unless
 the leader finds the new path confirmed. It is retried once the confirmation has freed its rules. The same holds for a transit switch without a detour, and for a full meter table at the source.
-A working path is never torn down.
 
 **Tests.** `RestorationProgressTest.brokenPathIsDeletedFromAFullTableThatRefusesItsReplacement`, and `workingPathStaysAlthoughAFullTableRefusesItsReplacement` for the limit.
 

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
@@ -80,6 +81,7 @@ public final class ReservationManager {
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
+  private final Restorer restorer;
   private final LostLabelProposer lostLabels;
   private final TruncationProposer truncations;
   private final PathSearch leaderPathSearch;
@@ -147,7 +149,7 @@ public final class ReservationManager {
     state.addDecisionListener(writes);
     state.addDecisionListener(inventoryLoader);
     PathHealth pathHealth = new PathHealth(state, routing.linkStates(), routing.switchStates());
-    Restorer restorer =
+    restorer =
         new Restorer(
             log,
             state,
@@ -245,6 +247,10 @@ public final class ReservationManager {
 
   public StoppedPathListener getStoppedPathListener() {
     return truncations;
+  }
+
+  public BlockedIngressListener getBlockedIngressListener() {
+    return restorer;
   }
 
   public LostLabelListener getLostLabelListener() {

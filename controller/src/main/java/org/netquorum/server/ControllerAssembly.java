@@ -204,6 +204,7 @@ public final class ControllerAssembly {
             network.openChannel(switchThread, HOP_TOPIC),
             network.getHealth(),
             reservations.getInstallListener(),
+            reservations.getBlockedIngressListener(),
             reservations.getLostLabelListener(),
             reservations.getStoppedPathListener(),
             ownership,

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.FlowCacheLag;
@@ -62,6 +63,7 @@ public final class Southbound {
       PeerChannel hopChannel,
       PeerHealth health,
       InstallListener installListener,
+      BlockedIngressListener blockedIngressListener,
       LostLabelListener lostLabelListener,
       StoppedPathListener stoppedPathListener,
       ConnectionListener connectionListener,
@@ -91,7 +93,10 @@ public final class Southbound {
                 flowCacheLag,
                 (slot, revision) ->
                     toStateThread.execute(
-                        () -> installListener.onIngressConfirmed(slot, revision))),
+                        () -> installListener.onIngressConfirmed(slot, revision)),
+                (slot, blocked) ->
+                    toStateThread.execute(
+                        () -> blockedIngressListener.onBlockedIngressChanged(slot, blocked))),
             reservations::awaitsLostLabels,
             (switchIndex, labels) ->
                 toStateThread.execute(

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.model.BlockedIngressListener;
+import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
@@ -111,6 +113,7 @@ class RestorationProgressTest {
     cluster.advanceMillis(100);
     int switchIndex = cluster.getState().getInventory().findSwitch(fullSwitch);
     cluster.linkStates.setCondition(switchIndex, SwitchCondition.REFUSED_RULE);
+    reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
     cluster.advanceMillis(3000);
     assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
 
@@ -123,18 +126,54 @@ class RestorationProgressTest {
     assertEquals(1, cluster.getBookedMbps(1));
   }
 
-  @Test
-  void newPathStaysWhileItsConfirmationAwaitsTheFlowCache() {
-    ScriptedCluster cluster = new ScriptedCluster(new FlowCacheLag(3000), "a b 10 1", "a b 10 2");
+  @ParameterizedTest
+  @ValueSource(ints = {400, 3000})
+  void newPathStaysUnlessItsIngressIsBlocked(int lagMillis) {
+    ScriptedCluster cluster =
+        new ScriptedCluster(new FlowCacheLag(lagMillis), "a b 10 1", "a b 10 2");
     reservePath(cluster, "r", "a", "b", 1, 1000);
     cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    BlockedIngressListener listener = reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
+    listener.onBlockedIngressChanged(0, null);
     cluster.linkStates.setCondition(
         cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(3500);
+    cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
-    cluster.advanceMillis(2500);
+
+    reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
+    cluster.advanceMillis(500);
     assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
+  }
+
+  @Test
+  void blockedIngressKeepsForwardingToAnIntactUnconfirmedPath() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 10 2", "a b 100 3");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    cluster.resize("r", 50);
+    cluster.advanceMillis(100);
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
+    reportBlockedIngress(cluster, /* installedPathIndex= */ 1);
+    cluster.advanceMillis(10_000);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
+    assertEquals(3, getRecord(cluster, "r").paths().size());
+  }
+
+  /** Reports the ingress of "r" to a controller whose share does not contain its slot. */
+  private static BlockedIngressListener reportBlockedIngress(
+      ScriptedCluster cluster, int installedPathIndex) {
+    ReservationRecord record = getRecord(cluster, "r");
+    BlockedIngressListener listener =
+        cluster.replicas.getLast().manager.getBlockedIngressListener();
+    listener.onBlockedIngressChanged(
+        record.slot(),
+        new BlockedIngress(record, record.paths().get(installedPathIndex).revision()));
+    return listener;
   }
 
   @Test
@@ -146,6 +185,7 @@ class RestorationProgressTest {
     cluster.advanceMillis(100);
     cluster.linkStates.setCondition(
         cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
+    reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
     cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(2, getRecord(cluster, "r").paths().size());

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
@@ -68,6 +69,7 @@ public final class FakeController
 
   final Set<Integer> disconnectedIds = new HashSet<>();
   final Set<StoppedPath> stoppedPaths = new HashSet<>();
+  final Map<Integer, BlockedIngress> blockedIngressesBySlot = new HashMap<>();
   final Set<Integer> unlistedSwitches = new HashSet<>();
   final Map<Integer, int[]> listedLostLabels = new HashMap<>();
 
@@ -117,6 +119,7 @@ public final class FakeController
             this,
             this,
             fixture::retire,
+            (slot, blocked) -> blockedIngressesBySlot.compute(slot, (_, _) -> blocked),
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             stoppedPaths::addAll,
             connectionListener,

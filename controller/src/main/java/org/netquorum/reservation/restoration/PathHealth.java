@@ -64,9 +64,9 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether the record has no working path, since a full table refuses its new one, while
-   * its broken path occupies a full table. Only the confirmation of a new path or of {@code DOWN}
-   * deletes those rules.
+   * Returns whether the record's unconfirmed paths and a broken one all use full tables. Only the
+   * confirmation of a new path or of {@code DOWN} deletes the broken path's rules. A table may have
+   * refused other rules only, so a new path may work nevertheless.
    */
   boolean isDeadlocked(ReservationRecord record) {
     PathVersion current = record.getCurrentPath();
@@ -82,6 +82,12 @@ public final class PathHealth {
       }
     }
     return occupiesFullTable;
+  }
+
+  /** Returns whether the record has a path with {@code pathRevision} that is not broken. */
+  boolean hasIntactPath(ReservationRecord record, long pathRevision) {
+    return record.paths().stream()
+        .anyMatch(path -> path.revision() == pathRevision && !isFreshlyBroken(record, path));
   }
 
   private boolean usesFullTable(ReservationRecord record, PathVersion path) {

@@ -20,16 +20,12 @@ final class RestorationWaits {
 
   /** Records a search without a usable result, and returns whether {@code record} may wait. */
   boolean recordFailedSearch(ReservationRecord record, long nowNanos) {
-    return recordFailedSearch(record, nowNanos, /* extensionNanos= */ 0);
-  }
-
-  boolean recordFailedSearch(ReservationRecord record, long nowNanos, long extensionNanos) {
     Wait wait = waitsBySlot.get(record.slot());
     if (wait == null || !record.hasSamePathSince(wait.record().revision())) {
       wait = new Wait(record, nowNanos);
       waitsBySlot.put(record.slot(), wait);
     }
-    return nowNanos - wait.startNanos() < TIMEOUT_NANOS + extensionNanos;
+    return nowNanos - wait.startNanos() < TIMEOUT_NANOS;
   }
 
   void forEachRecord(Consumer<ReservationRecord> action) {

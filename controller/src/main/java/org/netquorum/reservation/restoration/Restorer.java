@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.RecordChange;
@@ -46,7 +48,7 @@ import org.netquorum.runtime.WorkScheduler;
  * ones with less delay.
  */
 public final class Restorer
-    implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
+    implements BlockedIngressListener, DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
   /**
@@ -95,6 +97,10 @@ public final class Restorer
   private final BitSet expiredSlots = new BitSet();
 
   private final RestorationWaits waits = new RestorationWaits();
+
+  /** The moves that the ingresses of this controller cannot complete at present. */
+  private final Int2ObjectOpenHashMap<BlockedIngress> blockedIngressesBySlot =
+      new Int2ObjectOpenHashMap<>();
 
   public Restorer(
       ReservationLog log,
@@ -167,17 +173,30 @@ public final class Restorer
     return brokenRecords.slots.containsSlot(slot);
   }
 
+  @Override
+  public void onBlockedIngressChanged(int slot, @Nullable BlockedIngress blocked) {
+    if (blocked == null) {
+      blockedIngressesBySlot.remove(slot);
+    } else {
+      blockedIngressesBySlot.put(slot, blocked);
+    }
+  }
+
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
   private void retryWaitingRecords() {
     waits.retainIf(this::isStillBroken);
     if (!hasBacklog()) {
       waits.forEachRecord(this::addAffected);
+      blockedIngressesBySlot.values().stream()
+          .map(BlockedIngress::record)
+          .filter(pathHealth::isDeadlocked)
+          .forEach(this::addAffected);
     }
   }
 
   private boolean isStillBroken(ReservationRecord earlier) {
     ReservationRecord record = state.findSamePath(earlier);
-    return record != null && (pathHealth.isBroken(record) || pathHealth.isDeadlocked(record));
+    return record != null && pathHealth.isBroken(record);
   }
 
   @Override
@@ -367,6 +386,17 @@ public final class Restorer
             || !pathHealth.crossesAvoidedSwitch(record, record.paths().getLast()));
   }
 
+  /**
+   * Returns whether the record's ingress can forward neither to its current path nor to an earlier
+   * one. Only the owner of the ingress knows that, since a confirmation awaits the flow cache.
+   */
+  private boolean isIngressBlocked(ReservationRecord record) {
+    BlockedIngress blocked = blockedIngressesBySlot.get(record.slot());
+    return blocked != null
+        && record.hasSamePathSince(blocked.record().revision())
+        && !pathHealth.hasIntactPath(record, blocked.installedPathRevision());
+  }
+
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     ProposedBatch batch = new ProposedBatch();
@@ -378,8 +408,7 @@ public final class Restorer
       }
       boolean needsTeardown = needsTeardown(plan);
       if (needsTeardown) {
-        // The switch may have refused other rules only, and the confirmation may be on its way.
-        if (waits.recordFailedSearch(record, scheduler.getNanos(), lagNanos)) {
+        if (!isIngressBlocked(record)) {
           continue;
         }
       } else if (plan.candidates().isEmpty()) {

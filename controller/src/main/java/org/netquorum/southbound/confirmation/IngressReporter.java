@@ -1,6 +1,9 @@
 package org.netquorum.southbound.confirmation;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.BlockedIngressListener;
+import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
 import org.netquorum.runtime.Scheduler;
@@ -14,10 +17,12 @@ public final class IngressReporter {
 
   private final Scheduler scheduler;
   private final InstallListener listener;
+  private final BlockedIngressListener blockedListener;
   private final long lagNanos;
   private final ArrayDeque<Report> delayedReports = new ArrayDeque<>();
 
-  public IngressReporter(Scheduler scheduler, FlowCacheLag lag, InstallListener listener) {
+  public IngressReporter(Scheduler scheduler, FlowCacheLag lag, InstallListener listener, BlockedIngressListener blockedListener) {
+    this.blockedListener = blockedListener;
     this.scheduler = scheduler;
     this.listener = listener;
     lagNanos = lag.toNanos();
@@ -38,6 +43,11 @@ public final class IngressReporter {
       scheduler.schedule(lagNanos, this::sendDueReports);
     }
     delayedReports.add(new Report(slot, revision, nowNanos + lagNanos));
+  }
+
+  /** Reports without the flow cache lag, so that the listener stops relying on a past state. */
+  public void reportBlocked(int slot, @Nullable BlockedIngress blocked) {
+    blockedListener.onBlockedIngressChanged(slot, blocked);
   }
 
   private void sendDueReports() {

@@ -3,6 +3,7 @@ package org.netquorum.southbound.rules;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.southbound.SwitchContext;
@@ -39,6 +40,8 @@ public final class IngressEntry extends TableEntry {
 
     /** The last path whose hops were confirmed. A listed ingress rule does not prove that. */
     long confirmedPathRevision;
+
+    boolean isReportedBlocked;
 
     Claim(ReservationRecord record) {
       this.record = record;
@@ -90,6 +93,7 @@ public final class IngressEntry extends TableEntry {
   void putRecord(ReservationRecord record) {
     for (Claim claim : claims) {
       if (claim.record.slot() == record.slot()) {
+        setBlocked(claim, false);
         claim.record = record;
         updateOrder();
         return;
@@ -101,6 +105,11 @@ public final class IngressEntry extends TableEntry {
   }
 
   void removeRecord(int slot) {
+    for (Claim claim : claims) {
+      if (claim.record.slot() == slot) {
+        setBlocked(claim, false);
+      }
+    }
     claims.removeIf(claim -> claim.record.slot() == slot);
     context.ingressGate().cancel(slot, this);
     updateOrder();
@@ -170,7 +179,10 @@ public final class IngressEntry extends TableEntry {
   }
 
   void suspendHopWaits() {
-    claims.forEach(claim -> context.ingressGate().suspendWait(claim.record.slot()));
+    for (Claim claim : claims) {
+      context.ingressGate().suspendWait(claim.record.slot());
+      setBlocked(claim, false);
+    }
   }
 
   /** Forgets the state of the switch. */
@@ -185,6 +197,7 @@ public final class IngressEntry extends TableEntry {
     updateOrder();
     for (Claim claim : claims) {
       claim.reportedRevision = 0;
+      setBlocked(claim, false);
       context.ingressGate().cancel(claim.record.slot(), this);
     }
   }
@@ -322,6 +335,7 @@ public final class IngressEntry extends TableEntry {
     int meterId = getMeterId();
     long actualKbps = table.getMeters().getRate(meterId);
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
+      setBlocked(claim, false);
       releaseNextMeter();
       boolean hopsConfirmed =
           claim.confirmedPathRevision == path.revision() || awaitHops(claim, path);
@@ -356,11 +370,37 @@ public final class IngressEntry extends TableEntry {
             || (meterId == nextMeterId
                 && preparedKbps != MeterTable.ABSENT
                 && preparedKbps <= path.bookedMbps() * 1000);
+    setBlocked(
+        claim,
+        record.paths().size() > 1
+            && ((!hopsConfirmed && gate.isOverdue(record.slot()))
+                || (!isMeterUsable && lastCommandRefused)));
     if (!isMeterUsable || !hopsConfirmed || !gate.awaitVisibility(record.modifiedIndex(), this)) {
       return meterChange;
     }
     return getAddCommand(
         RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
+  }
+
+  /** Reports a change of whether the current path of {@code claim} cannot be installed. */
+  private void setBlocked(Claim claim, boolean isBlocked) {
+    if (isBlocked != claim.isReportedBlocked) {
+      claim.isReportedBlocked = isBlocked;
+      ReservationRecord record = claim.record;
+      BlockedIngress blocked =
+          isBlocked ? new BlockedIngress(record, findInstalledRevision(record)) : null;
+      context.ingressReporter().reportBlocked(record.slot(), blocked);
+    }
+  }
+
+  /** Returns the revision of the record's path to which the installed rule leads, or 0. */
+  private long findInstalledRevision(ReservationRecord record) {
+    for (PathVersion path : record.paths()) {
+      if (isInstalled(record, path)) {
+        return path.revision();
+      }
+    }
+    return 0;
   }
 
   private boolean awaitHops(Claim claim, PathVersion path) {
@@ -476,10 +516,8 @@ public final class IngressEntry extends TableEntry {
   /** Returns the record to one of whose booked paths the installed rule leads, or null. */
   private @Nullable Claim findHolder() {
     for (Claim claim : claims) {
-      for (PathVersion path : claim.record.paths()) {
-        if (isInstalled(claim.record, path)) {
-          return claim;
-        }
+      if (findInstalledRevision(claim.record) != 0) {
+        return claim;
       }
     }
     return null;

@@ -1,0 +1,16 @@
+package org.netquorum.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives the moves that an ingress of this controller cannot complete, on the state thread. */
+public interface BlockedIngressListener {
+  /**
+   * The ingress cannot forward to the current path of {@code record}, since a hop is unconfirmed or
+   * its meter is refused. {@code installedPathRevision} is that of the path to which it forwards
+   * instead, or 0.
+   */
+  record BlockedIngress(ReservationRecord record, long installedPathRevision) {}
+
+  /** {@code blocked} is null once the ingress is no longer known to be blocked. */
+  void onBlockedIngressChanged(int slot, @Nullable BlockedIngress blocked);
+}
