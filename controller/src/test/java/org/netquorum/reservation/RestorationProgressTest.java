@@ -89,18 +89,42 @@ class RestorationProgressTest {
     assertEquals(0, cluster.getBookedMbps(0));
   }
 
+  @Test
+  void detourMovesOnlyOnceItsDestinationAcceptsRules() {
+    ScriptedCluster cluster =
+        new ScriptedCluster(
+            "a x 1000 100", "x b 1000 100", "b m 1000 100", "m a 1000 500", "b d 2000 1");
+    reservePath(cluster, "tight", "m", "x", 600, 200);
+    reservePath(cluster, "detour", "a", "d", 600, 1000);
+    setOutageLinkStates(cluster, LinkState.DOWN);
+    int destination = cluster.getState().getInventory().findSwitch("d");
+    cluster.linkStates.setCondition(destination, SwitchCondition.REFUSED_RULE);
+    cluster.confirmsIngress = false;
+    setOutageLinkStates(cluster, LinkState.UP);
+    assertEquals(1, getRecord(cluster, "detour").paths().size());
+    assertEquals(0, cluster.getBookedMbps(0));
+
+    cluster.linkStates.setCondition(destination, null);
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(3000);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "tight").phase());
+  }
+
   /** Returns the ring a-x-b-m after an outage of x, during which a-x-b has moved to a-m-b. */
   private static ScriptedCluster createRing(long detourMbps) {
     ScriptedCluster cluster =
         new ScriptedCluster("a x 1000 100", "x b 1000 100", "b m 1000 100", "m a 1000 500");
     reservePath(cluster, "tight", "m", "x", 600, 200);
     reservePath(cluster, "detour", "a", "b", detourMbps, 1000);
-    for (LinkState state : List.of(LinkState.DOWN, LinkState.UP)) {
-      cluster.setLinkState(0, state);
-      cluster.setLinkState(1, state);
-      cluster.advanceMillis(3000);
-    }
+    setOutageLinkStates(cluster, LinkState.DOWN);
+    setOutageLinkStates(cluster, LinkState.UP);
     return cluster;
+  }
+
+  private static void setOutageLinkStates(ScriptedCluster cluster, LinkState state) {
+    cluster.setLinkState(0, state);
+    cluster.setLinkState(1, state);
+    cluster.advanceMillis(3000);
   }
 
   @ParameterizedTest

@@ -90,6 +90,11 @@ public final class PathHealth {
         .anyMatch(path -> path.revision() == pathRevision && !isFreshlyBroken(record, path));
   }
 
+  /** Returns whether the record's destination refuses rules. No new path can avoid that switch. */
+  boolean hasFullDestination(ReservationRecord record) {
+    return hasCondition(record.demand().destination(), SwitchCondition.REFUSED_RULE);
+  }
+
   private boolean usesFullTable(ReservationRecord record, PathVersion path) {
     Inventory inventory = state.getInventory();
     return hasCondition(record.demand().source(), SwitchCondition.REFUSED_METER)

@@ -131,7 +131,7 @@ public final class Restorer
         new PlanningQueue(
             planner,
             /* isRetry= */ true,
-            record -> record.getCurrentPath() != null,
+            record -> record.getCurrentPath() != null && !pathHealth.hasFullDestination(record),
             this::proposeShortcuts);
     scanner = createScanner.apply(this);
 
