@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
@@ -92,8 +92,7 @@ public final class Southbound {
                 switchScheduler,
                 flowCacheLag,
                 (slot, revision) ->
-                    toStateThread.execute(
-                        () -> installListener.onIngressConfirmed(slot, revision)),
+                    toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
                 (slot, blocked) ->
                     toStateThread.execute(
                         () -> blockedIngressListener.onBlockedIngressChanged(slot, blocked))),

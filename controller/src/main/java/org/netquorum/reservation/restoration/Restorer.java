@@ -48,7 +48,10 @@ import org.netquorum.runtime.WorkScheduler;
  * ones with less delay.
  */
 public final class Restorer
-    implements BlockedIngressListener, DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
+    implements BlockedIngressListener,
+        DecisionListener,
+        ReservationTable.Listener,
+        FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
   /**

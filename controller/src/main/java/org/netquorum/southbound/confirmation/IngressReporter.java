@@ -21,7 +21,11 @@ public final class IngressReporter {
   private final long lagNanos;
   private final ArrayDeque<Report> delayedReports = new ArrayDeque<>();
 
-  public IngressReporter(Scheduler scheduler, FlowCacheLag lag, InstallListener listener, BlockedIngressListener blockedListener) {
+  public IngressReporter(
+      Scheduler scheduler,
+      FlowCacheLag lag,
+      InstallListener listener,
+      BlockedIngressListener blockedListener) {
     this.blockedListener = blockedListener;
     this.scheduler = scheduler;
     this.listener = listener;
