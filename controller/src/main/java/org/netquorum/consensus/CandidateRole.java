@@ -307,14 +307,18 @@ final class CandidateRole implements Role {
         replica
             .createMessage()
             .setVoteRequest(
-                VoteRequest.newBuilder()
+                createVoteRequest(replica)
                     .setPreVote(isPreVote)
-                    .setRank(replica.candidates().getRank(replica.getLocalId()))
                     .setSuccessor(!isPreVote && preVotes.isEmpty())
-                    .setNonce(ballot.nonce())
-                    .setIncarnation(replica.confirmation().getIncarnation())
-                    .setLastIndex(replica.log().getLastIndex())
-                    .setLastTerm(replica.log().getLastTerm())));
+                    .setNonce(ballot.nonce())));
+  }
+
+  static VoteRequest.Builder createVoteRequest(Replica replica) {
+    return VoteRequest.newBuilder()
+        .setRank(replica.candidates().getRank(replica.getLocalId()))
+        .setIncarnation(replica.confirmation().getIncarnation())
+        .setLastIndex(replica.log().getLastIndex())
+        .setLastTerm(replica.log().getLastTerm());
   }
 
   /** Lets the election start no earlier than {@code delayNanos} after the start of the pre-vote. */

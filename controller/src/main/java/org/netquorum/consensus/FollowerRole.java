@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.election.SlowLeaderTimeout;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.replication.AckTable;
@@ -24,6 +26,7 @@ import org.netquorum.consensus.wire.Proposals;
 import org.netquorum.consensus.wire.Rejection;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.RelayPlan;
+import org.netquorum.quorum.QuorumRules;
 import org.netquorum.runtime.Pacer;
 
 /** A controller that follows a leader, and is its region's relay when the leader says so. */
@@ -32,6 +35,7 @@ final class FollowerRole implements Role {
   private final Replica replica;
   private final Transitions transitions;
   private final SnapshotReceiver snapshotReceiver;
+  private final SlowLeaderTimeout slowLeaderTimeout;
   private final int leaderId;
   private final AckTable acks;
   private final RegionRelay relay;
@@ -57,15 +61,27 @@ final class FollowerRole implements Role {
 
   private long announcedCommitIndex;
   private long lastContactNanos;
+  private long lastAppendNanos;
+
+  /** Whether an incomplete message has outlasted {@link #slowLeaderTimeout}. */
+  private boolean leaderIsSlow;
+
+  private long lastPreVoteNanos;
   private int incompleteMessageBytes;
   private Ack lastAck = Ack.getDefaultInstance();
 
   FollowerRole(
-      Replica replica, Transitions transitions, SnapshotReceiver snapshotReceiver, int leaderId) {
+      Replica replica,
+      Transitions transitions,
+      SnapshotReceiver snapshotReceiver,
+      SlowLeaderTimeout slowLeaderTimeout,
+      int leaderId) {
     this.replica = replica;
     this.transitions = transitions;
     this.snapshotReceiver = snapshotReceiver;
+    this.slowLeaderTimeout = slowLeaderTimeout;
     this.leaderId = leaderId;
+    lastPreVoteNanos = replica.getNanos();
     ackTargetId = leaderId;
     acks = new AckTable(replica);
     relay = new RegionRelay(replica, leaderId, () -> verifiedIndex);
@@ -77,6 +93,8 @@ final class FollowerRole implements Role {
   /** Handles an append; a relay forwards {@code encoded}, the whole message, unchanged. */
   void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     lastContactNanos = replica.getNanos();
+    lastAppendNanos = lastContactNanos;
+    leaderIsSlow = false;
     leaderWasAlive = replica.health().isAlive(leaderId);
     confirmedIds = append.getConfirmedIds();
     stalledIds = append.getStalledIds();
@@ -138,7 +156,11 @@ final class FollowerRole implements Role {
           learnIndexes(message.getNotice());
         }
       }
-
+      case VOTE_REPLY -> {
+        if (leaderIsSlow && message.getVoteReply().getGranted()) {
+          transitions.becomeCandidate(0);
+        }
+      }
       default -> {}
     }
   }
@@ -151,7 +173,7 @@ final class FollowerRole implements Role {
   /** Gives up on the leader a little before a candidate would, whose last contact may be older. */
   @Override
   public boolean refusesPreVotes() {
-    return replica.getNanos() - lastContactNanos < getTimeoutNanos() * 3 / 4;
+    return !leaderIsSlow && replica.getNanos() - lastContactNanos < getTimeoutNanos() * 3 / 4;
   }
 
   @Override
@@ -218,6 +240,32 @@ final class FollowerRole implements Role {
     if (incompleteMessageBytes > 0 && incompleteMessageBytes != previousBytes) {
       lastContactNanos = replica.getNanos();
       sendAck();
+      checkSlowLeader();
+    }
+  }
+
+  /**
+   * The slow link may be the leader's, which an election cures, or this follower's, whose
+   * acknowledgements the leader may need. So it remains a follower until another voter, which gets
+   * no appends either, grants or requests a pre-vote.
+   */
+  private void checkSlowLeader() {
+    long nowNanos = replica.getNanos();
+    Configuration newest = replica.configurations().getNewest();
+    leaderIsSlow =
+        newest
+                .voters()
+                .hasCount(
+                    id -> id != leaderId && replica.health().isAlive(id), QuorumRules::getMajority)
+            && slowLeaderTimeout.recordDelay(
+                replica.log().getCurrentTerm(), nowNanos - lastAppendNanos, nowNanos);
+    if (leaderIsSlow && nowNanos - lastPreVoteNanos >= CandidateRole.RETRY_NANOS) {
+      lastPreVoteNanos = nowNanos;
+      replica.sendToAll(
+          newest.voterIds(),
+          replica
+              .createMessage()
+              .setVoteRequest(CandidateRole.createVoteRequest(replica).setPreVote(true)));
     }
   }
 

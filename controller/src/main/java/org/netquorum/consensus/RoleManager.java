@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.netquorum.consensus.election.CandidateCatchUp;
+import org.netquorum.consensus.election.SlowLeaderTimeout;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.consensus.log.Vote;
@@ -30,6 +31,7 @@ public final class RoleManager implements Role.Transitions {
   private final SnapshotReceiver snapshotReceiver;
   private final Runnable leaderListener;
   private final ProposalRouter router;
+  private final SlowLeaderTimeout slowLeaderTimeout = new SlowLeaderTimeout();
   private Role role;
   private long announcedTerm;
 
@@ -117,7 +119,7 @@ public final class RoleManager implements Role.Transitions {
   private void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     int leaderId = append.getLeaderId();
     if (role instanceof CandidateRole && leaderId != replica.getLocalId()) {
-      setRole(new FollowerRole(replica, this, snapshotReceiver, leaderId));
+      setRole(new FollowerRole(replica, this, snapshotReceiver, slowLeaderTimeout, leaderId));
     }
     if (role instanceof FollowerRole follower && follower.getLeaderId() == leaderId) {
       follower.receiveAppend(append, payloads, encoded);

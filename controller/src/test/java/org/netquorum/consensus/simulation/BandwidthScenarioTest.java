@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that are slower than the offered load, with the default limits. Controller 1 leads. */
 class BandwidthScenarioTest {
@@ -21,6 +23,43 @@ class BandwidthScenarioTest {
     scenario.await(scenario.workload.appendBlock(scenario.getController(1), 1, 1_000_000));
     assertEquals(term, scenario.getStatus(1).term());
     assertTrue(scenario.getController(1).isLeader());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void leaderWithACongestedUplinkIsReplaced(int memberCount) {
+    Scenario scenario = createScenario(memberCount);
+    scenario.network.limitUplinkPerConnection(1, 0.5);
+    // The block takes 16 s.
+    var _ = scenario.workload.appendBlock(scenario.getController(1), 1, 1_000_000);
+    scenario.runFor(3000);
+    assertFalse(scenario.getController(1).isLeader());
+    assertTrue(scenario.measureWriteGapMillis(2) < 200);
+  }
+
+  @Test
+  void slowFollowerKeepsAcknowledgingWhileTheOthersRefuseAnElection() {
+    Scenario scenario = createScenario(5);
+    long term = scenario.getStatus(1).term();
+    // Controllers 4 and 5 are alive, but the leader's quorum needs controller 3.
+    scenario.network.setDropFilter((senderId, receiverId, _) -> senderId >= 4 && receiverId == 1);
+    scenario.network.limitDownlink(3, 2);
+    scenario.await(scenario.workload.appendBlock(scenario.getController(1), 1, 1_000_000));
+    assertEquals(term, scenario.getStatus(1).term());
+  }
+
+  @Test
+  void largeBlockCommitsIfEveryUplinkIsSlow() {
+    Scenario scenario = createScenario(3);
+    long term = scenario.getStatus(1).term();
+    List<Integer> ids = List.of(1, 2, 3);
+    ids.forEach(id -> scenario.network.limitUplinkPerConnection(id, 2));
+    // Each attempt takes 4 s. The first ends in an election, which lengthens the timeout.
+    var _ = scenario.workload.appendBlock(scenario.getController(1), 1, 1_000_000);
+    scenario.runFor(10_000);
+    SimulatedController leader = scenario.getController(scenario.awaitLeader(ids));
+    scenario.await(scenario.workload.appendBlock(leader, 1, 1_000_000));
+    assertEquals(term + 1, scenario.getStatus(leader.getId()).term());
   }
 
   @Test

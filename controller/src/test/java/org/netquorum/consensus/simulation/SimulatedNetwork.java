@@ -46,6 +46,9 @@ public final class SimulatedNetwork {
 
   private final Map<Integer, SlowLink> downlinks = new HashMap<>();
 
+  /** The links that limit one connection, by the ids of its sender and receiver. */
+  private final Map<List<Integer>, SlowLink> connectionLinks = new HashMap<>();
+
   SimulatedNetwork(SimulatedCluster cluster, int controllerCount) {
     this.cluster = cluster;
     this.controllerCount = controllerCount;
@@ -86,6 +89,13 @@ public final class SimulatedNetwork {
     return uplinks.get(id);
   }
 
+  /** Unlike with {@link #limitUplink}, messages to different receivers progress concurrently. */
+  void limitUplinkPerConnection(int id, double rateMbps) {
+    for (int receiverId = 1; receiverId <= controllerCount; receiverId++) {
+      connectionLinks.put(List.of(id, receiverId), new SlowLink(cluster.getEvents(), rateMbps));
+    }
+  }
+
   SlowLink limitDownlink(int id, double rateMbps) {
     downlinks.put(id, new SlowLink(cluster.getEvents(), rateMbps));
     return downlinks.get(id);
@@ -97,7 +107,8 @@ public final class SimulatedNetwork {
   }
 
   private SlowLink findSlowLink(int senderId, int receiverId) {
-    return downlinks.getOrDefault(receiverId, uplinks.get(senderId));
+    return connectionLinks.getOrDefault(
+        List.of(senderId, receiverId), downlinks.getOrDefault(receiverId, uplinks.get(senderId)));
   }
 
   public void blockOneWay(int senderId, int receiverId) {
