@@ -9,7 +9,7 @@
 **Fix.** `OwnerBackoffs` counts these losses per switch and controller. From the second on, that controller is chosen last and gets nothing by rebalancing, for a time that doubles.
 Failover uses it too, since two such controllers would otherwise pass the switch between them.
 
-**Test.** `AssignmentPlannerTest.switchDoesNotKeepReturningToControllersThatLoseItsConnection`.
+**Test.** `AssignmentPlannerTest.switchDoesNotKeepReturningToControllersThatLoseItsConnection`, which had 170 epochs without the backoff. The original script has 3 changes of owner.
 
 **Cost.** After two lost connections within 10 minutes, a switch stays for a minute or more with an owner that may be in another region. The faulty controller is still tried again after each backoff,
 since only owning the switch tests the path.

@@ -20,5 +20,8 @@ message's origin is its sender, except for relayed appends. The transport logs a
 not recorded as removed, and from a removed one while no majority of the known members is reachable. Removals by 0.1.0 and 0.2.0 are not recorded. Such controllers are still ignored
 unless they forge an announcement, which the assumptions exclude.
 
+A fix is possible in principle: each membership would be signed by a majority of the previous one, and a lagging controller would verify the chain. That needs a new log format and a
+place for the chain in snapshots, and was not attempted. Without signatures, a lie and a missed addition are the same bytes from the same certificate.
+
 **Rejected.** Never believing a removed controller stops a legal cluster: c3 is removed, c4 goes down, c3 is added again, and then only c3 and c4 run. `MutationTest` keeps that variant.
 Refusing the connection would also hide restored hosts; see [LOSS-9](LOSS-9-earlier-membership-forks.md).

@@ -128,15 +128,24 @@ final class MultipartReply {
   }
 
   private void writeMeters(int meterId) {
-    for (var entry : device.meters.int2ObjectEntrySet()) {
-      if (meterId == OpenFlow.ANY || meterId == entry.getIntKey()) {
-        Meter meter = entry.getValue();
-        reserveBytes(24);
-        output.writeShort(24).writeShort(meter.flags).writeInt(entry.getIntKey());
-        output.writeShort(TableCommands.BAND_DROP).writeShort(16);
-        output.writeInt((int) meter.rateKbps).writeInt(meter.burstKilobits).writeInt(0);
+    if (meterId == OpenFlow.ANY) {
+      for (var entry : device.meters.int2ObjectEntrySet()) {
+        writeMeter(entry.getIntKey(), entry.getValue());
       }
+      return;
     }
+    // An audit queries each meter in turn, so a scan would make it quadratic.
+    Meter meter = device.meters.get(meterId);
+    if (meter != null) {
+      writeMeter(meterId, meter);
+    }
+  }
+
+  private void writeMeter(int meterId, Meter meter) {
+    reserveBytes(24);
+    output.writeShort(24).writeShort(meter.flags).writeInt(meterId);
+    output.writeShort(TableCommands.BAND_DROP).writeShort(16);
+    output.writeInt((int) meter.rateKbps).writeInt(meter.burstKilobits).writeInt(0);
   }
 
   private void writePorts() {
