@@ -13,6 +13,8 @@ import java.util.Objects;
  * @param processKey identifies the process whose clock gave {@code nanos}
  * @param firstSequence the {@code sequence} of the call's first attempt, which precedes the effect
  *     of every attempt
+ * @param callId equal in all attempts of one call whose caller waits throughout, or 0 if this
+ *     attempt is a call of its own
  */
 public record FenceToken(
     long clusterKey,
@@ -20,12 +22,13 @@ public record FenceToken(
     long sequence,
     long processKey,
     long nanos,
-    long firstSequence) {
+    long firstSequence,
+    long callId) {
   /** The HTTP header and the gRPC metadata key that carry a fence. */
   public static final Metadata.Key<String> HEADER =
       Metadata.Key.of("netquorum-fence", Metadata.ASCII_STRING_MARSHALLER);
 
-  private static final int BYTE_COUNT = 6 * Long.BYTES;
+  private static final int BYTE_COUNT = 7 * Long.BYTES;
 
   /** Returns whether {@code method} can change anything, and therefore has a fence. */
   public static boolean isWriteMethod(MethodDescriptor<?, ?> method) {
@@ -48,6 +51,7 @@ public record FenceToken(
         bytes.getLong(),
         bytes.getLong(),
         bytes.getLong(),
+        bytes.getLong(),
         bytes.getLong());
   }
 
@@ -59,11 +63,12 @@ public record FenceToken(
             .putLong(sequence)
             .putLong(processKey)
             .putLong(nanos)
-            .putLong(firstSequence);
+            .putLong(firstSequence)
+            .putLong(callId);
     return Base64.getUrlEncoder().encodeToString(bytes.array());
   }
 
-  public FenceToken withFirstSequence(long value) {
-    return new FenceToken(clusterKey, logIndex, sequence, processKey, nanos, value);
+  public FenceToken withCall(long newCallId, long newFirstSequence) {
+    return new FenceToken(clusterKey, logIndex, sequence, processKey, nanos, newFirstSequence, newCallId);
   }
 }

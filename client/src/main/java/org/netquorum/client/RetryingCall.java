@@ -72,6 +72,8 @@ final class RetryingCall<Q, R> {
   /** The fence of the first attempt that may have taken effect, or else of the last attempt. */
   private long firstSequence;
 
+  private final long callId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
   private int attemptCount;
   private int renewalCount;
   private long attemptStartNanos;
@@ -238,7 +240,7 @@ final class RetryingCall<Q, R> {
     if (!outcomeUnknown) {
       firstSequence = received.sequence();
     }
-    return received.withFirstSequence(firstSequence).formatText();
+    return received.withCall(callId, firstSequence).formatText();
   }
 
   private boolean isProbeAnswered(@Nullable Endpoint endpoint) {

@@ -67,7 +67,7 @@ final class FakeController implements AutoCloseable {
               sendResponse(
                   observer,
                   GetFenceResponse.newBuilder()
-                      .setFence(new FenceToken(0, 0, sequence, 0, 0, sequence).formatText())
+                      .setFence(new FenceToken(0, 0, sequence, 0, 0, sequence, 0).formatText())
                       .build());
             } else {
               super.getFence(request, observer);

@@ -170,6 +170,22 @@ class AbandonedWriteTest {
         Reason.STALE_FENCE, cluster.submit(3, Request.Kind.RESIZE, "r", 0, 10, null));
   }
 
+  @Test
+  void repetitionWithTheSameRequestIdSupersedesAWriteAbandonedBeforeIt() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    cluster.delayNextWrite(1);
+    cluster.await(cluster.resize("r", 200));
+    cluster.assertRefused(
+        Reason.STALE_FENCE, cluster.submit(1, Request.Kind.RESIZE, "r", 11, 900, null));
+    cluster.delayNextWrite(3);
+    cluster.await(cluster.submit(1, Request.Kind.RESIZE, "r", 11, 900, null));
+
+    var abandoned = cluster.submit(3, Request.Kind.RESIZE, "r", 0, 10, null);
+    cluster.advanceMillis(1000);
+    assertEquals(900, cluster.getState().findRecord("r").bandwidthMbps());
+    cluster.assertRefused(Reason.STALE_FENCE, abandoned);
+  }
+
   private void commitWithheldProposal() {
     cluster.commit(cluster.withheldProposals.removeFirst());
   }

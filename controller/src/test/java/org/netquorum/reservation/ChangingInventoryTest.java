@@ -4,7 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.netquorum.reservation.ScriptedCluster.createTopology;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.Link;
+import org.netquorum.api.Topology;
+import org.netquorum.reservation.inventory.InventoryLoader;
+import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.api.Reason;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
@@ -59,6 +66,57 @@ class ChangingInventoryTest {
     commitAttemptAfterLoad("a b 1000 10", "a c 2000 20", "c b 2000 20", "b d 1000 10");
     cluster.assertRefused(Reason.INVALID_ARGUMENT, reply);
     assertNull(cluster.getState().findRecord("r"));
+  }
+
+  @Test
+  void removalAppliesAfterACapacityChangeOfAnotherLink() {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    getDistantLoader().removeLink("a", 2, cluster.takeFence(), reply);
+    commitChunkAfterLoad(createTopology("a b 1001 10"));
+
+    assertTrue(cluster.getState().getInventory().isLinkRemoved(2));
+    assertEquals(1001, cluster.getState().getInventory().getCapacityMbps(0));
+    assertEquals(0, cluster.await(reply).encodeResponse().getChangedValueCount());
+  }
+
+  @Test
+  void loadAppliesAfterACapacityChangeOfAnotherLinkAndReportsOnlyItsOwn() {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    getDistantLoader().loadTopology(createLinkTopology(2, "c", 500), cluster.takeFence(), reply);
+    commitChunkAfterLoad(createTopology("a b 1001 10"));
+
+    assertEquals(500, cluster.getState().getInventory().getCapacityMbps(2));
+    assertEquals(1001, cluster.getState().getInventory().getCapacityMbps(0));
+    assertEquals(1, cluster.await(reply).encodeResponse().getChangedValueCount());
+  }
+
+  @Test
+  void linkIsNotAddedAtAnIndexThatAnotherLinkHasJustTaken() {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    getDistantLoader().loadTopology(createLinkTopology(8, "c", 500), cluster.takeFence(), reply);
+    commitChunkAfterLoad(createLinkTopology(9, "b", 600));
+
+    cluster.await(reply);
+    assertEquals(5, cluster.getState().getInventory().getPresentLinkCount());
+  }
+
+  private InventoryLoader getDistantLoader() {
+    return cluster.replicas.getLast().manager.getInventoryLoader();
+  }
+
+  private static Topology createLinkTopology(int port, String target, long capacityMbps) {
+    Link link = createTopology("a " + target + " " + capacityMbps + " 20").getLinks(0);
+    return Topology.newBuilder()
+        .addLinks(link.toBuilder().setSourcePort(port).setTargetPort(port))
+        .build();
+  }
+
+  private void commitChunkAfterLoad(Topology topology) {
+    cluster.advanceMillis(10);
+    var chunk = cluster.withheldProposals.removeFirst();
+    cluster.await(cluster.loadTopology(topology));
+    cluster.replicas.getLast().withholdsProposals = false;
+    cluster.commit(chunk);
   }
 
   private void commitAttemptAfterUnrelatedChange() {

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.reservation.request.WriteRequest;
@@ -26,6 +27,8 @@ final class FencedWriter {
   /** Whether the request ids stand for those that the server gives to calls without one. */
   boolean omitsRequestId;
 
+  private static final AtomicLong LAST_CALL_ID = new AtomicLong();
+
   FencedWriter(ReservationManager manager, ReservationStateMachine state, Scheduler scheduler) {
     this.manager = manager;
     this.state = state;
@@ -40,6 +43,10 @@ final class FencedWriter {
   }
 
   void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
+    submitAttempt(request, LAST_CALL_ID.incrementAndGet(), reply);
+  }
+
+  private void submitAttempt(WriteRequest request, long callId, CompletableFuture<Optional<ReservationView>> reply) {
     boolean isDelayed = delayedFence != null;
     WriteFence fence = isDelayed ? delayedFence : takeFence();
     delayedFence = null;
@@ -58,13 +65,13 @@ final class FencedWriter {
       } else if (isDelayed || ((ApiException) failure).getReason() != Reason.STALE_FENCE) {
         reply.completeExceptionally(failure);
       } else {
-        submitWrite(request, reply);
+        submitAttempt(request, callId, reply);
       }
     });
     manager.submitWrite(
         ClientId.LOCAL,
         request,
-        new WriteStart(fence, sequenceBeforeRequest, scheduler.getNanos(), !omitsRequestId),
+        new WriteStart(fence, sequenceBeforeRequest, scheduler.getNanos(), !omitsRequestId, callId),
         attempt);
   }
 }

@@ -29,13 +29,13 @@ final class SupersededRetries {
   private static final int MAX_DEFERRED_COUNT = 1 << 16;
 
   /**
-   * @param requestId that of the write that took the turn
-   * @param sequence follows every decision from before that write began
+   * @param callId that of the call that took the turn
+   * @param sequence follows every decision from before that call began
    */
   private record Turn(
-      long requestId, long sequence, int rejectionCount, List<Runnable> deferredTasks) {
+      long callId, long sequence, int rejectionCount, List<Runnable> deferredTasks) {
     Turn(Request attempt, long sequence, int rejectionCount) {
-      this(attempt.getRequestId(), sequence, rejectionCount, new ArrayList<>());
+      this(attempt.getCallId(), sequence, rejectionCount, new ArrayList<>());
     }
   }
 
@@ -76,12 +76,11 @@ final class SupersededRetries {
   }
 
   /**
-   * Returns the sequence number at which the write took its turn, or {@link Long#MAX_VALUE}. A
-   * write that only has the same body as the turn's may have begun later.
+   * Returns the sequence number at which the call took its turn, or {@link Long#MAX_VALUE}. Another call with the same request id or body may have begun later.
    */
   long getTurnSequence(Request attempt) {
     Turn turn = findTurn(attempt);
-    return turn == null || turn.requestId() != attempt.getRequestId()
+    return turn == null || turn.callId() != attempt.getCallId()
         ? Long.MAX_VALUE
         : turn.sequence();
   }

@@ -69,6 +69,7 @@ public final class InventoryLoader implements DecisionListener {
     @Nullable ApiException absence;
 
     Inventory base = Inventory.EMPTY;
+    InventoryChange change = InventoryChange.getDefaultInstance();
     @Nullable InventoryChunk awaitedChunk;
     int attemptCount;
 
@@ -224,7 +225,7 @@ public final class InventoryLoader implements DecisionListener {
     base.thenApplyAsync(
             inventory -> {
               load.writtenKeys = load.collectKeys.apply(inventory);
-              return load.computeChange.apply(inventory);
+              return load.computeChange.apply(inventory).toBuilder().setBaseStructureHash(InventoryChanges.computeStructureHash(inventory)).build();
             },
             backgroundPool)
         .whenCompleteAsync(
@@ -244,6 +245,7 @@ public final class InventoryLoader implements DecisionListener {
                 return;
               }
               load.base = base.resultNow();
+              load.change = change;
               ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
               if (excess != null) {
                 log.runWhenVisible(log.getAppliedIndex(), load.reply, () -> load.fail(excess));
@@ -395,7 +397,7 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   private void complete(Load load, Inventory inventory) {
-    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
+    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, load.change, inventory));
     if (load.isRemoval) {
       log.runWhenVisibleInBothClasses(inventory.getLogIndex(), load.reply, reply);
     } else {

@@ -432,6 +432,7 @@ final class Write implements ProposalTracker.Proposer {
             .setCancelRequestId(request.cancelRequestId())
             .setBandwidthMbps(request.bandwidthMbps())
             .setWaitsForInstall(request.waitsForInstall())
+            .setCallId(start.callId())
             .setHasCallerFence(start.fence().isFromCaller());
     if (start.fence().isFromCaller() && !start.hasRequestId()) {
       attempt.setBodyKey(request.hashBody(0));

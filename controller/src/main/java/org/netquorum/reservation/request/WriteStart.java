@@ -9,6 +9,7 @@ import org.netquorum.runtime.WriteFence;
  *     controller
  * @param nanos the time from which the timeout counts
  * @param hasRequestId false if the server chose the request id, which a repetition will not have
+ * @param callId equal only in the attempts of one call, whose caller waits throughout
  */
 public record WriteStart(
-    WriteFence fence, long sequenceBeforeRequest, long nanos, boolean hasRequestId) {}
+    WriteFence fence, long sequenceBeforeRequest, long nanos, boolean hasRequestId, long callId) {}

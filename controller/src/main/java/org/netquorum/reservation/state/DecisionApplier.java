@@ -235,7 +235,7 @@ final class DecisionApplier {
 
   private void changeInventory(InventoryChange inventoryChange) {
     Inventory base = state.getInventory();
-    if (inventoryChange.getBaseRevision() != base.getRevision()) {
+    if (!InventoryChanges.isApplicable(base, inventoryChange)) {
       throw new IllegalStateException(
           "base_revision is %d, expected %d"
               .formatted(inventoryChange.getBaseRevision(), base.getRevision()));

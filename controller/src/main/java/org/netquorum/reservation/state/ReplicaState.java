@@ -305,7 +305,7 @@ public final class ReplicaState {
 
   /** Returns why {@code change} must be refused now, or null. Changes nothing. */
   @Nullable InventoryRefusal findRefusal(InventoryChange change) {
-    return change.getBaseRevision() == getInventory().getRevision()
+    return InventoryChanges.isApplicable(getInventory(), change)
         ? new InventoryRules(this, change).findRefusal()
         : new InventoryRefusal.Conflict();
   }

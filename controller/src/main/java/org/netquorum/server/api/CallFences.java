@@ -28,7 +28,7 @@ public final class CallFences {
   /**
    * One run of the handler of a write.
    *
-   * @param callId positive, random, and equal in all runs for one request
+   * @param callId positive, random, and equal in all runs for one request, and in the requests whose fences name the same call
    * @param arrivalNanos a time that precedes the arrival of the request
    * @param startNanos the time of the first run
    */
@@ -90,18 +90,19 @@ public final class CallFences {
     return method.withServerCallHandler((call, headers) -> {
       long arrivalNanos = arrivalTime.getAsLong();
       String text = headers.get(FenceToken.HEADER);
-      WriteFence fence;
+      FenceToken token;
       try {
-        fence = text == null ? source.getFenceAt(arrivalNanos) : parseFence(text);
+        token = text == null ? null : parseToken(text);
       } catch (ApiException refusal) {
         CallTracker.closeCall(call, refusal);
         return new ServerCall.Listener<>() {};
       }
+      WriteFence fence = token == null ? source.getFenceAt(arrivalNanos) : convertToken(token);
       Attempt first =
           new Attempt(
               fence.withTokenId(ApiCall.getCurrent().getTokenId()),
               source,
-              ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+              token != null && token.callId() > 0 ? token.callId() : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
               arrivalNanos,
               source.getNanos());
       return new FencedCall<>(call, headers, method.getServerCallHandler(), eventLoop.get(), first)
@@ -124,7 +125,8 @@ public final class CallFences {
             fence.sequence(),
             processKey,
             fence.nanos(),
-            fence.sequence())
+            fence.sequence(),
+            /* callId= */ 0)
         .formatText();
   }
 
@@ -143,7 +145,7 @@ public final class CallFences {
     });
   }
 
-  private WriteFence parseFence(String text) {
+  private FenceToken parseToken(String text) {
     FenceToken token;
     try {
       token = FenceToken.parseText(text);
@@ -158,6 +160,10 @@ public final class CallFences {
           Reason.STALE_FENCE,
           "the fence is from another cluster, or from before accept-disks; repeat the request with a new fence");
     }
+    return token;
+  }
+
+  private WriteFence convertToken(FenceToken token) {
     return new WriteFence(
         token.logIndex(),
         token.sequence(),

@@ -93,15 +93,17 @@ final class HttpErrors implements ServerErrorHandler {
     if ("Invalid request path".equals(description)) {
       message += "; an id in a path must be percent-encoded UTF-8 without control characters";
     }
+    // The library's 503 for a timeout would claim that the request had no effect.
+    if (!status.isClientError()) {
+      return createResponse(new ApiException(Reason.OUTCOME_UNKNOWN, message));
+    }
     ApiException error;
     if (status.equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE)) {
       error = createSizeError(config.maxRequestLength());
     } else if (status.equals(HttpStatus.NOT_FOUND)) {
       error = new ApiException(Reason.NOT_FOUND, message);
     } else {
-      error =
-          new ApiException(
-              status.isClientError() ? Reason.INVALID_ARGUMENT : Reason.OUTCOME_UNKNOWN, message);
+      error = new ApiException(Reason.INVALID_ARGUMENT, message);
     }
     return createResponse(ResponseHeaders.of(status), error);
   }

@@ -9,6 +9,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.stream.StreamMessage;
+import com.linecorp.armeria.common.util.TimeoutMode;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -158,6 +159,11 @@ final class HttpGateway implements HttpService {
         context.sessionProtocol().isMultiplex()
             ? CompletableFuture.completedFuture(true)
             : ApiCall.getCurrent().connection.enqueueCall(context.log().whenComplete());
+    if (!earlierCalls.isDone()) {
+      // Each earlier call has its own timeout, which bounds the wait.
+      context.clearRequestTimeout();
+      earlierCalls = earlierCalls.thenRun(() -> context.setRequestTimeoutMillis(TimeoutMode.SET_FROM_NOW, context.config().requestTimeoutMillis()));
+    }
     return HttpResponse.of(
         request
             .aggregate()

@@ -142,7 +142,8 @@ public final class ReservationGrpcService
             attempt.fence(),
             attempt.getSequenceBeforeRequest(write.retryAgeMillis()),
             attempt.startNanos(),
-            write.requestId() != attempt.callId()),
+            write.requestId() != attempt.callId(),
+            attempt.callId()),
         reply);
     return handedReply;
   }

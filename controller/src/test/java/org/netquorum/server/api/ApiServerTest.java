@@ -163,6 +163,39 @@ class ApiServerTest {
     }
   }
 
+  @Test
+  void timeoutOfAStartedWriteGetsStatus504() throws Exception {
+    String release = "DELETE /v1/reservations/r HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.getOutputStream().write(release.getBytes(StandardCharsets.US_ASCII));
+      SERVICES.releases.take();
+      SERVICES.lastReleaseContext.timeoutNow();
+      String response = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertTrue(response.startsWith("HTTP/1.1 504"), response);
+      assertTrue(response.contains("OUTCOME_UNKNOWN"), response);
+    }
+  }
+
+  @Test
+  void timeoutOfAPipelinedRequestExcludesItsWait() throws Exception {
+    String release = "DELETE /v1/reservations/r HTTP/1.1\r\nHost: a\r\n\r\n";
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.getOutputStream().write(release.repeat(2).getBytes(StandardCharsets.US_ASCII));
+      var first = SERVICES.releases.take();
+      assertNull(SERVICES.releases.poll(300, TimeUnit.MILLISECONDS));
+      long endNanos = System.nanoTime();
+      first.onError(new ApiException(Reason.NOT_FOUND, "absent").toStatusException());
+      SERVICES.releases.take();
+
+      var context = SERVICES.lastReleaseContext;
+      long deadlineNanos =
+          context.log().partial().requestStartTimeNanos()
+              + TimeUnit.MILLISECONDS.toNanos(context.requestTimeoutMillis());
+      long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - endNanos);
+      assertTrue(remainingMillis > 59_850, "remainingMillis is " + remainingMillis);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"x,9000", "%,3000", "\ud83d\ude00,700", "\ud83d\ude00,9000"})
   void refusalThatQuotesALongValueKeepsItsReason(String character, int count) {

@@ -1,5 +1,6 @@
 package org.netquorum.server.api;
 
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
@@ -30,6 +31,8 @@ final class EchoServices {
   /** Receives the observer of each release, which the test answers. */
   final BlockingQueue<StreamObserver<ReleaseResponse>> releases = new LinkedBlockingQueue<>();
 
+  volatile ServiceRequestContext lastReleaseContext;
+
   List<BindableService> createServices() {
     return List.of(new Reservations(), new Inventories());
   }
@@ -57,6 +60,7 @@ final class EchoServices {
 
     @Override
     public void release(ReleaseRequest request, StreamObserver<ReleaseResponse> observer) {
+      lastReleaseContext = ServiceRequestContext.current();
       releases.add(observer);
     }
 
