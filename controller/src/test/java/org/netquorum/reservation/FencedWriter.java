@@ -4,11 +4,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.request.WriteStart;
+import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.Scheduler;
@@ -27,7 +27,7 @@ final class FencedWriter {
   /** Whether the request ids stand for those that the server gives to calls without one. */
   boolean omitsRequestId;
 
-  private static final AtomicLong LAST_CALL_ID = new AtomicLong();
+  private long callCount;
 
   FencedWriter(ReservationManager manager, ReservationStateMachine state, Scheduler scheduler) {
     this.manager = manager;
@@ -43,7 +43,7 @@ final class FencedWriter {
   }
 
   void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    submitAttempt(request, LAST_CALL_ID.incrementAndGet(), reply);
+    submitAttempt(request, ReservationKeys.hashValues(scheduler.getNanos(), state.getLastSequence(), ++callCount), reply);
   }
 
   private void submitAttempt(WriteRequest request, long callId, CompletableFuture<Optional<ReservationView>> reply) {
