@@ -13,4 +13,6 @@ Any other request is a call of its own, and begins at its own first attempt.
 
 **Test.** `AbandonedWriteTest.repetitionWithTheSameRequestIdSupersedesAWriteAbandonedBeforeIt`.
 
+**Failed attempt.** Random call ids made the simulator's traffic differ between runs of one seed, so it now supplies its own.
+
 **Cost.** 10 bytes per proposal and 8 per fence. Concurrent callers that renew their own fences for one id can need a third attempt, as they already did without a `request_id`.

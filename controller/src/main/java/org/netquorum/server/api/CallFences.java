@@ -58,9 +58,16 @@ public final class CallFences {
   static final Context.Key<Attempt> ATTEMPT = Context.key("attempt");
 
   private final FenceSource source;
+  private final LongSupplier callIdGenerator;
   private final long processKey = new SecureRandom().nextLong();
 
   CallFences(FenceSource source) {
+    this(source, () -> ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+  }
+
+  /** {@code callIdGenerator} returns positive values that no other call has. */
+  CallFences(FenceSource source, LongSupplier callIdGenerator) {
+    this.callIdGenerator = callIdGenerator;
     this.source = source;
   }
 
@@ -102,7 +109,7 @@ public final class CallFences {
           new Attempt(
               fence.withTokenId(ApiCall.getCurrent().getTokenId()),
               source,
-              token != null && token.callId() > 0 ? token.callId() : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+              token != null && token.callId() > 0 ? token.callId() : callIdGenerator.getAsLong(),
               arrivalNanos,
               source.getNanos());
       return new FencedCall<>(call, headers, method.getServerCallHandler(), eventLoop.get(), first)

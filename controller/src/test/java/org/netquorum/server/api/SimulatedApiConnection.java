@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.netquorum.api.ApiException;
+import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.transport.ConnectionLimiter;
 
 /** A client's connection without a socket, on which a test calls the services of a controller. */
@@ -26,7 +27,8 @@ public final class SimulatedApiConnection {
   private final CallMemoryLimiter.Account account;
   private LargeReplyLimiter largeReplies;
 
-  /** The services tell clients apart by {@code clientPort}. */
+  /** The services tell clients apart by {@code clientPort}. */  private long callCount;
+
   public SimulatedApiConnection(int clientPort) {
     channel.freezeTime();
     context =
@@ -38,6 +40,11 @@ public final class SimulatedApiConnection {
             .build();
     ApiConnection connection = new ApiConnection(channel, new ConnectionLimiter(1 << 20, 1 << 20));
     account = new CallMemoryLimiter(Long.MAX_VALUE).openAccount(connection);
+  }
+
+  /** The id is sent to the leader, so it must be equal in all runs with one seed. */
+  private long createCallId(long arrivalNanos) {
+    return ReservationKeys.hashValues(context.remoteAddress().getPort(), arrivalNanos, ++callCount) >>> 1;
   }
 
   /** Makes the following calls name {@code secret}, which only the leader checks. */
@@ -87,7 +94,7 @@ public final class SimulatedApiConnection {
       call =
           LocalCall.start(
               apiThread,
-              new CallFences(fenceSource)
+              new CallFences(fenceSource, () -> createCallId(arrivalNanos))
                   .fenceMethod(method, () -> arrivalNanos, () -> requestThread),
               descriptor.parseRequest(request.newInput()),
               null);
