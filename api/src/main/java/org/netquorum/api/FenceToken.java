@@ -69,6 +69,7 @@ public record FenceToken(
   }
 
   public FenceToken withCall(long newCallId, long newFirstSequence) {
-    return new FenceToken(clusterKey, logIndex, sequence, processKey, nanos, newFirstSequence, newCallId);
+    return new FenceToken(
+        clusterKey, logIndex, sequence, processKey, nanos, newFirstSequence, newCallId);
   }
 }

@@ -1,19 +1,19 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.reservation.ScriptedCluster.createTopology;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Link;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.inventory.InventoryUpdate;
-import org.netquorum.api.Reason;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 

@@ -43,10 +43,14 @@ final class FencedWriter {
   }
 
   void submitWrite(WriteRequest request, CompletableFuture<Optional<ReservationView>> reply) {
-    submitAttempt(request, ReservationKeys.hashValues(scheduler.getNanos(), state.getLastSequence(), ++callCount), reply);
+    submitAttempt(
+        request,
+        ReservationKeys.hashValues(scheduler.getNanos(), state.getLastSequence(), ++callCount),
+        reply);
   }
 
-  private void submitAttempt(WriteRequest request, long callId, CompletableFuture<Optional<ReservationView>> reply) {
+  private void submitAttempt(
+      WriteRequest request, long callId, CompletableFuture<Optional<ReservationView>> reply) {
     boolean isDelayed = delayedFence != null;
     WriteFence fence = isDelayed ? delayedFence : takeFence();
     delayedFence = null;

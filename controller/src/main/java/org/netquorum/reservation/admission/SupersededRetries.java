@@ -76,13 +76,12 @@ final class SupersededRetries {
   }
 
   /**
-   * Returns the sequence number at which the call took its turn, or {@link Long#MAX_VALUE}. Another call with the same request id or body may have begun later.
+   * Returns the sequence number at which the call took its turn, or {@link Long#MAX_VALUE}. Another
+   * call with the same request id or body may have begun later.
    */
   long getTurnSequence(Request attempt) {
     Turn turn = findTurn(attempt);
-    return turn == null || turn.callId() != attempt.getCallId()
-        ? Long.MAX_VALUE
-        : turn.sequence();
+    return turn == null || turn.callId() != attempt.getCallId() ? Long.MAX_VALUE : turn.sequence();
   }
 
   void recordOutcome(Request attempt, Outcome outcome, long sequence) {

@@ -225,7 +225,9 @@ public final class InventoryLoader implements DecisionListener {
     base.thenApplyAsync(
             inventory -> {
               load.writtenKeys = load.collectKeys.apply(inventory);
-              return load.computeChange.apply(inventory).toBuilder().setBaseStructureHash(InventoryChanges.computeStructureHash(inventory)).build();
+              return load.computeChange.apply(inventory).toBuilder()
+                  .setBaseStructureHash(InventoryChanges.computeStructureHash(inventory))
+                  .build();
             },
             backgroundPool)
         .whenCompleteAsync(
@@ -397,7 +399,8 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   private void complete(Load load, Inventory inventory) {
-    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, load.change, inventory));
+    Runnable reply =
+        () -> load.reply.complete(new InventoryUpdate(load.base, load.change, inventory));
     if (load.isRemoval) {
       log.runWhenVisibleInBothClasses(inventory.getLogIndex(), load.reply, reply);
     } else {

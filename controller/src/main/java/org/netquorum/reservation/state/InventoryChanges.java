@@ -73,10 +73,20 @@ public final class InventoryChanges {
     long hash = inventory.getSwitchCount();
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
       Inventory.Switch value = inventory.getSwitch(index);
-      hash = ReservationKeys.hashValues(hash, ReservationKeys.hashId(value.id()), value.dpid(), inventory.isSwitchRemoved(index) ? 1 : 0);
+      hash =
+          ReservationKeys.hashValues(
+              hash,
+              ReservationKeys.hashId(value.id()),
+              value.dpid(),
+              inventory.isSwitchRemoved(index) ? 1 : 0);
     }
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      hash = ReservationKeys.hashValues(hash, inventory.getSource(link), inventory.getSourcePort(link), inventory.isLinkRemoved(link) ? 1 : 0);
+      hash =
+          ReservationKeys.hashValues(
+              hash,
+              inventory.getSource(link),
+              inventory.getSourcePort(link),
+              inventory.isLinkRemoved(link) ? 1 : 0);
     }
     return hash;
   }

@@ -28,7 +28,8 @@ public final class CallFences {
   /**
    * One run of the handler of a write.
    *
-   * @param callId positive, random, and equal in all runs for one request, and in the requests whose fences name the same call
+   * @param callId positive, random, and equal in all runs for one request, and in the requests
+   *     whose fences name the same call
    * @param arrivalNanos a time that precedes the arrival of the request
    * @param startNanos the time of the first run
    */

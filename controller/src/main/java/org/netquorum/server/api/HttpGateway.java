@@ -162,7 +162,10 @@ final class HttpGateway implements HttpService {
     if (!earlierCalls.isDone()) {
       // Each earlier call has its own timeout, which bounds the wait.
       context.clearRequestTimeout();
-      earlierCalls = earlierCalls.thenRun(() -> context.setRequestTimeoutMillis(TimeoutMode.SET_FROM_NOW, context.config().requestTimeoutMillis()));
+      earlierCalls =
+          earlierCalls.thenRun(() ->
+              context.setRequestTimeoutMillis(
+                  TimeoutMode.SET_FROM_NOW, context.config().requestTimeoutMillis()));
     }
     return HttpResponse.of(
         request

@@ -27,7 +27,8 @@ public final class SimulatedApiConnection {
   private final CallMemoryLimiter.Account account;
   private LargeReplyLimiter largeReplies;
 
-  /** The services tell clients apart by {@code clientPort}. */  private long callCount;
+  /** The services tell clients apart by {@code clientPort}. */
+  private long callCount;
 
   public SimulatedApiConnection(int clientPort) {
     channel.freezeTime();
@@ -44,7 +45,8 @@ public final class SimulatedApiConnection {
 
   /** The id is sent to the leader, so it must be equal in all runs with one seed. */
   private long createCallId(long arrivalNanos) {
-    return ReservationKeys.hashValues(context.remoteAddress().getPort(), arrivalNanos, ++callCount) >>> 1;
+    return ReservationKeys.hashValues(context.remoteAddress().getPort(), arrivalNanos, ++callCount)
+        >>> 1;
   }
 
   /** Makes the following calls name {@code secret}, which only the leader checks. */
