@@ -98,6 +98,26 @@ class TopologyWatchTest {
   }
 
   @Test
+  void everyMessageHasTheTimeSinceItsOwnWatchStarted() throws InterruptedException {
+    startCluster(4);
+    for (int watchIndex = 0; watchIndex < 2; watchIndex++) {
+      long startNanos = cluster.network.getTrueNanos();
+      RecordingStream stream = openWatch(createRequest());
+      for (int messageIndex = 0; messageIndex < 3; messageIndex++) {
+        cluster.network.runMillis(300);
+        long earliestNanos = cluster.network.getTrueNanos();
+        runUntil(() -> !stream.messages.isEmpty());
+        TopologyView message = stream.messages.removeFirst();
+        assertTrue(
+            message.getWatchElapsedMs() >= (earliestNanos - startNanos) / 1e6
+                && message.getWatchElapsedMs()
+                    <= (cluster.network.getTrueNanos() - startNanos) / 1e6,
+            message.toString());
+      }
+    }
+  }
+
+  @Test
   void largeScopeArrivesInBoundedMessages() throws InterruptedException {
     startCluster(7000);
     RecordingStream stream = openWatch(createRequest());

@@ -18,8 +18,9 @@ import org.netquorum.view.topology.TopologySnapshot;
 
 /**
  * One topology watch: a loop that sends the difference between the newest snapshot and what the
- * client has. It takes no snapshot while the stream is not ready, so nothing queues for a slow
- * client. Each step schedules the next one, so steps never overlap.
+ * client has. It takes no snapshot while the stream is not ready, so the controller queues
+ * nothing for a slow client. The client's own buffers are invisible here, so each message has
+ * {@code watch_elapsed_ms}. Each step schedules the next one, so steps never overlap.
  */
 final class ViewWatch {
   private static final long MINIMUM_PERIOD_MILLIS = 10;
@@ -34,6 +35,7 @@ final class ViewWatch {
   private final ServerCallStreamObserver<ViewReply> stream;
   private final Executor executor;
   private final LongSupplier clock;
+  private final long startNanos;
 
   private final TopologyDifference difference = new TopologyDifference();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -58,8 +60,9 @@ final class ViewWatch {
     this.executor = executor;
     this.clock = clock;
 
-    readyNanos = clock.getAsLong();
-    sentNanos = readyNanos - HEARTBEAT_NANOS;
+    startNanos = clock.getAsLong();
+    readyNanos = startNanos;
+    sentNanos = startNanos - HEARTBEAT_NANOS;
   }
 
   void start() {
@@ -119,7 +122,7 @@ final class ViewWatch {
     request = request.toBuilder().setSessionToken(message.getSessionToken()).build();
     if (change.getLinkCount() > 0 || isHeartbeatDue()) {
       sentNanos = clock.getAsLong();
-      stream.onNext(change);
+      stream.onNext(change.withWatchElapsedMillis((sentNanos - startNanos) / 1e6));
     }
     if (message.getIncomplete()) {
       observedChangeCount = -1;

@@ -26,6 +26,12 @@ public final class TopologyChange implements ViewReply {
     return (byte) (state.getNumber() << 1 | (damped ? 1 : 0));
   }
 
+  /** Returns a copy whose {@code watch_elapsed_ms} is {@code elapsedMillis}. */
+  public TopologyChange withWatchElapsedMillis(double elapsedMillis) {
+    return new TopologyChange(
+        snapshot, links, codes, otherFields.toBuilder().setWatchElapsedMs(elapsedMillis).build());
+  }
+
   @Override
   public Inventory getInventory() {
     return snapshot.getInventory();
