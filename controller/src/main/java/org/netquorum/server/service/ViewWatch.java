@@ -18,9 +18,9 @@ import org.netquorum.view.topology.TopologySnapshot;
 
 /**
  * One topology watch: a loop that sends the difference between the newest snapshot and what the
- * client has. It takes no snapshot while the stream is not ready, so the controller queues
- * nothing for a slow client. The client's own buffers are invisible here, so each message has
- * {@code watch_elapsed_ms}. Each step schedules the next one, so steps never overlap.
+ * client has. It takes no snapshot while the stream is not ready, so the controller queues nothing
+ * for a slow client. The client's own buffers are invisible here, so each message has {@code
+ * watch_elapsed_ms}. Each step schedules the next one, so steps never overlap.
  */
 final class ViewWatch {
   private static final long MINIMUM_PERIOD_MILLIS = 10;
