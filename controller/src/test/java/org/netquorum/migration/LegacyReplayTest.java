@@ -119,7 +119,10 @@ class LegacyReplayTest {
 
   /** Omits the fields that release 0.1.0 lacks. */
   private static SnapshotHeader readHeader(InputStream input) throws IOException {
-    return SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearLastSequence().clearLostLabels().build();
+    return SnapshotHeader.parseDelimitedFrom(input).toBuilder()
+        .clearLastSequence()
+        .clearLostLabels()
+        .build();
   }
 
   private static InputStream writeSnapshot(ReservationStateMachine machine) throws IOException {
