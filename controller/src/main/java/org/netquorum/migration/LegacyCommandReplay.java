@@ -131,7 +131,7 @@ final class LegacyCommandReplay {
       return Outcome.CONFLICT;
     }
     int bindingLabel = state.findFreeBindingLabel(demand.source());
-    int[] labels = state.findFreeLabels(links);
+    int[] labels = state.findLegacyLabels(links);
     if (bindingLabel < 0 || labels == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
@@ -170,7 +170,7 @@ final class LegacyCommandReplay {
     if (links == null || record.paths().size() >= MAX_PATH_COUNT) {
       return Outcome.CONFLICT;
     }
-    int[] labels = state.findFreeLabels(links);
+    int[] labels = state.findLegacyLabels(links);
     if (labels == null) {
       return Outcome.LABELS_EXHAUSTED;
     }

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
@@ -227,9 +228,18 @@ public final class ReplicaState {
 
   /** Returns the next label of each of the distinct {@code links}, or null if one has none. */
   public int @Nullable [] findFreeLabels(int[] links) {
+    return findLabels(links, store::findFreeLinkLabel);
+  }
+
+  /** Returns the labels that release 0.1.0 issued, which excluded none for removed switches. */
+  public int @Nullable [] findLegacyLabels(int[] links) {
+    return findLabels(links, store.linkLabels::findFreeLabel);
+  }
+
+  private static int @Nullable [] findLabels(int[] links, IntUnaryOperator findLabel) {
     int[] labels = new int[links.length];
     for (int hop = 0; hop < links.length; hop++) {
-      labels[hop] = store.findFreeLinkLabel(links[hop]);
+      labels[hop] = findLabel.applyAsInt(links[hop]);
       if (labels[hop] == LabelAllocator.NO_LABEL) {
         return null;
       }

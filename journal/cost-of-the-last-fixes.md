@@ -1,0 +1,13 @@
+# What the fixes since 0.2.0 cost
+
+[The manual](../docs/performance.md#cost-of-the-fixes-since-020) has the command and the figures.
+
+**Latency.** The median time until `INSTALLED` grew by 426 ms: 400 for the flow cache (WRONG-10), and the rest for the logged confirmation (WRONG-1).
+The p99 grew by 640 ms. The probable cause is writes that queue behind another write of their id; that was not confirmed. The median time until the commit is unchanged at a low rate.
+
+**Restoration** took 34% longer at p99, and the whole run 44% longer, with 44% more CPU time. The timed phases have a fixed length, so the run grew in the start or the preload. Neither was traced to a fix.
+
+**Failed attempt.** With 8 controllers and 30,000 switches, `local up` did not finish in 5 of 6 runs, two of 0.2.0 and three of the new build: c6 reset every API connection.
+The probable cause is a limit of 20,000 file descriptors, against the connections of owned and standby switches. That was not confirmed, and `local up` did not name it.
+
+**Not measured:** the highest throughput, 48 controllers, and the fixes after commit 0f0bbc5.
