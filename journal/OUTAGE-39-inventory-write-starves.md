@@ -6,11 +6,9 @@
 
 **Cause.** An `InventoryChange` applied only to its `base_revision`, so any change within the origin's round trip was a conflict.
 
-**Fix, partial.** A change carries a hash of the switches, ports and removal flags of its base, and applies to any inventory with that hash.
-The inventory fences already refuse it if an element that it names has a newer write. Its reply lists only its own changed values.
+**Failed attempt, undone.** Commit 13461bb let a change apply to any later inventory with the same switches and ports, and relied on the inventory fences for its values.
+That lost acknowledged writes ([LOSS-23](LOSS-23-inventory-write-restores-old-value.md)), and let two spellings of one region in. It also left additions and removals in conflict, since a change names elements by index.
 
-**What remains.** A change names elements by index, so additions and removals still conflict with all other changes. A turn for the origin, or changes that name elements by id, were not tried.
+**Not tried.** The same with a base that is at least as new as the request's fence; a turn for the origin; changes that name elements by id.
 
-**Tests.** The last three cases of `ChangingInventoryTest`. `known-issues/run OUTAGE-39` shows what remains.
-
-**Cost.** One new field in the log, and one pass over the inventory per change at the origin, and at each controller if the revision has moved.
+**Test.** `known-issues/run OUTAGE-39` is an expected failure.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """While one client adds links between x and y, the removal of another link at a controller 120 ms away fails.
 
---control changes the capacity of one link instead.
+--control makes no other change.
 """
 
 import itertools
@@ -19,9 +19,9 @@ WAN = {"regions": ["r0", "r1", "r2"], "round_trip_ms": [[0, 10, 120], [10, 0, 12
 
 def change_inventory(connection, link, stop_event):
     for number in itertools.count(2):
-        if stop_event.is_set():
+        if stop_event.is_set() or IS_CONTROL:
             return
-        fields = {"capacity_mbps": number} if IS_CONTROL else {"source_port": number, "target_port": number}
+        fields = {"source_port": number, "target_port": number}
         connection.send_request("PUT", "/v1/inventory", {"links": [{**link, **fields}]})
 
 

@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.reservation.ScriptedCluster.createTopology;
@@ -69,25 +70,15 @@ class ChangingInventoryTest {
   }
 
   @Test
-  void removalAppliesAfterACapacityChangeOfAnotherLink() {
-    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
-    getDistantLoader().removeLink("a", 2, cluster.takeFence(), reply);
-    commitChunkAfterLoad(createTopology("a b 1001 10"));
-
-    assertTrue(cluster.getState().getInventory().isLinkRemoved(2));
-    assertEquals(1001, cluster.getState().getInventory().getCapacityMbps(0));
-    assertEquals(0, cluster.await(reply).encodeResponse().getChangedValueCount());
-  }
-
-  @Test
-  void loadAppliesAfterACapacityChangeOfAnotherLinkAndReportsOnlyItsOwn() {
+  void changeThatWasComputedOnAnEarlierRevisionIsComputedAgain() {
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     getDistantLoader().loadTopology(createLinkTopology(2, "c", 500), cluster.takeFence(), reply);
     commitChunkAfterLoad(createTopology("a b 1001 10"));
 
+    assertNotEquals(500, cluster.getState().getInventory().getCapacityMbps(2));
+    assertEquals(1, cluster.await(reply).encodeResponse().getChangedValueCount());
     assertEquals(500, cluster.getState().getInventory().getCapacityMbps(2));
     assertEquals(1001, cluster.getState().getInventory().getCapacityMbps(0));
-    assertEquals(1, cluster.await(reply).encodeResponse().getChangedValueCount());
   }
 
   @Test

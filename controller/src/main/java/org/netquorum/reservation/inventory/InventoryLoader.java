@@ -69,7 +69,6 @@ public final class InventoryLoader implements DecisionListener {
     @Nullable ApiException absence;
 
     Inventory base = Inventory.EMPTY;
-    InventoryChange change = InventoryChange.getDefaultInstance();
     @Nullable InventoryChunk awaitedChunk;
     int attemptCount;
 
@@ -225,9 +224,7 @@ public final class InventoryLoader implements DecisionListener {
     base.thenApplyAsync(
             inventory -> {
               load.writtenKeys = load.collectKeys.apply(inventory);
-              return load.computeChange.apply(inventory).toBuilder()
-                  .setBaseStructureHash(InventoryChanges.computeStructureHash(inventory))
-                  .build();
+              return load.computeChange.apply(inventory);
             },
             backgroundPool)
         .whenCompleteAsync(
@@ -247,7 +244,6 @@ public final class InventoryLoader implements DecisionListener {
                 return;
               }
               load.base = base.resultNow();
-              load.change = change;
               ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
               if (excess != null) {
                 log.runWhenVisible(log.getAppliedIndex(), load.reply, () -> load.fail(excess));
@@ -399,8 +395,7 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   private void complete(Load load, Inventory inventory) {
-    Runnable reply =
-        () -> load.reply.complete(new InventoryUpdate(load.base, load.change, inventory));
+    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
     if (load.isRemoval) {
       log.runWhenVisibleInBothClasses(inventory.getLogIndex(), load.reply, reply);
     } else {

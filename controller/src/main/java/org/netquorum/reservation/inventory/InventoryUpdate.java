@@ -3,13 +3,9 @@ package org.netquorum.reservation.inventory;
 import org.netquorum.api.ChangedValue;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.reservation.wire.InventoryChange;
 
-/**
- * The result of a load or a removal. Other writes may have changed capacities, delays and regions
- * between {@code base} and {@code inventory}, but none of an element that {@code change} lists.
- */
-public record InventoryUpdate(Inventory base, InventoryChange change, Inventory inventory) {
+/** The inventory before and after a load or a removal. */
+public record InventoryUpdate(Inventory base, Inventory inventory) {
   private static final int MAX_LISTED_VALUES = 1_000;
 
   public LoadTopologyResponse encodeResponse() {
@@ -22,8 +18,8 @@ public record InventoryUpdate(Inventory base, InventoryChange change, Inventory 
                 Math.max(0, inventory.getPresentSwitchCount() - base.getPresentSwitchCount()))
             .setAddedLinkCount(
                 Math.max(0, inventory.getPresentLinkCount() - base.getPresentLinkCount()));
-    for (int index : change.getSwitchIndexesList()) {
-      if (index < base.getSwitchCount() && !base.isSwitchRemoved(index)) {
+    for (int index = 0; index < base.getSwitchCount(); index++) {
+      if (!base.isSwitchRemoved(index)) {
         Inventory.Switch previous = base.getSwitch(index);
         addIfChanged(
             response,
@@ -34,9 +30,8 @@ public record InventoryUpdate(Inventory base, InventoryChange change, Inventory 
             inventory.getSwitch(index).region());
       }
     }
-    for (int index : change.getLinkIndexesList()) {
-      int link = 2 * index;
-      if (link < base.getDirectedLinkCount() && !base.isLinkRemoved(link)) {
+    for (int link = 0; link < base.getDirectedLinkCount(); link += 2) {
+      if (!base.isLinkRemoved(link)) {
         String id = base.getSwitch(base.getSource(link)).id();
         int port = base.getSourcePort(link);
         addIfChanged(

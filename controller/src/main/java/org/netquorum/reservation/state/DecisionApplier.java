@@ -235,7 +235,7 @@ final class DecisionApplier {
 
   private void changeInventory(InventoryChange inventoryChange) {
     Inventory base = state.getInventory();
-    if (!InventoryChanges.isApplicable(base, inventoryChange)) {
+    if (inventoryChange.getBaseRevision() != base.getRevision()) {
       throw new IllegalStateException(
           "base_revision is %d, expected %d"
               .formatted(inventoryChange.getBaseRevision(), base.getRevision()));

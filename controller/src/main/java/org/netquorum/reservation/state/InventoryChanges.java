@@ -55,42 +55,6 @@ public final class InventoryChanges {
     return change.build();
   }
 
-  /**
-   * Returns whether the indexes of {@code change} have the same meaning in {@code inventory} as in
-   * its base. {@link InventoryFences} refuses it if an element that it names has a newer write.
-   */
-  static boolean isApplicable(Inventory inventory, InventoryChange change) {
-    return change.getBaseRevision() == inventory.getRevision()
-        || (change.hasBaseStructureHash()
-            && change.getBaseStructureHash() == computeStructureHash(inventory));
-  }
-
-  /**
-   * Hashes everything but capacities, delays and regions. The result is stored in the log, so it
-   * must never change.
-   */
-  public static long computeStructureHash(Inventory inventory) {
-    long hash = inventory.getSwitchCount();
-    for (int index = 0; index < inventory.getSwitchCount(); index++) {
-      Inventory.Switch value = inventory.getSwitch(index);
-      hash =
-          ReservationKeys.hashValues(
-              hash,
-              ReservationKeys.hashId(value.id()),
-              value.dpid(),
-              inventory.isSwitchRemoved(index) ? 1 : 0);
-    }
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      hash =
-          ReservationKeys.hashValues(
-              hash,
-              inventory.getSource(link),
-              inventory.getSourcePort(link),
-              inventory.isLinkRemoved(link) ? 1 : 0);
-    }
-    return hash;
-  }
-
   /** Parses the data of a complete upload. Returns null if it is malformed. */
   static @Nullable InventoryChange parseChange(ByteString data) {
     try {

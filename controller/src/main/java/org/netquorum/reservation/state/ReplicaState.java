@@ -315,7 +315,7 @@ public final class ReplicaState {
 
   /** Returns why {@code change} must be refused now, or null. Changes nothing. */
   @Nullable InventoryRefusal findRefusal(InventoryChange change) {
-    return InventoryChanges.isApplicable(getInventory(), change)
+    return change.getBaseRevision() == getInventory().getRevision()
         ? new InventoryRules(this, change).findRefusal()
         : new InventoryRefusal.Conflict();
   }
