@@ -14,5 +14,4 @@ The next removal replaces them, if the switch has confirmed a rule since.
 
 **Cost.** 4 bytes per path that started at a removed switch, and one lookup per allocated label once any label is excluded.
 
-**A regression of the label fix.** Replaying a log of 0.1.0 also skipped the excluded labels, and so stored other labels than that release had installed. `LegacyReplayTest` caught it.
-The first guess, that only a new snapshot field differed, was wrong. The replay now uses `findLegacyLabels`.
+The label fix caused [LOSS-26](LOSS-26-upgrade-changes-labels.md).

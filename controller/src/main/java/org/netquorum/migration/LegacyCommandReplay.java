@@ -130,7 +130,7 @@ final class LegacyCommandReplay {
     if (links == null) {
       return Outcome.CONFLICT;
     }
-    int bindingLabel = state.findFreeBindingLabel(demand.source());
+    int bindingLabel = state.findLegacyBindingLabel(demand.source());
     int[] labels = state.findLegacyLabels(links);
     if (bindingLabel < 0 || labels == null) {
       return Outcome.LABELS_EXHAUSTED;

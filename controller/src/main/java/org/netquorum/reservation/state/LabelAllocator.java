@@ -145,10 +145,18 @@ final class LabelAllocator {
 
   /** Also skips the labels for which {@code isExcluded} is true. */
   int findFreeLabel(int scope, IntPredicate isExcluded) {
+    return findLabelFrom(scope, getStartOffset(scope), isExcluded);
+  }
+
+  /** Returns the label that release 0.1.0 chose, which must never change. */
+  int findLegacyLabel(int scope) {
+    return findLabelFrom(scope, cursors[scope] % labelCount, _ -> false);
+  }
+
+  private int findLabelFrom(int scope, int offset, IntPredicate isExcluded) {
     if (isExhausted(scope)) {
       return NO_LABEL;
     }
-    int offset = getStartOffset(scope);
     for (int count = 0; count < labelCount; count++) {
       int label = firstLabel + (offset + count) % labelCount;
       if (isFree(scope, label) && !isExcluded.test(label)) {

@@ -216,6 +216,11 @@ public final class ReplicaState {
         switchIndex, label -> store.isLostLabel(switchIndex, label));
   }
 
+  /** Returns the binding label that release 0.1.0 issued, which ignored replaced switches. */
+  public int findLegacyBindingLabel(int switchIndex) {
+    return store.bindingLabels.findLegacyLabel(switchIndex);
+  }
+
   /** See {@link ReservationTable#awaitsLostLabels}. */
   public boolean awaitsLostLabels(int switchIndex) {
     return store.lostLabels.awaitsListing(switchIndex);
@@ -233,7 +238,7 @@ public final class ReplicaState {
 
   /** Returns the labels that release 0.1.0 issued, which excluded none for removed switches. */
   public int @Nullable [] findLegacyLabels(int[] links) {
-    return findLabels(links, store.linkLabels::findFreeLabel);
+    return findLabels(links, store.linkLabels::findLegacyLabel);
   }
 
   private static int @Nullable [] findLabels(int[] links, IntUnaryOperator findLabel) {

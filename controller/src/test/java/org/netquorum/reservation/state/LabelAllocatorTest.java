@@ -11,6 +11,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LabelAllocatorTest {
+  @Test
+  void legacyLabelIgnoresPreviousScopes() {
+    LabelAllocator allocator =
+        new LabelAllocator(16, 8, _ -> new IntOpenHashSet(), scope -> scope == 1 ? new int[] {0} : new int[0]);
+    allocator.setScopeCount(2);
+    allocator.takeLabel(0, 16);
+
+    assertEquals(17, allocator.findFreeLabel(1));
+    assertEquals(16, allocator.findLegacyLabel(1));
+  }
+
   private static int allocateLabel(LabelAllocator allocator) {
     int label = allocator.findFreeLabel(0);
     allocator.takeLabel(0, label);
