@@ -14,7 +14,8 @@ class LabelAllocatorTest {
   @Test
   void legacyLabelIgnoresPreviousScopes() {
     LabelAllocator allocator =
-        new LabelAllocator(16, 8, _ -> new IntOpenHashSet(), scope -> scope == 1 ? new int[] {0} : new int[0]);
+        new LabelAllocator(
+            16, 8, _ -> new IntOpenHashSet(), scope -> scope == 1 ? new int[] {0} : new int[0]);
     allocator.setScopeCount(2);
     allocator.takeLabel(0, 16);
 
