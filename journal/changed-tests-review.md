@@ -51,3 +51,12 @@ The reviewer wrote the replacements, and nobody else has checked them.
 | `ClientLimitsTest` | A longer timeout, but only the state limit counts as a refusal |
 | `DatapathContract` | No purge of the flow caches |
 | `audit/checks.py` | `expected_revision` admits no second revision, and `STALE_FENCE` must have no effect |
+
+## Second review
+
+Another independent model reviewer read the changes between b2def74d and e308845f, and ran nothing. The other changed tests are as strict or stricter.
+
+| Test | Verdict | Replacement |
+|---|---|---|
+| `LegacyReplayTest` | Weaker: it ignored the snapshot's lost labels | It computes the exact labels for each replica |
+| `OverloadTest` | Wrong: it required that `OUTCOME_UNKNOWN` has no effect, which A9 allows | The assertion of 0.2.0, beside the new bound of 1% unknown outcomes |

@@ -81,7 +81,10 @@ class OverloadTest extends ClusterUnderLoad {
                 + " outcomes are unknown: "
                 + unknownOutcomes.peek());
     Set<String> ids = TestCluster.listReservations(cluster.client).keySet();
-    outcomes.forEach((id, reason) ->
-        assertEquals(reason == Reason.REASON_UNSPECIFIED, ids.contains(id), id + ": " + reason));
+    outcomes.forEach((id, reason) -> {
+      if (reason != Reason.OUTCOME_UNKNOWN) {
+        assertEquals(reason == Reason.REASON_UNSPECIFIED, ids.contains(id), id + ": " + reason);
+      }
+    });
   }
 }

@@ -1,10 +1,13 @@
 package org.netquorum.migration;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -12,6 +15,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.migration.wire.LegacyCommand;
@@ -64,29 +72,60 @@ class LegacyReplayTest {
       int commandCount = input.readInt();
       var fromEmptyState = new ReservationStateMachine(1);
       var fromSnapshot = new ReservationStateMachine(2);
+      SetMultimap<Integer, Integer> labelsSinceEmptyState = HashMultimap.create();
       for (int snapshotIndex = 0; snapshotIndex < snapshotCount; snapshotIndex++) {
         var migrating = new MigratingStateMachine(fromSnapshot);
         ReplicaState admissionState = migrating.copyState();
+        SetMultimap<Integer, Integer> labelsSinceSnapshot = HashMultimap.create();
         for (int commandIndex = 0; commandIndex < commandCount; commandIndex++) {
           long logIndex = input.readLong();
           ByteString command = readBytes(input);
           if (commandIndex != omittedCommandIndex) {
             migrating.applyEntry(admissionState, logIndex, command);
-            migrating.apply(logIndex, command);
-            new MigratingStateMachine(fromEmptyState).apply(logIndex, command);
+            applyCommand(fromSnapshot, logIndex, command, labelsSinceSnapshot);
+            applyCommand(fromEmptyState, logIndex, command, labelsSinceEmptyState);
           }
         }
         var expected = new ReservationStateMachine(2);
         expected.readSnapshot(readBytes(input).newInput()).run();
-        assertSameState(expected, fromEmptyState);
-        assertSameState(expected, fromSnapshot);
+        assertSameState(expected, labelsSinceEmptyState, fromEmptyState);
+        assertSameState(expected, labelsSinceSnapshot, fromSnapshot);
         for (int slot = 0; slot <= expected.getSlotLimit(); slot++) {
           assertEquals(
               describeRecord(expected.getState(), slot), describeRecord(admissionState, slot));
         }
         fromSnapshot = expected;
       }
+      assertFalse(labelsSinceEmptyState.isEmpty());
     }
+  }
+
+  /**
+   * Also tracks the labels that the ingress rules of removed switches push, which snapshots of the
+   * release lack. They affect only the leader's later proposals, so replicas may differ in them.
+   */
+  private static void applyCommand(
+      ReservationStateMachine machine,
+      long logIndex,
+      ByteString command,
+      SetMultimap<Integer, Integer> labelsBySwitch) {
+    var previousInventory = machine.getInventory();
+    var recordsBySource =
+        IntStream.range(0, machine.getSlotLimit())
+            .mapToObj(machine.getState()::getRecord)
+            .filter(Objects::nonNull)
+            .collect(Collectors.groupingBy(record -> record.demand().source()));
+    new MigratingStateMachine(machine).apply(logIndex, command);
+    recordsBySource.forEach((source, records) -> {
+      if (!previousInventory.isSwitchRemoved(source) && machine.getInventory().isSwitchRemoved(source)) {
+        if (records.stream().anyMatch(record -> record.retiredRevision() != 0)) {
+          labelsBySwitch.removeAll(source);
+        }
+        records.stream()
+            .flatMap(record -> record.paths().stream())
+            .forEach(path -> labelsBySwitch.put(source, path.labels()[0]));
+      }
+    });
   }
 
   private static String describeRecord(ReplicaState state, int slot) {
@@ -108,20 +147,21 @@ class LegacyReplayTest {
 
   /** Compares the records, labels, inventory, uploads and the outcome of each request. */
   private static void assertSameState(
-      ReservationStateMachine expected, ReservationStateMachine actual) throws IOException {
+      ReservationStateMachine expected, SetMultimap<Integer, Integer> expectedLostLabels, ReservationStateMachine actual) throws IOException {
     InputStream expectedInput = writeSnapshot(expected);
     InputStream actualInput = writeSnapshot(actual);
     // The release's snapshot only implies a lower bound of the last sequence number.
     assertTrue(actual.getLastSequence() >= expected.getLastSequence());
-    assertEquals(readHeader(expectedInput), readHeader(actualInput));
+    var expectedHeader = readHeader(expectedInput).toBuilder();
+    new TreeMap<>(expectedLostLabels.asMap()).forEach((switchIndex, labels) ->
+        expectedHeader.addLostLabelsBuilder().setSwitchIndex(switchIndex).addAllLabels(new TreeSet<>(labels)));
+    assertEquals(expectedHeader.build(), readHeader(actualInput));
     assertEquals(readRecords(expectedInput), readRecords(actualInput));
   }
 
-  /** Omits the fields that release 0.1.0 lacks. */
   private static SnapshotHeader readHeader(InputStream input) throws IOException {
     return SnapshotHeader.parseDelimitedFrom(input).toBuilder()
         .clearLastSequence()
-        .clearLostLabels()
         .build();
   }
 

@@ -27,9 +27,9 @@ public final class SimulatedApiConnection {
   private final CallMemoryLimiter.Account account;
   private LargeReplyLimiter largeReplies;
 
-  /** The services tell clients apart by {@code clientPort}. */
   private long callCount;
 
+  /** The services tell clients apart by {@code clientPort}. */
   public SimulatedApiConnection(int clientPort) {
     channel.freezeTime();
     context =
