@@ -117,7 +117,8 @@ class LegacyReplayTest {
             .collect(Collectors.groupingBy(record -> record.demand().source()));
     new MigratingStateMachine(machine).apply(logIndex, command);
     recordsBySource.forEach((source, records) -> {
-      if (!previousInventory.isSwitchRemoved(source) && machine.getInventory().isSwitchRemoved(source)) {
+      if (!previousInventory.isSwitchRemoved(source)
+          && machine.getInventory().isSwitchRemoved(source)) {
         if (records.stream().anyMatch(record -> record.retiredRevision() != 0)) {
           labelsBySwitch.removeAll(source);
         }
@@ -147,22 +148,27 @@ class LegacyReplayTest {
 
   /** Compares the records, labels, inventory, uploads and the outcome of each request. */
   private static void assertSameState(
-      ReservationStateMachine expected, SetMultimap<Integer, Integer> expectedLostLabels, ReservationStateMachine actual) throws IOException {
+      ReservationStateMachine expected,
+      SetMultimap<Integer, Integer> expectedLostLabels,
+      ReservationStateMachine actual)
+      throws IOException {
     InputStream expectedInput = writeSnapshot(expected);
     InputStream actualInput = writeSnapshot(actual);
     // The release's snapshot only implies a lower bound of the last sequence number.
     assertTrue(actual.getLastSequence() >= expected.getLastSequence());
     var expectedHeader = readHeader(expectedInput).toBuilder();
-    new TreeMap<>(expectedLostLabels.asMap()).forEach((switchIndex, labels) ->
-        expectedHeader.addLostLabelsBuilder().setSwitchIndex(switchIndex).addAllLabels(new TreeSet<>(labels)));
+    new TreeMap<>(expectedLostLabels.asMap())
+        .forEach((switchIndex, labels) ->
+            expectedHeader
+                .addLostLabelsBuilder()
+                .setSwitchIndex(switchIndex)
+                .addAllLabels(new TreeSet<>(labels)));
     assertEquals(expectedHeader.build(), readHeader(actualInput));
     assertEquals(readRecords(expectedInput), readRecords(actualInput));
   }
 
   private static SnapshotHeader readHeader(InputStream input) throws IOException {
-    return SnapshotHeader.parseDelimitedFrom(input).toBuilder()
-        .clearLastSequence()
-        .build();
+    return SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearLastSequence().build();
   }
 
   private static InputStream writeSnapshot(ReservationStateMachine machine) throws IOException {
