@@ -27,6 +27,7 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.Role;
+import org.netquorum.southbound.openflow.RulePage;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
@@ -145,6 +146,14 @@ public final class FakeSwitch {
 
   List<FlowRule> listRules() {
     return Stream.concat(rules.values().stream(), legacyRules.values().stream()).toList();
+  }
+
+  private List<ForeignRule> listForeignRules() {
+    return Stream.concat(foreignRules.stream(), foreignMeterIds.stream().map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of()))).toList();
+  }
+
+  private List<ForeignRule> selectForeignRules(RulePage page) {
+    return foreignRules.stream().filter(rule -> page.containsCookie(rule.cookie())).toList();
   }
 
   void removeRule(FlowMatch match) {
@@ -302,13 +311,15 @@ public final class FakeSwitch {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
         case ControllerMessage.EchoReply _ -> {}
-        case ControllerMessage.ListRulePage page -> {
-          listingCount += page.pageIndex() == 0 ? 1 : 0;
-          replyWithRules(
-              xid,
-              rule -> rule.createdRevision() % page.pageCount() == page.pageIndex(),
-              page.includesForeignRules() && page.pageIndex() == 0);
+        case ControllerMessage.ListRulePage(RulePage page) -> {
+          listingCount += (int) page.cookie() == 0 ? 1 : 0;
+          replyWithRules(xid, page::containsRule, selectForeignRules(page));
         }
+        case ControllerMessage.CountRulePage(RulePage page) ->
+            reply(xid, new SwitchMessage.RuleCount(listRules().stream().filter(page::containsRule).count() + selectForeignRules(page).size()));
+        case ControllerMessage.CountMeterRules(int meterId) ->
+            reply(xid, new SwitchMessage.MeterRuleCount(listRules().stream().filter(rule -> rule.meterId() == meterId).count()
+              + listForeignRules().stream().filter(rule -> rule.meterId() == meterId).count()));
         case ControllerMessage.ListMeter list ->
             replyWithMeters(xid, meterId -> meterId == list.meterId());
         case Command command -> {
@@ -352,18 +363,16 @@ public final class FakeSwitch {
       reply(xid, new SwitchMessage.RoleReply(role, generation));
     }
 
-    private void replyWithRules(int xid, Predicate<FlowRule> filter, boolean withForeignRules) {
+    private void replyWithRules(int xid, Predicate<FlowRule> filter, List<ForeignRule> foreign) {
       List<FlowRule> listed = listRules().stream().filter(filter).toList();
-      maxListedCount = Math.max(maxListedCount, listed.size());
+      maxListedCount = Math.max(maxListedCount, listed.size() + foreign.size());
       for (FlowRule rule : listed) {
         reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
       }
-      List<ForeignRule> foreign = new ArrayList<>(foreignRules);
-      foreignMeterIds.forEach(meterId -> foreign.add(new ForeignRule(1, 0, 0, meterId, List.of())));
       reply(
           xid,
           new SwitchMessage.Rules(
-              List.of(), List.of(), withForeignRules ? foreign : List.of(), true));
+              List.of(), List.of(), foreign, true));
     }
 
     private void replyWithMeters(int xid, Predicate<Integer> filter) {
@@ -421,7 +430,7 @@ public final class FakeSwitch {
         }
         case RULES -> {
           listingCount++;
-          replyWithRules(xid, _ -> true, true);
+          replyWithRules(xid, _ -> true, listForeignRules());
         }
         case RULE_COUNT ->
             reply(xid, new SwitchMessage.RuleCount(listRules().size() + foreignRules.size()));

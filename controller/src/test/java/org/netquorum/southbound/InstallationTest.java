@@ -274,7 +274,8 @@ class InstallationTest {
     FlowMatch orphanIngress = FlowMatch.ofLabel(0, 600_000);
     source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
     source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 102, 5002, 3));
-    source.meterRates.putAll(Map.of(101, 7L, 102, 7L, 103, 7000L, 104, 7000L));
+    source.meterRates.putAll(Map.of(101, 7000L, 102, 7000L, 103, 7000L, 104, 7000L));
+    source.meterBursts.put(102, fixture.meterBurst.computeKilobits(7000));
     source.meterBursts.put(103, fixture.meterBurst.computeKilobits(7000));
     source.meterBursts.put(104, fixture.meterBurst.computeKilobits(7000));
     source.foreignMeterIds.add(103);

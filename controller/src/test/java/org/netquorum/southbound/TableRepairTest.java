@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.ForeignRule;
 
 /** Audits and retries on a switch that is busy, full, or changed by another writer. */
 class TableRepairTest {
@@ -69,6 +71,54 @@ class TableRepairTest {
     source.rules.put(match, FlowRule.createDropRule(match, 5));
     fixture.events.runFor(5500);
     fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void ruleThatReturnsBeforeEachCountIsDeletedEachTime() {
+    FlowMatch match = new FlowMatch(9, 0, 7, 0, 0, 0, 0);
+    for (int round = 0; round < 3; round++) {
+      source.rules.put(match, FlowRule.createDropRule(match, 5));
+      awaitRepair(source.rules::isEmpty);
+    }
+  }
+
+  @Test
+  void meterOfALargeTableIsRestoredAfterEachDeletion() {
+    reservePaths(1100);
+    awaitConvergence();
+    for (int round = 0; round < 3; round++) {
+      FlowRule rule = source.listRules().getFirst();
+      source.meterRates.remove(rule.meterId());
+      source.rules.remove(rule.match());
+      awaitRepair(() -> source.rules.containsKey(rule.match()));
+    }
+  }
+
+  private void awaitRepair(BooleanSupplier isRepaired) {
+    for (int millis = 0; millis < 5500 && !isRepaired.getAsBoolean(); millis += 100) {
+      fixture.events.runFor(100);
+    }
+    assertTrue(isRepaired.getAsBoolean());
+    fixture.events.runFor(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 52})
+  void foreignRulesAreListedInShortReplies(int cookieShift) {
+    reservePaths(3);
+    awaitConvergence();
+    int commandCount = source.executed.size();
+    for (long index = 0; index < 3000; index++) {
+      int priority = index == 1234 ? 50_000 : 100;
+      source.foreignRules.add(new ForeignRule(0, priority, index << cookieShift, 0, List.of()));
+    }
+    fixture.events.runFor(5500);
+    assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
+    assertTrue(source.maxListedCount <= 256, source.maxListedCount + " entries");
+    int listingCount = source.listingCount;
+    fixture.events.runFor(20_000);
+    assertEquals(listingCount, source.listingCount);
+    assertEquals(commandCount, source.executed.size());
   }
 
   @Test

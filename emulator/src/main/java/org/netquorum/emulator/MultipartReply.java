@@ -10,6 +10,7 @@ final class MultipartReply {
   private static final int FLOWS = 1;
   private static final int AGGREGATE = 2;
   private static final int PORT_STATISTICS = 4;
+  private static final int METER_STATISTICS = 9;
   private static final int METER_CONFIGURATION = 10;
   private static final int METER_FEATURES = 11;
   private static final int PORT_DESCRIPTION = 13;
@@ -49,7 +50,7 @@ final class MultipartReply {
               .writeInt(reply.selectRules(input, offset, length).size())
               .writeInt(0);
       case PORT_STATISTICS -> reply.writePortStatistics(readSelector(input, offset, length));
-      case METER_CONFIGURATION -> reply.writeMeters(readSelector(input, offset, length));
+      case METER_CONFIGURATION, METER_STATISTICS -> reply.writeMeters(readSelector(input, offset, length));
       case METER_FEATURES ->
           output
               .writeInt(TableCommands.MAX_METER_COUNT)
@@ -142,6 +143,12 @@ final class MultipartReply {
   }
 
   private void writeMeter(int meterId, Meter meter) {
+    if (type == METER_STATISTICS) {
+      reserveBytes(56);
+      // Only the rules are counted, not the packets.
+      output.writeInt(meterId).writeShort(56).writeZero(6).writeInt(meter.rules.size()).writeZero(40);
+      return;
+    }
     reserveBytes(24);
     output.writeShort(24).writeShort(meter.flags).writeInt(meterId);
     output.writeShort(TableCommands.BAND_DROP).writeShort(16);

@@ -30,13 +30,14 @@ public sealed interface ControllerMessage {
   /** Reads or changes the role of the connection. */
   record RoleRequest(Role role, long generation) implements ControllerMessage {}
 
-  /**
-   * Lists the rules of table 0 whose cookie ends with {@code pageIndex}.
-   *
-   * @param pageCount a power of two
-   */
-  record ListRulePage(int pageIndex, int pageCount, boolean includesForeignRules)
-      implements ControllerMessage {}
+  /** Lists the rules of one page. */
+  record ListRulePage(RulePage page) implements ControllerMessage {}
+
+  /** Counts the rules of one page. */
+  record CountRulePage(RulePage page) implements ControllerMessage {}
+
+  /** Counts the rules of all tables that use one meter. */
+  record CountMeterRules(int meterId) implements ControllerMessage {}
 
   /** Lists one meter. */
   record ListMeter(int meterId) implements ControllerMessage {}

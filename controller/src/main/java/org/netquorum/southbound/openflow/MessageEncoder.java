@@ -20,6 +20,7 @@ import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_AGGREGATE;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
+import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_STATS;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_STATS;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_REQUEST;
@@ -30,6 +31,8 @@ import static org.netquorum.southbound.openflow.WireFormat.VERSION;
 import io.netty.buffer.ByteBuf;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.CountMeterRules;
+import org.netquorum.southbound.openflow.ControllerMessage.CountRulePage;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
@@ -61,14 +64,13 @@ final class MessageEncoder {
     int type =
         switch (message) {
           case Request request -> writeRequest(request, output);
-          case ListRulePage page ->
-              writeRuleQuery(
-                  MULTIPART_FLOW,
-                  0,
-                  COOKIE_MARKER | page.pageIndex(),
-                  (page.includesForeignRules() ? 0 : COOKIE_MARKER_MASK) | (page.pageCount() - 1),
-                  output);
-          case ListMeter list -> writeMeterQuery(list.meterId(), output);
+          case ListRulePage(RulePage page) ->
+              writeRuleQuery(MULTIPART_FLOW, 0, page.cookie(), page.cookieMask(), output);
+          case CountRulePage(RulePage page) ->
+              writeRuleQuery(MULTIPART_AGGREGATE, 0, page.cookie(), page.cookieMask(), output);
+          case ListMeter list -> writeMeterQuery(MULTIPART_METER_CONFIG, list.meterId(), output);
+          case CountMeterRules count ->
+              writeMeterQuery(MULTIPART_METER_STATS, count.meterId(), output);
           case AddRule add -> writeAddRule(add.rule(), dialect, output);
           case DeleteRule delete -> {
             writeDeleteHeader(0, delete.match().getPriority(), output);
@@ -144,7 +146,7 @@ final class MessageEncoder {
         writeMultipartHeader(MULTIPART_PORT_STATS, output).writeInt(ANY).writeInt(0);
         yield MULTIPART_REQUEST;
       }
-      case METERS -> writeMeterQuery(ANY, output);
+      case METERS -> writeMeterQuery(MULTIPART_METER_CONFIG, ANY, output);
       case RULES -> writeRuleQuery(MULTIPART_FLOW, ALL_TABLES, 0, 0, output);
       case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, 0, output);
       case OWN_RULE_COUNT ->
@@ -152,8 +154,8 @@ final class MessageEncoder {
     };
   }
 
-  private static int writeMeterQuery(int meterId, ByteBuf output) {
-    writeMultipartHeader(MULTIPART_METER_CONFIG, output).writeInt(meterId).writeInt(0);
+  private static int writeMeterQuery(int multipartType, int meterId, ByteBuf output) {
+    writeMultipartHeader(multipartType, output).writeInt(meterId).writeInt(0);
     return MULTIPART_REQUEST;
   }
 

@@ -139,6 +139,9 @@ public sealed interface SwitchMessage {
    */
   record Meter(int meterId, long rateKbps, long burstKilobits) {}
 
+  /** The number of rules that use one meter; 0 if the switch lacks the meter or the counter. */
+  record MeterRuleCount(long count) implements SwitchMessage {}
+
   /** A part of the meter table. */
   record Meters(List<Meter> meters, boolean last) implements SwitchMessage {}
 }

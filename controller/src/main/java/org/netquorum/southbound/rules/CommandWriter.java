@@ -67,12 +67,17 @@ public final class CommandWriter {
     final int xid;
     final TableEntry entry;
     final Command command;
+
+    /** Whether only the inspection of the command's meter was sent. */
+    final boolean isInspection;
+
     SwitchMessage.@Nullable ErrorReply error;
 
-    SentCommand(int xid, TableEntry entry, Command command) {
+    SentCommand(int xid, TableEntry entry, Command command, boolean isInspection) {
       this.xid = xid;
       this.entry = entry;
       this.command = command;
+      this.isInspection = isInspection;
     }
   }
 
@@ -96,6 +101,7 @@ public final class CommandWriter {
 
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final RefusalTracker refusals;
+  private final MeterInspector meterInspector;
   private final long gracePeriodNanos;
   private int window = INITIAL_WINDOW;
 
@@ -131,6 +137,7 @@ public final class CommandWriter {
     this.rereadTables = rereadTables;
     gracePeriodNanos =
         Math.max(GRACE_PERIOD_NANOS, owned.getRules().getContext().ingressReporter().getLagNanos());
+    meterInspector = new MeterInspector(session, owned.getRules());
     refusals =
         new RefusalTracker(
             owned,
@@ -326,10 +333,30 @@ public final class CommandWriter {
     Command command = entry.getNextCommand();
     entry.stage = Stage.IDLE;
     entry.hasChanged = false;
+    int meterId = MeterInspector.getChangedMeterId(command);
+    boolean needsInspection = meterId != 0 && meterId != entry.inspectedMeterId;
+    entry.inspectedMeterId = 0;
     if (command != null) {
       entry.stage =
           command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
-      commands.add(new SentCommand(session.send(command), entry, command));
+      int xid = needsInspection ? meterInspector.startInspection(meterId) : session.send(command);
+      commands.add(new SentCommand(xid, entry, command, needsInspection));
+    }
+  }
+
+  public void onMeterRuleCount(int xid, long ruleCount) {
+    meterInspector.onRuleCount(xid, ruleCount);
+  }
+
+  /** A permitted command precedes all queued ones, so that its inspection is still recent. */
+  private void finishInspection(SentCommand sent) {
+    int meterId = MeterInspector.getChangedMeterId(sent.command);
+    if (meterInspector.finishInspection(sent.xid, sent.entry, meterId)) {
+      sent.entry.inspectedMeterId = meterId;
+      sent.entry.stage = Stage.QUEUED;
+      queued.addFirst(sent.entry);
+    } else {
+      enqueue(sent.entry);
     }
   }
 
@@ -364,6 +391,10 @@ public final class CommandWriter {
     long nowNanos = scheduler.getNanos();
     for (SentCommand sent : batch.commands()) {
       sent.entry.stage = Stage.IDLE;
+      if (sent.isInspection) {
+        finishInspection(sent);
+        continue;
+      }
       if (sent.error == null) {
         sent.entry.onSucceeded(sent.command);
         if (sent.command instanceof ControllerMessage.DeleteRule) {
@@ -387,9 +418,11 @@ public final class CommandWriter {
   }
 
   private void adaptWindow(Batch batch, long latencyNanos) {
+    // A switch that changes its tables slowly may still answer inspections at once.
+    int commandCount = (int) batch.commands().stream().filter(sent -> !sent.isInspection).count();
     int capacity =
         Math.clamp(
-            batch.commands().size() * MAX_LATENCY_NANOS / Math.max(1, latencyNanos),
+            commandCount * MAX_LATENCY_NANOS / Math.max(1, latencyNanos),
             MIN_MEASURED_CAPACITY,
             MAX_WINDOW);
     measuredCapacity =
@@ -397,7 +430,7 @@ public final class CommandWriter {
     if (latencyNanos > SHRINK_ABOVE_NANOS) {
       window = Math.max(MIN_WINDOW, window - Math.ceilDiv(batch.commands().size(), 2));
     } else if (latencyNanos < GROW_BELOW_NANOS && batch.backlog()) {
-      window = Math.min(MAX_WINDOW, window + batch.commands().size());
+      window = Math.min(MAX_WINDOW, window + commandCount);
     }
   }
 }

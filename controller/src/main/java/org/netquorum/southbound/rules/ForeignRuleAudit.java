@@ -25,8 +25,8 @@ public final class ForeignRuleAudit {
   private int candidateIndex;
   private long listedCount;
 
-  /** The rules with our cookie that the last count found beyond the known ones. */
-  private long surplusCount;
+  /** The foreign rules of table 0 at the last count or listing. */
+  private long foreignCount;
 
   private int remainingTicks;
   private int totalCountXid;
@@ -43,13 +43,19 @@ public final class ForeignRuleAudit {
 
   public void setListedRules(List<ForeignRule> rules) {
     listedCount = rules.stream().filter(rule -> rule.tableId() == 0).count();
+    foreignCount = listedCount;
     candidates = rules.stream().filter(ForeignRule::mayTakePrecedence).toList();
     updateCondition();
   }
 
-  /** Returns the number of foreign rules of table 0 in the last listing. */
-  long getListedCount() {
-    return listedCount;
+  /** Returns the number of foreign rules of table 0 at the last count or listing. */
+  long getForeignCount() {
+    return foreignCount;
+  }
+
+  /** Returns whether that number has changed since the last listing. */
+  boolean hasCountChanged() {
+    return foreignCount != listedCount;
   }
 
   public void tick(int elapsedTicks) {
@@ -64,7 +70,7 @@ public final class ForeignRuleAudit {
     ownCountXid = session.sendNow(Request.OWN_RULE_COUNT);
   }
 
-  /** Returns whether a number of rules has changed in a way that our commands do not explain. */
+  /** Returns whether a number of rules differs from that of the last listing and our commands. */
   public boolean findDifference(int xid, long ruleCount) {
     if (xid == totalCountXid) {
       totalCount = ruleCount;
@@ -72,10 +78,10 @@ public final class ForeignRuleAudit {
     if (xid != ownCountXid) {
       return false;
     }
-    long previousSurplusCount = surplusCount;
-    surplusCount = ruleCount - owned.getRules().countInstalledRules();
-    return (surplusCount != 0 && surplusCount != previousSurplusCount)
-        || (totalCount >= 0 && totalCount - ruleCount != listedCount);
+    if (totalCount >= 0) {
+      foreignCount = totalCount - ruleCount;
+    }
+    return hasCountChanged() || !owned.getRules().matchesRuleCount(ruleCount);
   }
 
   private void updateCondition() {

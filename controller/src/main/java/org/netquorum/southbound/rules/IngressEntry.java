@@ -128,7 +128,7 @@ public final class IngressEntry extends TableEntry {
     updateOrder();
   }
 
-  /** Returns the meter of the installed rule, or 0. */
+  @Override
   int getMeterId() {
     return installed == null ? 0 : installed.meterId();
   }
@@ -149,6 +149,11 @@ public final class IngressEntry extends TableEntry {
     return holder == null
         || holder.record.bandwidthMbps() == rateKbps / 1000
         || holder.record.paths().stream().anyMatch(path -> path.bookedMbps() == rateKbps / 1000);
+  }
+
+  /** Returns whether the installed rule leads to a booked path. */
+  boolean hasHolder() {
+    return findHolder() != null;
   }
 
   int countInstalledRules() {
@@ -333,7 +338,8 @@ public final class IngressEntry extends TableEntry {
     IngressGate gate = context.ingressGate();
     long rateKbps = Math.min(record.bandwidthMbps() * 1000, MAX_RATE_KBPS);
     int meterId = getMeterId();
-    long actualKbps = table.getMeters().getRate(meterId);
+    MeterTable meters = table.getMeters();
+    long actualKbps = meters.isReleased(meterId) ? MeterTable.ABSENT : meters.getRate(meterId);
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
       setBlocked(claim, false);
       releaseNextMeter();
@@ -358,7 +364,7 @@ public final class IngressEntry extends TableEntry {
       releaseNextMeter();
     } else {
       // This meter carries no traffic yet, so it is written while the hops are being installed.
-      nextMeterId = nextMeterId == 0 ? table.getMeters().allocate() : nextMeterId;
+      nextMeterId = nextMeterId == 0 || meters.isReleased(nextMeterId) ? meters.allocate() : nextMeterId;
       meterId = nextMeterId;
     }
     boolean hopsConfirmed = awaitHops(claim, path);

@@ -22,6 +22,9 @@ final class MeterTable {
   /** Meters of other writers. They count as absent, so no command names them. */
   private final IntSet foreignIds = new IntOpenHashSet(0);
 
+  /** Meters that await their deletion, and that no new rule of ours may use. */
+  private final IntSet releasedIds = new IntOpenHashSet(0);
+
   private final int firstId;
   private final MeterBurst burst;
 
@@ -45,20 +48,12 @@ final class MeterTable {
         && (firstId == MeterIds.MIN_FIRST_ID || hasConfiguredBurst(meter));
   }
 
-  /**
-   * Returns whether {@code meter}, which no foreign rule uses, may be ours. Below the first id,
-   * that takes an unaltered rule of ours from before the id was raised.
-   */
-  boolean mayOwnMeter(SwitchMessage.Meter meter, boolean hasUnalteredRule) {
-    return isAllocatable(meter.meterId()) || (hasUnalteredRule && hasKnownSettings(meter));
-  }
-
   void addForeignMeter(int meterId) {
     foreignIds.add(meterId);
     setUsed(meterId, true);
   }
 
-  private boolean hasKnownSettings(SwitchMessage.Meter meter) {
+  boolean hasKnownSettings(SwitchMessage.Meter meter) {
     return meter.rateKbps() > 0
         && meter.rateKbps() % 1000 == 0
         && (meter.burstKilobits() == 0 || hasConfiguredBurst(meter));
@@ -68,7 +63,11 @@ final class MeterTable {
     return meter.burstKilobits() == burst.computeKilobits(meter.rateKbps());
   }
 
-  private boolean isAllocatable(int meterId) {
+  boolean isBelowFirstId(int meterId) {
+    return meterId < firstId;
+  }
+
+  boolean isAllocatable(int meterId) {
     return meterId >= firstId && meterId < ID_LIMIT;
   }
 
@@ -79,7 +78,17 @@ final class MeterTable {
     return meterId;
   }
 
+  /** Returns false if the meter was already released. */
+  boolean markReleased(int meterId) {
+    return releasedIds.add(meterId);
+  }
+
+  boolean isReleased(int meterId) {
+    return releasedIds.contains(meterId);
+  }
+
   void free(int meterId) {
+    releasedIds.remove(meterId);
     ratesKbps.remove(meterId);
     idsWithOtherBurst.remove(meterId);
     setUsed(meterId, foreignIds.contains(meterId));

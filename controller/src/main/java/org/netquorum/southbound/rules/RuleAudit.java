@@ -1,12 +1,16 @@
 package org.netquorum.southbound.rules;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.RulePage;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.session.SwitchSession;
 
@@ -15,7 +19,9 @@ import org.netquorum.southbound.session.SwitchSession;
  * cookie. OpenFlow 1.3 does not report a rule that another writer adds, modifies or overwrites.
  * Commands continue during the listing.
  *
- * <p>Probe replies wait behind a listing, so it is requested in pages, one after the other.
+ * <p>Probe replies wait behind a listing, so it is requested in pages, one after the other. Our
+ * cookies are known in advance. Among many foreign rules, each page is counted first, and split
+ * until it is small.
  */
 public final class RuleAudit {
   private static final int PERIOD_TICKS = 6000;
@@ -31,12 +37,10 @@ public final class RuleAudit {
   private List<ForeignRule> foreignRules = new ArrayList<>();
   private int remainingTicks;
   private int requestXid = SwitchSession.NO_XID;
-  private int pageIndex;
-  private int pageCount;
+  private final ArrayDeque<RulePage> smallPages = new ArrayDeque<>(0);
+  private final ArrayDeque<RulePage> largePages = new ArrayDeque<>(0);
+  private final Map<Integer, RulePage> pagesByCountXid = new HashMap<>();
   private boolean includesForeignRules;
-
-  /** Whether a count changed during a listing, which may have passed the page of the change. */
-  private boolean isRepetitionDue;
 
   /** The rules that were installed at the first request, and that no reply has listed yet. */
   private Set<FlowRule> unlistedRules = Set.of();
@@ -50,7 +54,7 @@ public final class RuleAudit {
   }
 
   public boolean isListing() {
-    return requestXid != SwitchSession.NO_XID;
+    return requestXid != SwitchSession.NO_XID || !pagesByCountXid.isEmpty();
   }
 
   public void tick(int elapsedTicks) {
@@ -58,41 +62,70 @@ public final class RuleAudit {
     if (remainingTicks <= 0) {
       remainingTicks = PERIOD_TICKS;
       if (!isListing() && !rules.isEmpty()) {
-        // Foreign rules may share one cookie, which no page can divide.
-        startListing(foreignAudit.getListedCount() <= PAGE_RULE_COUNT);
+        startListing();
       }
     }
   }
 
-  /** Lists the rules of all writers, after the listing in progress if there is one. */
+  /** Lists the rules. If a listing in progress misses the change, the next count differs again. */
   public void onCountChanged() {
-    isRepetitionDue = isListing();
     if (!isListing()) {
-      startListing(/* withForeignRules= */ true);
+      startListing();
     }
   }
 
-  private void startListing(boolean withForeignRules) {
-    includesForeignRules = withForeignRules;
+  private void startListing() {
+    boolean hasFewForeignRules = foreignAudit.getForeignCount() <= PAGE_RULE_COUNT;
+    // Foreign rules may share one cookie, which no page can divide.
+    includesForeignRules = hasFewForeignRules || foreignAudit.hasCountChanged();
     unlistedRules = rules.collectInstalledRules();
-    pageIndex = 0;
-    pageCount = 1;
-    while (pageCount < MAX_PAGE_COUNT && computeLargestPageSize() > PAGE_RULE_COUNT) {
+    int pageCount = 1;
+    while (pageCount < MAX_PAGE_COUNT && computeLargestPageSize(pageCount) > PAGE_RULE_COUNT) {
       pageCount *= 2;
     }
-    requestPage();
+    ArrayDeque<RulePage> pages =
+        includesForeignRules && !hasFewForeignRules ? largePages : smallPages;
+    for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+      pages.add(RulePage.of(pageIndex, pageCount, includesForeignRules));
+    }
+    requestNextPage();
   }
 
-  private int computeLargestPageSize() {
+  private int computeLargestPageSize(int pageCount) {
     int[] sizes = new int[pageCount];
     unlistedRules.forEach(rule -> sizes[(int) (rule.createdRevision() % pageCount)]++);
     return Arrays.stream(sizes).max().orElseThrow();
   }
 
-  private void requestPage() {
-    requestXid =
-        session.sendRequest(
-            new ControllerMessage.ListRulePage(pageIndex, pageCount, includesForeignRules));
+  private void requestNextPage() {
+    if (!smallPages.isEmpty()) {
+      requestXid = session.sendRequest(new ControllerMessage.ListRulePage(smallPages.remove()));
+    } else if (!largePages.isEmpty()) {
+      for (RulePage half : largePages.pop().splitByNextBit()) {
+        pagesByCountXid.put(session.sendRequest(new ControllerMessage.CountRulePage(half)), half);
+      }
+    }
+  }
+
+  /** Returns whether the count of a page completes the listing, and the listing lacks a rule. */
+  public boolean findDifference(int xid, SwitchMessage.RuleCount reply) {
+    RulePage page = pagesByCountXid.remove(xid);
+    if (page == null) {
+      return false;
+    }
+    if (reply.count() > PAGE_RULE_COUNT && page.isDivisible()) {
+      largePages.push(page);
+    } else if (reply.count() > 0) {
+      smallPages.add(page);
+    }
+    return !isListing() && continueListing();
+  }
+
+  /** Abandons the listing if the switch refused one of its requests. */
+  public void onError(int xid) {
+    if ((xid == requestXid && xid != SwitchSession.NO_XID) || pagesByCountXid.containsKey(xid)) {
+      clearListing();
+    }
   }
 
   /**
@@ -116,21 +149,31 @@ public final class RuleAudit {
     if (!part.last()) {
       return false;
     }
-    if (++pageIndex < pageCount) {
-      requestPage();
+    requestXid = SwitchSession.NO_XID;
+    return continueListing();
+  }
+
+  /** Returns whether the listing is complete and lacks a rule. */
+  private boolean continueListing() {
+    requestNextPage();
+    if (isListing()) {
       return false;
     }
     if (includesForeignRules) {
       foreignAudit.setListedRules(foreignRules);
     }
-    foreignRules = new ArrayList<>();
     // Our own commands may have changed a rule before its page.
     boolean differs = unlistedRules.stream().anyMatch(rules::isInstalled);
-    requestXid = SwitchSession.NO_XID;
-    unlistedRules = Set.of();
-    if (isRepetitionDue && !differs) {
-      onCountChanged();
-    }
+    clearListing();
     return differs;
+  }
+
+  private void clearListing() {
+    requestXid = SwitchSession.NO_XID;
+    pagesByCountXid.clear();
+    smallPages.clear();
+    largePages.clear();
+    foreignRules = new ArrayList<>();
+    unlistedRules = Set.of();
   }
 }

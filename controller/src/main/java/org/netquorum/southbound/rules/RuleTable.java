@@ -1,7 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +34,9 @@ public final class RuleTable {
   private @Nullable CommandWriter writer;
   private boolean hasOmittedRules;
   private long attachNanos;
+
+  /** The listed rules of table 0 with our cookie and no entry, until they are deleted. */
+  private long unrecognizedRuleCount;
 
   public RuleTable(SwitchContext context) {
     this.context = context;
@@ -150,10 +151,13 @@ public final class RuleTable {
     return entry != null && rule.equals(entry.getInstalledRule());
   }
 
-  /** Returns the number of our rules that the switch is known to hold. */
-  int countInstalledRules() {
-    return (int) hops.values().stream().filter(HopEntry::hasInstalledRule).count()
-        + ingresses.values().stream().mapToInt(IngressEntry::countInstalledRules).sum();
+  /** Returns whether the known rules explain {@code ruleCount} rules with our cookie in table 0. */
+  boolean matchesRuleCount(long ruleCount) {
+    long knownCount =
+        unrecognizedRuleCount
+            + hops.values().stream().filter(HopEntry::hasInstalledRule).count()
+            + ingresses.values().stream().mapToInt(IngressEntry::countInstalledRules).sum();
+    return hasOmittedRules ? ruleCount >= knownCount : ruleCount == knownCount;
   }
 
   /** Records {@code actual} as the state of the switch, and queues the difference. */
@@ -161,40 +165,34 @@ public final class RuleTable {
     writer = newWriter;
     hasOmittedRules = actual.hasOmittedRules;
     attachNanos = context.scheduler().getNanos();
-    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
-    Map<Integer, IngressEntry> entriesByLowMeterId = new HashMap<>();
-    IntSet usedMeterIds = new IntOpenHashSet();
-    actual.foreignRules.forEach(rule -> usedMeterIds.add(rule.meterId()));
     for (FlowRule rule : actual.rules) {
       FlowMatch match = rule.match();
       if (isHopMatch(match)) {
         getHopEntry(HopRule.createKey(match)).setInstalled(rule);
       } else {
         getIngressEntry(match).addListedRule(rule);
-        if (rule.outPort() != 0
-            && rule.meterId() >= context.lowestMeterId().getAsInt()
-            && rule.meterId() < context.firstMeterId().getAsInt()) {
-          entriesByLowMeterId.put(rule.meterId(), getIngressEntry(match));
-        }
       }
     }
-    for (SwitchMessage.Meter meter : actual.meters) {
-      IngressEntry user = entriesByLowMeterId.get(meter.meterId());
-      if (!usedMeterIds.contains(meter.meterId())
-          && meters.mayOwnMeter(meter, user != null && user.mayHaveRate(meter.rateKbps()))) {
-        meters.addListedMeter(meter);
-      } else {
-        meters.addForeignMeter(meter.meterId());
+    MeterTable previousMeters = meters;
+    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
+    MeterClassifier classifier =
+        new MeterClassifier(actual, previousMeters, meters, context.lowestMeterId().getAsInt());
+    for (IngressEntry entry : ingresses.values()) {
+      FlowRule rule = entry.getInstalledRule();
+      if (rule != null) {
+        classifier.addIngressRule(rule, entry);
       }
     }
-    ingresses.values().forEach(entry -> usedMeterIds.add(entry.getMeterId()));
+    classifier.classifyMeters();
+    unrecognizedRuleCount =
+        actual.unrecognizedRules.stream().filter(rule -> rule.tableId() == 0).count();
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
     hops.values().stream().filter(HopEntry::isUrgent).forEach(newWriter::enqueue);
     ingresses.values().stream().filter(IngressEntry::isUrgent).forEach(newWriter::enqueue);
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
     for (SwitchMessage.Meter meter : actual.meters) {
-      if (!usedMeterIds.contains(meter.meterId()) && meters.hasOwnFormat(meter)) {
+      if (classifier.isOrphan(meter)) {
         releaseMeter(meter.meterId());
       }
     }
@@ -274,11 +272,11 @@ public final class RuleTable {
     return meters;
   }
 
-  /** Deletes a meter that no rule uses; its id is reused only after the switch has deleted it. */
+  /** Deletes a meter once no rule uses it; its id is reused only after the deletion. */
   void releaseMeter(int meterId) {
     if (meters.getRate(meterId) == MeterTable.ABSENT) {
       meters.free(meterId);
-    } else {
+    } else if (meters.markReleased(meterId)) {
       enqueue(new Deletion(new ControllerMessage.DeleteMeter(meterId)));
     }
   }
@@ -335,6 +333,8 @@ public final class RuleTable {
       command = null;
       if (executed instanceof ControllerMessage.DeleteMeter deletion) {
         meters.free(deletion.meterId());
+      } else if (executed instanceof ControllerMessage.DeleteUnrecognizedRule deletion && deletion.tableId() == 0) {
+        unrecognizedRuleCount--;
       }
     }
   }

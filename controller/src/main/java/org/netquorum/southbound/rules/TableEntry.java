@@ -31,6 +31,14 @@ abstract class TableEntry {
   /** The end of the grace period, while the stage is {@code DEFERRED}. */
   long dueNanos;
 
+  /** The meter that the next command may change, or 0; see {@link MeterInspector}. */
+  int inspectedMeterId;
+
+  /** Returns the meter of the installed rule, or 0. */
+  int getMeterId() {
+    return 0;
+  }
+
   /** Returns whether the next command deletes something that packets in flight may still use. */
   boolean needsGracePeriod() {
     return false;

@@ -200,10 +200,14 @@ final class MasterSession {
         }
       }
       case SwitchMessage.RuleCount reply -> {
-        if (ruleAudit != null && foreignAudit.findDifference(xid, reply.count())) {
+        if (ruleAudit != null && ruleAudit.findDifference(xid, reply)) {
+          readTables();
+        } else if (ruleAudit != null && foreignAudit.findDifference(xid, reply.count())) {
           ruleAudit.onCountChanged();
         }
       }
+      case SwitchMessage.MeterRuleCount reply when writer != null ->
+          Objects.requireNonNull(writer).onMeterRuleCount(xid, reply.count());
       case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed);
       case ErrorReply error -> onError(xid, error);
       default -> {}
@@ -352,7 +356,8 @@ final class MasterSession {
       reconcileIfReady();
     } else if (isTableReply(xid, rulesXid) || isTableReply(xid, metersXid)) {
       suspendSession(SwitchCondition.REFUSED_REQUEST, "refused to list its tables with " + error);
-    } else if (writer != null) {
+    } else if (writer != null && ruleAudit != null) {
+      ruleAudit.onError(xid);
       writer.onError(xid, error);
     }
   }

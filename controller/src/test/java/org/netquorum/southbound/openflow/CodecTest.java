@@ -241,7 +241,7 @@ class CodecTest {
             .setCookie(U64.of(0x4e51L << 48 | 3))
             .setCookieMask(U64.of(0xffffL << 48 | 7))
             .build(),
-        encode(new ControllerMessage.ListRulePage(3, 8, false)));
+        encode(new ControllerMessage.ListRulePage(RulePage.of(3, 8, false))));
     byte[] data = {1, 2, 3};
     assertArrayEquals(
         data, ((OFEchoReply) encode(new ControllerMessage.EchoReply(data))).getData());
@@ -530,5 +530,20 @@ class CodecTest {
     assertEquals(
         new SwitchMessage.RuleCount(12),
         decode(FACTORY.buildAggregateStatsReply().setFlowCount(12).build()));
+    assertEquals(encode(Request.OWN_RULE_COUNT), encode(new ControllerMessage.CountRulePage(RulePage.of(0, 1, false))));
+  }
+
+  @Test
+  void rulesOfAMeterAreCountedByItsStatistics() throws Exception {
+    assertEquals(
+        FACTORY.buildMeterStatsRequest().setXid(5).setMeterId(7).build(),
+        encode(new ControllerMessage.CountMeterRules(7)));
+    assertEquals(new SwitchMessage.MeterRuleCount(0), decode(FACTORY.buildMeterStatsReply().build()));
+    for (long flowCount : new long[] {2, 0xffffffffL}) {
+      var statistics = FACTORY.buildMeterStats().setMeterId(7).setFlowCount(flowCount).build();
+      assertEquals(
+          new SwitchMessage.MeterRuleCount(flowCount == 2 ? 2 : 0),
+          decode(FACTORY.buildMeterStatsReply().setEntries(List.of(statistics)).build()));
+    }
   }
 }

@@ -1,0 +1,101 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.southbound.openflow.FlowRule;
+
+/** Meters that another writer shares, replaces or attaches to our rules, in virtual time. */
+class MeterOwnershipTest {
+  private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+  private final FakeSwitch source = fixture.getSwitch(0);
+  private final int slot = fixture.reserve(null, 100, 0, 1);
+
+  @BeforeEach
+  void awaitConvergence() {
+    fixture.events.runFor(3000);
+    fixture.invariants.checkConverged();
+  }
+
+  private void attachMeterToAllRules(int meterId) {
+    source.rules.replaceAll((match, rule) ->
+        new FlowRule(match, rule.createdRevision(), meterId, rule.outLabel(), rule.outPort()));
+  }
+
+  @Test
+  void releasedMeterStaysAsLongAsAnUnlistedForeignRuleUsesIt() {
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(900);
+    source.foreignMeterIds.add(101);
+    awaitConvergence();
+    fixture.reserve(null, 5, 0, 1);
+    awaitConvergence();
+    assertEquals(Map.of(101, 100_000L, 102, 5000L), source.meterRates);
+    source.foreignMeterIds.clear();
+    awaitConvergence();
+    assertEquals(Map.of(102, 5000L), source.meterRates);
+  }
+
+  @Test
+  void resizeLeavesASharedMeterToTheForeignRule() {
+    source.foreignMeterIds.add(101);
+    fixture.resize(slot, 20);
+    fixture.events.runFor(50);
+    assertTrue(fixture.records.get(slot).isSettled());
+    awaitConvergence();
+    assertEquals(Map.of(101, 100_000L, 102, 20_000L), source.meterRates);
+  }
+
+  @Test
+  void releaseKeepsTheRuleOfAnotherReservationThatWasGivenItsMeter() {
+    fixture.reserve(null, 100, 0, 1);
+    awaitConvergence();
+    attachMeterToAllRules(101);
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(100);
+    fixture.deactivate(slot, Phase.RELEASED);
+    awaitConvergence();
+  }
+
+  @Test
+  void foreignMeterThatTakesTheIdOfAReleasedOneIsKept() {
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(900);
+    source.meterRates.put(101, 250L);
+    fixture.events.runFor(3000);
+    assertEquals(Map.of(101, 250L), source.meterRates);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "0, 0, false", "2000, 0, true", "2500, 600, true", "100000, 9000, true", "100000, 9000, false"})
+  void highMeterThatAnotherWriterPutsIntoOurRuleIsKept(
+      long rateKbps, long burstKilobits, boolean changesOwner) {
+    source.meterRates.put(500, rateKbps);
+    source.meterBursts.put(500, burstKilobits);
+    attachMeterToAllRules(500);
+    if (changesOwner) {
+      fixture.assignOwner(0, 2);
+    }
+    fixture.events.runFor(125_000);
+    assertEquals(Map.of(102, 100_000L, 500, rateKbps), source.meterRates);
+    assertEquals(102, source.listRules().getFirst().meterId());
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(2000);
+    assertEquals(Map.of(500, rateKbps), source.meterRates);
+    assertEquals(Map.of(500, burstKilobits), source.meterBursts);
+  }
+
+  @Test
+  void meterWithTheBurstOfAnEarlierConfigurationIsConvertedInPlace() {
+    source.meterBursts.put(101, 9000L);
+    fixture.assignOwner(0, 2);
+    awaitConvergence();
+    assertEquals(Map.of(101, 600L), source.meterBursts);
+  }
+}
