@@ -285,11 +285,18 @@ public final class SimulatedSwitch {
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
         case ControllerMessage.EchoReply _ -> {}
-        case ControllerMessage.ListRulePage list -> sendRules(frame.xid(), list.page()::containsRule);
+        case ControllerMessage.ListRulePage list ->
+            sendRules(frame.xid(), list.page()::containsRule);
         case ControllerMessage.CountRulePage count ->
-            sendReply(frame.xid(), new SwitchMessage.RuleCount(tables.listRules().stream().filter(count.page()::containsRule).count()));
+            sendReply(
+                frame.xid(),
+                new SwitchMessage.RuleCount(
+                    tables.listRules().stream().filter(count.page()::containsRule).count()));
         case ControllerMessage.CountMeterRules(int meterId) ->
-            sendReply(frame.xid(), new SwitchMessage.MeterRuleCount(tables.listRules().stream().filter(rule -> rule.meterId() == meterId).count()));
+            sendReply(
+                frame.xid(),
+                new SwitchMessage.MeterRuleCount(
+                    tables.listRules().stream().filter(rule -> rule.meterId() == meterId).count()));
         case ControllerMessage.ListMeter list ->
             sendReply(
                 frame.xid(),

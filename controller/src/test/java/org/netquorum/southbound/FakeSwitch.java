@@ -149,7 +149,10 @@ public final class FakeSwitch {
   }
 
   private List<ForeignRule> listForeignRules() {
-    return Stream.concat(foreignRules.stream(), foreignMeterIds.stream().map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of()))).toList();
+    return Stream.concat(
+            foreignRules.stream(),
+            foreignMeterIds.stream().map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of())))
+        .toList();
   }
 
   private List<ForeignRule> selectForeignRules(RulePage page) {
@@ -316,10 +319,19 @@ public final class FakeSwitch {
           replyWithRules(xid, page::containsRule, selectForeignRules(page));
         }
         case ControllerMessage.CountRulePage(RulePage page) ->
-            reply(xid, new SwitchMessage.RuleCount(listRules().stream().filter(page::containsRule).count() + selectForeignRules(page).size()));
+            reply(
+                xid,
+                new SwitchMessage.RuleCount(
+                    listRules().stream().filter(page::containsRule).count()
+                        + selectForeignRules(page).size()));
         case ControllerMessage.CountMeterRules(int meterId) ->
-            reply(xid, new SwitchMessage.MeterRuleCount(listRules().stream().filter(rule -> rule.meterId() == meterId).count()
-              + listForeignRules().stream().filter(rule -> rule.meterId() == meterId).count()));
+            reply(
+                xid,
+                new SwitchMessage.MeterRuleCount(
+                    listRules().stream().filter(rule -> rule.meterId() == meterId).count()
+                        + listForeignRules().stream()
+                            .filter(rule -> rule.meterId() == meterId)
+                            .count()));
         case ControllerMessage.ListMeter list ->
             replyWithMeters(xid, meterId -> meterId == list.meterId());
         case Command command -> {
@@ -369,10 +381,7 @@ public final class FakeSwitch {
       for (FlowRule rule : listed) {
         reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
       }
-      reply(
-          xid,
-          new SwitchMessage.Rules(
-              List.of(), List.of(), foreign, true));
+      reply(xid, new SwitchMessage.Rules(List.of(), List.of(), foreign, true));
     }
 
     private void replyWithMeters(int xid, Predicate<Integer> filter) {

@@ -73,7 +73,14 @@ class MeterOwnershipTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, true", "0, 0, false", "2000, 0, true", "2500, 600, true", "100000, 9000, true", "100000, 9000, false"})
+  @CsvSource({
+    "0, 0, true",
+    "0, 0, false",
+    "2000, 0, true",
+    "2500, 600, true",
+    "100000, 9000, true",
+    "100000, 9000, false"
+  })
   void highMeterThatAnotherWriterPutsIntoOurRuleIsKept(
       long rateKbps, long burstKilobits, boolean changesOwner) {
     source.meterRates.put(500, rateKbps);

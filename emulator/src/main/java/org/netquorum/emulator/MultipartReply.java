@@ -50,7 +50,8 @@ final class MultipartReply {
               .writeInt(reply.selectRules(input, offset, length).size())
               .writeInt(0);
       case PORT_STATISTICS -> reply.writePortStatistics(readSelector(input, offset, length));
-      case METER_CONFIGURATION, METER_STATISTICS -> reply.writeMeters(readSelector(input, offset, length));
+      case METER_CONFIGURATION, METER_STATISTICS ->
+          reply.writeMeters(readSelector(input, offset, length));
       case METER_FEATURES ->
           output
               .writeInt(TableCommands.MAX_METER_COUNT)
@@ -146,7 +147,12 @@ final class MultipartReply {
     if (type == METER_STATISTICS) {
       reserveBytes(56);
       // Only the rules are counted, not the packets.
-      output.writeInt(meterId).writeShort(56).writeZero(6).writeInt(meter.rules.size()).writeZero(40);
+      output
+          .writeInt(meterId)
+          .writeShort(56)
+          .writeZero(6)
+          .writeInt(meter.rules.size())
+          .writeZero(40);
       return;
     }
     reserveBytes(24);

@@ -364,7 +364,8 @@ public final class IngressEntry extends TableEntry {
       releaseNextMeter();
     } else {
       // This meter carries no traffic yet, so it is written while the hops are being installed.
-      nextMeterId = nextMeterId == 0 || meters.isReleased(nextMeterId) ? meters.allocate() : nextMeterId;
+      nextMeterId =
+          nextMeterId == 0 || meters.isReleased(nextMeterId) ? meters.allocate() : nextMeterId;
       meterId = nextMeterId;
     }
     boolean hopsConfirmed = awaitHops(claim, path);

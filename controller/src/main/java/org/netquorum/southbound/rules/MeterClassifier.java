@@ -22,7 +22,9 @@ final class MeterClassifier {
   private final Int2ObjectOpenHashMap<Usage> usagesByMeterId = new Int2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap orphanCountsByRate = new Long2IntOpenHashMap();
 
-  /** {@code previous} has the meters that were ours before the listing; {@code current} is empty. */
+  /**
+   * {@code previous} has the meters that were ours before the listing; {@code current} is empty.
+   */
   MeterClassifier(
       TableContents listing, MeterTable previous, MeterTable current, int lowestMeterId) {
     this.listing = listing;
@@ -70,9 +72,12 @@ final class MeterClassifier {
       return false;
     }
     if (!current.isAllocatable(meterId)) { // A restore may have raised the first id.
-      return meterId >= lowestMeterId && current.isBelowFirstId(meterId) && current.hasKnownSettings(meter);
+      return meterId >= lowestMeterId
+          && current.isBelowFirstId(meterId)
+          && current.hasKnownSettings(meter);
     }
-    // Only the burst differs. An earlier configuration explains that, unless the meter that this one replaced is still there.
+    // Only the burst differs. An earlier configuration explains that, unless the meter that this
+    // one replaced is still there.
     return meter.rateKbps() % 1000 == 0
         && usage.entry().hasHolder()
         && orphanCountsByRate.addTo(meter.rateKbps(), -1) <= 0;

@@ -333,7 +333,8 @@ public final class RuleTable {
       command = null;
       if (executed instanceof ControllerMessage.DeleteMeter deletion) {
         meters.free(deletion.meterId());
-      } else if (executed instanceof ControllerMessage.DeleteUnrecognizedRule deletion && deletion.tableId() == 0) {
+      } else if (executed instanceof ControllerMessage.DeleteUnrecognizedRule deletion
+          && deletion.tableId() == 0) {
         unrecognizedRuleCount--;
       }
     }

@@ -530,7 +530,9 @@ class CodecTest {
     assertEquals(
         new SwitchMessage.RuleCount(12),
         decode(FACTORY.buildAggregateStatsReply().setFlowCount(12).build()));
-    assertEquals(encode(Request.OWN_RULE_COUNT), encode(new ControllerMessage.CountRulePage(RulePage.of(0, 1, false))));
+    assertEquals(
+        encode(Request.OWN_RULE_COUNT),
+        encode(new ControllerMessage.CountRulePage(RulePage.of(0, 1, false))));
   }
 
   @Test
@@ -538,7 +540,8 @@ class CodecTest {
     assertEquals(
         FACTORY.buildMeterStatsRequest().setXid(5).setMeterId(7).build(),
         encode(new ControllerMessage.CountMeterRules(7)));
-    assertEquals(new SwitchMessage.MeterRuleCount(0), decode(FACTORY.buildMeterStatsReply().build()));
+    assertEquals(
+        new SwitchMessage.MeterRuleCount(0), decode(FACTORY.buildMeterStatsReply().build()));
     for (long flowCount : new long[] {2, 0xffffffffL}) {
       var statistics = FACTORY.buildMeterStats().setMeterId(7).setFlowCount(flowCount).build();
       assertEquals(
