@@ -10,6 +10,7 @@ import static org.netquorum.operations.TestCluster.createRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -81,6 +82,16 @@ class ReservationApiTest {
           },
           probe -> isInstalledOn(probe, "abc") && probe.getFaultsCount() == 0);
     }
+  }
+
+  @Test
+  void pipelinedWritesOfOneIdAllSucceed() throws IOException {
+    PipelinedRequests.assertAllSucceed(
+        new Socket(cluster.getUrl("c2").getHost(), cluster.getUrl("c2").getPort()),
+        "",
+        30,
+        "PUT /v1/reservations/r?source=a&destination=c&bandwidth_mbps=1&max_delay_us=1000",
+        "DELETE /v1/reservations/r");
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -151,6 +152,10 @@ final class SecuredCluster implements AutoCloseable {
             .build();
     return new ObjectMapper()
         .readTree(httpClient.send(request, HttpResponse.BodyHandlers.ofString()).body());
+  }
+
+  Socket openSocket(String id) throws IOException, GeneralSecurityException {
+    return createSslContext().getSocketFactory().createSocket(getUrl(id).getHost(), getUrl(id).getPort());
   }
 
   private SSLContext createSslContext() throws IOException, GeneralSecurityException {

@@ -67,6 +67,16 @@ class TokenTest {
   }
 
   @Test
+  void pipelinedChangesOfOneTokenAllSucceed() throws Exception {
+    PipelinedRequests.assertAllSucceed(
+        cluster.openSocket("c2"),
+        "Authorization: Bearer " + cluster.operatorToken + "\r\n",
+        10,
+        "PUT /v1/tokens/pipelined {\"role\": \"application\"}",
+        "DELETE /v1/tokens/pipelined");
+  }
+
+  @Test
   void changeTakesEffectOnEveryControllerAndEndsOpenStreams() throws Exception {
     JsonNode created = sendRequest("PUT", "tokens/caf%C3%A9", "{\"role\": \"application\"}");
     String secret = created.get("secret").asText();

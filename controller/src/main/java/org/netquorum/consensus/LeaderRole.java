@@ -8,6 +8,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.consensus.configuration.AdminCall;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.configuration.MembershipChanger;
+import org.netquorum.consensus.configuration.OperatorWrites;
 import org.netquorum.consensus.configuration.QuorumResizer;
 import org.netquorum.consensus.election.Confirmation;
 import org.netquorum.consensus.election.LeadershipTransfer;
@@ -56,6 +57,7 @@ public final class LeaderRole implements Role {
   private final LeaseGrantor leases;
   private final QuorumResizer resizer;
   private final MembershipChanger membership;
+  private final OperatorWrites operatorWrites = new OperatorWrites();
   private final LeadershipTransfer transfer;
   private final StallDetector stalls;
   private final ProposalQueue proposals;
@@ -84,10 +86,10 @@ public final class LeaderRole implements Role {
     relay = new RegionRelay(replica, replica.getLocalId(), replica.log()::getLastIndex);
     replicator = new Replicator(replica, snapshots, relay, new RelayPlanner(replica, isSuccessor));
     leases = new LeaseGrantor(replica, acks);
-    resizer = new QuorumResizer(replica, leases, this::appendConfiguration);
+    resizer = new QuorumResizer(replica, leases, operatorWrites, this::appendConfiguration);
     membership =
         new MembershipChanger(
-            replica, leases, this::holdsNewestConfiguration, this::appendConfiguration);
+            replica, leases, operatorWrites, this::holdsNewestConfiguration, this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks, this::announceSuccessor);
     stalls = new StallDetector(replica, acks);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
@@ -118,7 +120,9 @@ public final class LeaderRole implements Role {
   }
 
   public void administer(AdminCall call) {
-    if (call.request().hasTransferTargetId()) {
+    if (operatorWrites.isFenceStale(replica.configurations().getNewest(), call.request())) {
+      call.fail(Reason.STALE_FENCE, "a later request precedes this one in the log");
+    } else if (call.request().hasTransferTargetId()) {
       transfer.start(call, this::canLead);
     } else if (membership.isActive()) {
       call.fail(Reason.OVERLOADED, "a membership change is in progress");

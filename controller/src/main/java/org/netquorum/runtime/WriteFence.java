@@ -18,6 +18,8 @@ import org.netquorum.api.Reason;
  *     one of the same call
  * @param tokenId identifies the caller's bearer token, which must still be valid where the write is
  *     ordered; 0 without one
+ * @param order earlier requests of this connection do not count as other writes; see {@link
+ *     ConnectionFences}
  */
 public record WriteFence(
     long logIndex,
@@ -25,18 +27,19 @@ public record WriteFence(
     long nanos,
     boolean isFromCaller,
     long firstSequence,
-    long tokenId) {
+    long tokenId,
+    ConnectionOrder order) {
   public WriteFence(
       long logIndex, long sequence, long nanos, boolean isFromCaller, long firstSequence) {
-    this(logIndex, sequence, nanos, isFromCaller, firstSequence, 0);
+    this(logIndex, sequence, nanos, isFromCaller, firstSequence, 0, ConnectionOrder.NONE);
   }
 
   public WriteFence(long logIndex, long sequence, long nanos, boolean isFromCaller) {
     this(logIndex, sequence, nanos, isFromCaller, sequence);
   }
 
-  public WriteFence withTokenId(long newTokenId) {
-    return new WriteFence(logIndex, sequence, nanos, isFromCaller, firstSequence, newTokenId);
+  public WriteFence withRequest(long newTokenId, ConnectionOrder newOrder) {
+    return new WriteFence(logIndex, sequence, nanos, isFromCaller, firstSequence, newTokenId, newOrder);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.runtime.ConnectionFences;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WriteFence;
@@ -31,6 +32,9 @@ public final class TokenManager {
     final CompletableFuture<TokenTable> result = new CompletableFuture<>();
     @Nullable TokenCommand command;
 
+    /** The fence of the name in the table to which {@link #command} applies. */
+    long previousWriteIndex;
+
     Change(String name, WriteFence fence, Function<TokenTable, TokenCommand> planner) {
       this.name = name;
       this.fence = fence;
@@ -38,13 +42,14 @@ public final class TokenManager {
     }
 
     /** The command applies only to {@code table}, so these checks hold where it is ordered. */
-    TokenCommand planCommand(TokenTable table) {
+    TokenCommand planCommand(TokenTable table, ConnectionFences<String> nameFences) {
       if (fence.tokenId() != 0 && !table.containsTokenId(fence.tokenId())) {
         throw new ApiException(Reason.UNAUTHENTICATED, "the bearer token was revoked");
       }
       TokenCommand planned = planner.apply(table);
       boolean changesTokens = planned.getAddedTokensCount() + planned.getRemovedNamesCount() > 0;
-      if (changesTokens && table.getLastWriteIndex(name) > fence.logIndex()) {
+      previousWriteIndex = table.getLastWriteIndex(name);
+      if (changesTokens && nameFences.getFence(name, previousWriteIndex, fence.order()) > fence.logIndex()) {
         throw fence.createRefusal("token \"" + name + "\"");
       }
       return planned;
@@ -57,6 +62,7 @@ public final class TokenManager {
   private final TokenReplica replica;
   private final PeerHealth health;
   private final RandomGenerator random;
+  private final ConnectionFences<String> nameFences = new ConnectionFences<>();
 
   /** Only the first is proposed, since commands with one base revision exclude each other. */
   private final ArrayDeque<Change> changes = new ArrayDeque<>();
@@ -149,7 +155,7 @@ public final class TokenManager {
       TokenTable table = stateMachine.getTable();
       try {
         TokenCommand command =
-            change.planCommand(table).toBuilder().setCommandId(random.nextLong()).build();
+            change.planCommand(table, nameFences).toBuilder().setCommandId(random.nextLong()).build();
         change.command = command;
         proposeUntilResolved(command);
       } catch (ApiException refusal) {
@@ -178,6 +184,8 @@ public final class TokenManager {
       return;
     }
     if (table.getState().getCommandId() == change.command.getCommandId()) {
+      nameFences.recordWrite(
+          change.name, change.previousWriteIndex, table.getLastWriteIndex(change.name), change.fence.order());
       changes.removeFirst().result.complete(table);
     } else if (table.getRevision() == change.command.getBaseRevision() + 1) {
       change.command = null;

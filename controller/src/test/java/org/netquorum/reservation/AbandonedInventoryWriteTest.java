@@ -15,6 +15,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.runtime.ConnectionOrder;
 import org.netquorum.runtime.WriteFence;
 
 /** Inventory changes that run after their caller has stopped waiting. */
@@ -108,7 +109,7 @@ class AbandonedInventoryWriteTest {
   @Test
   void proposalNamesTheTokenThatTheLeaderMustCheck() {
     cluster.replicas.getLast().withholdsProposals = true;
-    loader.removeLink("b", 1, oldFence.withTokenId(77), reply);
+    loader.removeLink("b", 1, oldFence.withRequest(77, ConnectionOrder.NONE), reply);
     cluster.advanceMillis(10);
     assertEquals(77, cluster.withheldProposals.getFirst().proposal().getTokenId());
   }

@@ -18,6 +18,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
+import org.netquorum.runtime.ConnectionOrder;
 
 /** A release or shrink in progress causes no definite refusal, and no reply precedes the log. */
 class UnconfirmedReleaseTest {
@@ -55,7 +56,7 @@ class UnconfirmedReleaseTest {
     // Otherwise the request would return through the queue, for a search at its origin.
     cluster.leaderRepairs = true;
     startShrink(0);
-    cluster.replicas.getFirst().writer.delayedFence = cluster.takeFence().withTokenId(77);
+    cluster.replicas.getFirst().writer.delayedFence = cluster.takeFence().withRequest(77, ConnectionOrder.NONE);
     var reply = cluster.reserve(1, "new", "a", "b", 800);
     cluster.advanceMillis(TIMEOUT_MILLIS / 2);
 

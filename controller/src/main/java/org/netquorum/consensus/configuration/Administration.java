@@ -272,7 +272,7 @@ public final class Administration {
   private CompletableFuture<Void> submit(
       AdminRequest.Builder request, @Nullable WriteFence fence, long timeoutNanos) {
     if (fence != null) {
-      request.setFenceIndex(fence.logIndex()).setTokenId(fence.tokenId());
+      request.setFenceIndex(fence.logIndex()).setTokenId(fence.tokenId()).setConnectionId(fence.order().connectionId()).setRequestNumber(fence.order().requestNumber());
     }
     PendingCall call = track(request, fence, timeoutNanos);
     int leaderId = roles.getRole().getLeaderId();
@@ -307,8 +307,6 @@ public final class Administration {
       call.fail(Reason.NO_QUORUM, "the leader changed before it received the request");
     } else if (!tokenValidator.test(call.request().getTokenId())) {
       call.fail(Reason.OVERLOADED, "the leader cannot verify the bearer token");
-    } else if (OperatorWrites.isFenceStale(replica.configurations().getNewest(), call.request())) {
-      call.fail(Reason.STALE_FENCE, "a later request precedes this one in the log");
     } else {
       leader.administer(call);
     }

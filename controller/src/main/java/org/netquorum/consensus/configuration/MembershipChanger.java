@@ -38,6 +38,7 @@ public final class MembershipChanger {
 
   private final Replica replica;
   private final LeaseGrantor leases;
+  private final OperatorWrites operatorWrites;
   private final IntPredicate readyReplica;
   private final Consumer<ConfigurationRecord.Builder> appender;
   private @Nullable AdminCall call;
@@ -47,11 +48,12 @@ public final class MembershipChanger {
   /** {@code readyReplica} tells whether a controller is reachable, confirmed and caught up. */
   public MembershipChanger(
       Replica replica,
-      LeaseGrantor leases,
+      LeaseGrantor leases, OperatorWrites operatorWrites,
       IntPredicate readyReplica,
       Consumer<ConfigurationRecord.Builder> appender) {
     this.replica = replica;
     this.leases = leases;
+    this.operatorWrites = operatorWrites;
     this.readyReplica = readyReplica;
     this.appender = appender;
   }
@@ -96,7 +98,7 @@ public final class MembershipChanger {
     if (Set.copyOf(newCall.request().getChangeMembers().getMembersList())
         .equals(Set.copyOf(replica.configurations().getNewest().stored().getMembersList()))) {
       appender.accept(
-          OperatorWrites.recordWrite(
+          operatorWrites.recordWrite(
               replica.configurations().getNewest(), newCall.request(), getNextIndex()));
       newCall.complete(replica.log().getLastIndex());
       return;
@@ -141,7 +143,7 @@ public final class MembershipChanger {
             .toList();
     step = Step.CATCHING_UP;
     appender.accept(
-        OperatorWrites.recordWrite(newest, current.request(), getNextIndex())
+        operatorWrites.recordWrite(newest, current.request(), getNextIndex())
             .addAllJoiningMembers(joining));
   }
 

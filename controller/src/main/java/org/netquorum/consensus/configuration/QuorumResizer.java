@@ -22,13 +22,15 @@ import org.netquorum.quorum.QuorumRules;
 public final class QuorumResizer {
   private final Replica replica;
   private final LeaseGrantor leases;
+  private final OperatorWrites operatorWrites;
   private final Consumer<ConfigurationRecord.Builder> appender;
   private final Map<Integer, AdminCall> pendingCalls = new TreeMap<>();
 
   public QuorumResizer(
-      Replica replica, LeaseGrantor leases, Consumer<ConfigurationRecord.Builder> appender) {
+      Replica replica, LeaseGrantor leases, OperatorWrites operatorWrites, Consumer<ConfigurationRecord.Builder> appender) {
     this.replica = replica;
     this.leases = leases;
+    this.operatorWrites = operatorWrites;
     this.appender = appender;
   }
 
@@ -131,7 +133,7 @@ public final class QuorumResizer {
   }
 
   private ConfigurationRecord.Builder createNextConfiguration(AdminRequest request) {
-    return OperatorWrites.recordWrite(
+    return operatorWrites.recordWrite(
         replica.configurations().getNewest(), request, replica.log().getLastIndex() + 1);
   }
 

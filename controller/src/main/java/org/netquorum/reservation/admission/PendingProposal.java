@@ -4,6 +4,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.runtime.ConnectionOrder;
 
 /** A received proposal that awaits its decision. Each change of a restoration has its own. */
 final class PendingProposal {
@@ -40,6 +41,10 @@ final class PendingProposal {
    */
   boolean checkToken() {
     return authorizer.test(this);
+  }
+
+  ConnectionOrder getConnectionOrder() {
+    return new ConnectionOrder(proposal.getConnectionId(), proposal.getRequestNumber());
   }
 
   MemoryBudget getMemoryBudget() {

@@ -1,48 +1,48 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
-import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
-import org.netquorum.reservation.state.InventoryRefusal;
-import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
-import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.reservation.wire.StoppedPaths;
+import org.netquorum.runtime.ConnectionFences;
 import org.netquorum.runtime.Scheduler;
 
 /** Turns each kind of proposal into decisions, for the duration of one leadership. */
 final class ProposalDecider {
   private final DecisionLog log;
   private final ReplicaState state;
-  private final RemovalHolds removalHolds;
   private final UnconfirmedResizes unconfirmedResizes = new UnconfirmedResizes();
   private final RequestRules requestRules;
   private final RestorationRules restorationRules;
+  private final InventoryChunkRules chunkRules;
 
   ProposalDecider(DecisionLog log, Scheduler scheduler, Admission.Routing routing) {
     this.log = log;
     state = log.getState();
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
-    removalHolds = new RemovalHolds(scheduler);
+    var removalHolds = new RemovalHolds(scheduler);
+    var idFences = new ConnectionFences<Long>();
     requestRules =
         new RequestRules(
             log,
             searches,
             new SupersededRetries(scheduler),
+            idFences,
             removalHolds,
             new RefusalDeferrals(state, scheduler),
             unconfirmedResizes,
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches);
+    chunkRules = new InventoryChunkRules(log, new InventoryRetryQueue(scheduler), idFences, removalHolds);
   }
 
   void decideProposals(List<PendingProposal> batch) {
@@ -78,8 +78,7 @@ final class ProposalDecider {
       case REQUEST -> requestRules.decideRequest(pending, proposal.getRequest());
       case RESTORE -> restorationRules.decideRestoration(pending);
       case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
-      case INVENTORY_CHUNK ->
-          decideChunk(pending.origin.id(), proposal.getInventoryChunk(), pending.getMemoryBudget());
+      case INVENTORY_CHUNK -> chunkRules.decideChunk(pending);
       case STOPPED_PATHS ->
           proposal.getStoppedPaths().getPathsList().forEach(this::decideTruncation);
       case LOST_LABELS -> decideLostLabels(proposal.getLostLabels());
@@ -134,44 +133,5 @@ final class ProposalDecider {
     if (record.getPhase() == Phase.ACTIVE) {
       log.addKey(ReservationKeys.hashId(record.decodeId()));
     }
-  }
-
-  /**
-   * Discards the least recently extended uploads until the rest fit beside {@code chunk}, and
-   * returns whether they do. A refused chunk that is out of sequence ends its upload.
-   */
-  private boolean freeUploadMemory(InventoryChunk chunk, MemoryBudget budget) {
-    List<InventoryChunk> uploads = state.getUploads();
-    long byteCount =
-        chunk.getData().size()
-            + uploads.stream().mapToLong(upload -> upload.getData().size()).sum();
-    for (InventoryChunk upload : uploads) {
-      if (byteCount > budget.getUploadBytes() && upload.getUploadId() != chunk.getUploadId()) {
-        byteCount -= upload.getData().size();
-        log.getWriter()
-            .addInventoryChunk(
-                /* originId= */ 0,
-                InventoryChunk.newBuilder().setUploadId(upload.getUploadId()).build(),
-                /* accepted= */ false);
-        log.endDecision();
-      }
-    }
-    return byteCount <= budget.getUploadBytes();
-  }
-
-  private void decideChunk(int originId, InventoryChunk chunk, MemoryBudget budget) {
-    // After a conflict the origin computes the change again, and reports a lack of memory itself.
-    InventoryRefusal refusal =
-        state.findRefusal(chunk, change -> budget.canChangeInventory(state, change));
-    if (refusal instanceof InventoryRefusal.Superseded(List<Integer> busySwitches)) {
-      busySwitches.forEach(removalHolds::holdSwitch);
-    }
-    boolean isAccepted = refusal == null && (chunk.getLast() || freeUploadMemory(chunk, budget));
-    if (isAccepted && chunk.getLast()) {
-      // A change of delay alters the replies for all reservations on the link.
-      log.addKey(ReplicatedLog.ALL_KEYS);
-    }
-    log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
-    log.endDecision();
   }
 }

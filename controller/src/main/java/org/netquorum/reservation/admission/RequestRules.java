@@ -19,6 +19,7 @@ import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
+import org.netquorum.runtime.ConnectionFences;
 
 /**
  * Decides the attempts of reserves, resizes and releases. A request takes effect at most once. An
@@ -34,6 +35,7 @@ final class RequestRules {
   private final PathRules pathRules;
   private final PathSearchQueue searches;
   private final SupersededRetries supersededRetries;
+  private final ConnectionFences<Long> idFences;
   private final RemovalHolds removalHolds;
   private final RefusalDeferrals refusalDeferrals;
   private final UnconfirmedResizes unconfirmedResizes;
@@ -43,6 +45,7 @@ final class RequestRules {
       DecisionLog log,
       PathSearchQueue searches,
       SupersededRetries supersededRetries,
+      ConnectionFences<Long> idFences,
       RemovalHolds removalHolds,
       RefusalDeferrals refusalDeferrals,
       UnconfirmedResizes unconfirmedResizes,
@@ -50,6 +53,7 @@ final class RequestRules {
     this.unconfirmedResizes = unconfirmedResizes;
     this.log = log;
     this.searches = searches;
+    this.idFences = idFences;
     this.removalHolds = removalHolds;
     this.supersededRetries = supersededRetries;
     this.refusalDeferrals = refusalDeferrals;
@@ -85,10 +89,13 @@ final class RequestRules {
         return;
       }
       long fenceSequence = state.getFenceSequence(idKey);
+      boolean isSuperseded =
+          request.getCheckedSequence()
+              < idFences.getFence(idKey, fenceSequence, pending.getConnectionOrder());
       outcome =
           isBehindOthers
               ? Outcome.SUPERSEDED
-              : writeChange(pending, request, record, request.getCheckedSequence() < fenceSequence);
+              : writeChange(pending, request, record, isSuperseded);
       if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
         return;
       }
@@ -102,7 +109,7 @@ final class RequestRules {
       if (outcome == null) {
         return;
       }
-      writeHistory(request, outcome, idKey, fenceSequence);
+      writeHistory(pending, request, outcome, idKey, fenceSequence);
       supersededRetries.recordOutcome(request, outcome, log.getWriter().getSequence());
     }
     log.addKey(idKey);
@@ -139,7 +146,7 @@ final class RequestRules {
         request.getRequestId(), request.getAttempt(), request.getCheckedSequence());
   }
 
-  private void writeHistory(Request request, Outcome outcome, long idKey, long fenceSequence) {
+  private void writeHistory(PendingProposal pending, Request request, Outcome outcome, long idKey, long fenceSequence) {
     BlockWriter writer = log.getWriter();
     if (!outcome.isFinal()) {
       // After a rejection the origin may give a definite error, so every copy of that attempt must
@@ -155,8 +162,9 @@ final class RequestRules {
             request.getFirstAttemptSequence() == 0
                 ? writer.getSequence()
                 : request.getFirstAttemptSequence());
-    writer.addHistoryEntry(
-        request.getRequestId(), idKey, Math.max(fenceSequence, firstSequence), outcome);
+    long raisedSequence = Math.max(fenceSequence, firstSequence);
+    writer.addHistoryEntry(request.getRequestId(), idKey, raisedSequence, outcome);
+    idFences.recordWrite(idKey, fenceSequence, raisedSequence, pending.getConnectionOrder());
     if (request.getCancelRequestId() != 0 && outcome != Outcome.REVISION_MISMATCH) {
       writer.addCancellation(request.getId(), request.getCancelRequestId());
     }

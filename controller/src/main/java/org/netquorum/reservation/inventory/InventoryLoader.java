@@ -22,9 +22,9 @@ import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
-import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
@@ -48,10 +48,6 @@ public final class InventoryLoader implements DecisionListener {
 
   private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long CONFIRMATION_POLL_NANOS = 20_000_000L;
-
-  /** Only raises the fences, so that no earlier write takes effect later. */
-  private static final InventoryChange FENCE_ONLY =
-      InventoryChange.newBuilder().setFenceOnly(true).build();
 
   private static final class Load {
     final WriteFence fence;
@@ -233,7 +229,7 @@ public final class InventoryLoader implements DecisionListener {
                 Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
                 if (cause instanceof ApiException error && error.getReason() == Reason.NOT_FOUND) {
                   load.absence = error;
-                  proposeChange(load, FENCE_ONLY);
+                  proposeFences(load, base.resultNow());
                   return;
                 }
                 // A refusal reveals the inventory that it was computed on.
@@ -255,7 +251,7 @@ public final class InventoryLoader implements DecisionListener {
                 if (load.isDryRun) {
                   complete(load, load.base);
                 } else {
-                  proposeChange(load, FENCE_ONLY);
+                  proposeFences(load, load.base);
                 }
               } else if (load.isDryRun) {
                 InventoryRefusal refusal = state.findRefusal(change);
@@ -269,6 +265,15 @@ public final class InventoryLoader implements DecisionListener {
               }
             },
             scheduler);
+  }
+
+  /**
+   * Only raises the fences, so that no earlier write takes effect later. That the request changes
+   * nothing is known only for {@code base}.
+   */
+  private void proposeFences(Load load, Inventory base) {
+    proposeChange(
+        load, InventoryChange.newBuilder().setFenceOnly(true).setBaseRevision(base.getRevision()).build());
   }
 
   private void proposeChange(Load load, InventoryChange change) {
@@ -304,7 +309,7 @@ public final class InventoryLoader implements DecisionListener {
       load.unresolvedCount += chunk.getLast() ? 1 : 0;
       log.propose(
           WorkClass.REQUEST,
-          Proposal.newBuilder().setTokenId(load.fence.tokenId()).setInventoryChunk(chunk),
+          WireValues.createProposal(load.fence).setInventoryChunk(chunk),
           this);
     }
 
@@ -336,7 +341,9 @@ public final class InventoryLoader implements DecisionListener {
   @Override
   public void onChunkDecided(InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
     Load load = current;
-    if (load == null || !chunk.equals(load.awaitedChunk)) {
+    // The leader may have raised the fence.
+    if (load == null
+        || !chunk.toBuilder().setFenceSequence(load.fence.sequence()).build().equals(load.awaitedChunk)) {
       return;
     }
     load.awaitedChunk = null;

@@ -509,8 +509,7 @@ final class Write implements ProposalTracker.Proposer {
     proposalId =
         log.propose(
             isRetry ? WorkClass.RETRY : workClass,
-            Proposal.newBuilder()
-                .setTokenId(start.fence().tokenId())
+            WireValues.createProposal(start.fence())
                 .setRequest(Objects.requireNonNull(proposal)),
             this);
   }

@@ -3,6 +3,7 @@ package org.netquorum.reservation.state;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.function.LongPredicate;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryWrite;
 import org.netquorum.reservation.wire.StoredInventoryFences;
@@ -31,7 +32,8 @@ public final class InventoryFences {
     return ReservationKeys.hashValues(ReservationKeys.hashId(switchId), port);
   }
 
-  boolean isSuperseded(InventoryChange change, long fenceSequence) {
+  /** Ignores the writes whose sequence numbers satisfy {@code isExemptWrite}. */
+  boolean isSuperseded(InventoryChange change, long fenceSequence, LongPredicate isExemptWrite) {
     if (change.getWrittenKeysCount() == 0) {
       return false;
     }
@@ -41,6 +43,7 @@ public final class InventoryFences {
     LongSet keys = new LongOpenHashSet(change.getWrittenKeysList());
     return writes.reversed().stream()
         .takeWhile(write -> write.getSequence() > fenceSequence)
+        .filter(write -> !isExemptWrite.test(write.getSequence()))
         .anyMatch(write -> write.getKeysList().stream().anyMatch(key -> keys.contains((long) key)));
   }
 

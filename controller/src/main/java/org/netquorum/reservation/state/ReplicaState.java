@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -281,12 +283,17 @@ public final class ReplicaState {
 
   /** Returns why {@code chunk} must be refused now, or null. Changes nothing. */
   public @Nullable InventoryRefusal findRefusal(InventoryChunk chunk) {
-    return findRefusal(chunk, _ -> true);
+    return findRefusal(chunk, _ -> true, _ -> false, this::getFenceSequence);
   }
 
-  /** Also refuses, as a conflict, a complete change for which {@code fitsMemory} is false. */
+  /**
+   * Also refuses, as a conflict, a complete change for which {@code fitsMemory} is false.
+   *
+   * @param isExemptWrite true for the sequence number of an inventory write that cannot supersede it
+   * @param idFences maps the key of a reservation id to the fence that the change must pass
+   */
   public @Nullable InventoryRefusal findRefusal(
-      InventoryChunk chunk, Predicate<InventoryChange> fitsMemory) {
+      InventoryChunk chunk, Predicate<InventoryChange> fitsMemory, LongPredicate isExemptWrite, LongUnaryOperator idFences) {
     ByteString data = copyUploads().addChunk(chunk);
     if (data == null) {
       return new InventoryRefusal.Conflict();
@@ -298,14 +305,14 @@ public final class ReplicaState {
     if (change == null) {
       return new InventoryRefusal.Conflict();
     }
-    if (inventoryFences.isSuperseded(change, chunk.getFenceSequence())) {
+    if (inventoryFences.isSuperseded(change, chunk.getFenceSequence(), isExemptWrite)) {
       return new InventoryRefusal.Superseded(List.of());
     }
     if (change.getFenceOnly()) {
-      return null;
+      return change.getBaseRevision() == getInventory().getRevision() ? null : new InventoryRefusal.Conflict();
     }
     // The chunks that release 0.1.0 logged have no fence.
-    if (change.getWrittenKeysCount() > 0 && releasesNewerRecord(change, chunk.getFenceSequence())) {
+    if (change.getWrittenKeysCount() > 0 && releasesNewerRecord(change, chunk.getFenceSequence(), idFences)) {
       return new InventoryRefusal.Superseded(change.getRemovedSwitchesList());
     }
     return InventoryChanges.isValid(getInventory(), change) && fitsMemory.test(change)
@@ -325,14 +332,14 @@ public final class ReplicaState {
         : new InventoryRefusal.Conflict();
   }
 
-  private boolean releasesNewerRecord(InventoryChange change, long fenceSequence) {
+  private boolean releasesNewerRecord(InventoryChange change, long fenceSequence, LongUnaryOperator idFences) {
     List<Integer> removed = change.getRemovedSwitchesList();
     for (int slot = 0; change.getReleasesReservations() && slot < store.getSlotLimit(); slot++) {
       EncodedRecord record = viewRecord(slot);
       if (record != null
           && record.getPhase() != ReservationRecord.Phase.RELEASED
           && (removed.contains(record.getSource()) || removed.contains(record.getDestination()))
-          && getFenceSequence(ReservationKeys.hashId(record.decodeId())) > fenceSequence) {
+          && idFences.applyAsLong(ReservationKeys.hashId(record.decodeId())) > fenceSequence) {
         return true;
       }
     }

@@ -7,9 +7,11 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.StoredDemand;
 import org.netquorum.reservation.wire.StoredMatch;
 import org.netquorum.reservation.wire.StoredRecord;
+import org.netquorum.runtime.WriteFence;
 
 /** Converts model values to and from their protobuf form. */
 public final class WireValues {
@@ -118,5 +120,13 @@ public final class WireValues {
     int[] values = new int[count];
     Arrays.setAll(values, getElement);
     return values;
+  }
+
+  /** Starts the proposal of the write that has {@code fence}. */
+  public static Proposal.Builder createProposal(WriteFence fence) {
+    return Proposal.newBuilder()
+        .setTokenId(fence.tokenId())
+        .setConnectionId(fence.order().connectionId())
+        .setRequestNumber(fence.order().requestNumber());
   }
 }

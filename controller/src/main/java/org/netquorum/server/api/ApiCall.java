@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.ConnectionOrder;
 import org.netquorum.token.TokenTable;
 
 /**
@@ -36,6 +37,7 @@ public final class ApiCall {
   private int lastDataBytes;
   private boolean finished;
   private long arrivalNanos;
+  private ConnectionOrder order = ConnectionOrder.NONE;
 
   /** Runs on the event loop of the connection. */
   ApiCall(
@@ -82,6 +84,20 @@ public final class ApiCall {
   /** Returns a time that precedes the arrival of the request. Runs on the event loop. */
   long getArrivalNanos() {
     return arrivalNanos;
+  }
+
+  /**
+   * Orders this call after the earlier ones of its HTTP/1 connection. The result completes when
+   * those have ended. Runs on the event loop.
+   */
+  CompletableFuture<?> enqueueOnConnection() {
+    order = connection.createNextOrder();
+    return connection.enqueueCall(context.log().whenComplete());
+  }
+
+  /** Runs on the event loop. */
+  ConnectionOrder getConnectionOrder() {
+    return order;
   }
 
   /** Declares that the current message of a stream ends in the bytes last read. */

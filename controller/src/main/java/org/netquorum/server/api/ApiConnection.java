@@ -13,8 +13,10 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.runtime.ConnectionOrder;
 import org.netquorum.transport.ConnectionLimiter;
 
 /**
@@ -34,6 +36,8 @@ final class ApiConnection extends IdleStateHandler {
   final ArrivalTracker arrivals;
   private final Channel channel;
   private final ConnectionLimiter.Connection limitedConnection;
+  private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private long requestCount;
   private @Nullable HttpRequest lastUpload;
   private CompletableFuture<?> lastCallEnd = CompletableFuture.completedFuture(true);
   private int callCount;
@@ -57,6 +61,11 @@ final class ApiConnection extends IdleStateHandler {
   void addCalls(int count) {
     callCount += count;
     limitedConnection.recordUse(callCount > 0);
+  }
+
+  /** Returns the position of a request that has just arrived on this HTTP/1 connection. */
+  ConnectionOrder createNextOrder() {
+    return new ConnectionOrder(id, ++requestCount);
   }
 
   /**

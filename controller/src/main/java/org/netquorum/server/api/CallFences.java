@@ -18,6 +18,7 @@ import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.runtime.ConnectionOrder;
 import org.netquorum.runtime.WriteFence;
 
 /**
@@ -52,7 +53,7 @@ public final class CallFences {
 
     Attempt withFence(WriteFence renewed) {
       return new Attempt(
-          renewed.withTokenId(fence.tokenId()), source, callId, arrivalNanos, startNanos);
+          renewed.withRequest(fence.tokenId(), fence.order()), source, callId, arrivalNanos, startNanos);
     }
   }
 
@@ -106,9 +107,11 @@ public final class CallFences {
         return new ServerCall.Listener<>() {};
       }
       WriteFence fence = token == null ? source.getFenceAt(arrivalNanos) : convertToken(token);
+      // A caller's fence also guards against a proxy that reorders requests on a shared connection.
+      ConnectionOrder order = token == null ? ApiCall.getCurrent().getConnectionOrder() : ConnectionOrder.NONE;
       Attempt first =
           new Attempt(
-              fence.withTokenId(ApiCall.getCurrent().getTokenId()),
+              fence.withRequest(ApiCall.getCurrent().getTokenId(), order),
               source,
               token != null && token.callId() > 0 ? token.callId() : callIdGenerator.getAsLong(),
               arrivalNanos,

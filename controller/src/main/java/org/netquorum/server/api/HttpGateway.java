@@ -158,7 +158,7 @@ final class HttpGateway implements HttpService {
     CompletableFuture<?> earlierCalls =
         context.sessionProtocol().isMultiplex()
             ? CompletableFuture.completedFuture(true)
-            : ApiCall.getCurrent().connection.enqueueCall(context.log().whenComplete());
+            : ApiCall.getCurrent().enqueueOnConnection();
     if (!earlierCalls.isDone()) {
       // Each earlier call has its own timeout, which bounds the wait.
       context.clearRequestTimeout();

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.LogAdministration;
@@ -16,6 +18,8 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.ConnectionOrder;
+import org.netquorum.runtime.WriteFence;
 
 /** The traces that break naive resizing, on five controllers in the regions 1-3 and 4-5. */
 class ResizingScenarioTest {
@@ -188,5 +192,22 @@ class ResizingScenarioTest {
       Scenario figure, int candidateId, Predicate<PeerMessage> dropped) {
     figure.network.setDropFilter((senderId, _, message) ->
         (message.hasVoteRequest() && senderId != candidateId) || dropped.test(message));
+  }
+
+  @Test
+  void pipelinedPinIsSupersededOnlyByAnotherConnection() {
+    Scenario scenario = new Scenario(3);
+    var fence = new WriteFence(scenario.getStatus(2).commitIndex(), 0, 0, false);
+    scenario.await(startPin(scenario, fence.withRequest(0, new ConnectionOrder(7, 1))));
+    scenario.await(startPin(scenario, fence.withRequest(0, new ConnectionOrder(7, 2))));
+    scenario.await(startPin(scenario, new WriteFence(scenario.getStatus(1).lastIndex(), 0, 0, true)));
+
+    var superseded = startPin(scenario, fence.withRequest(0, new ConnectionOrder(7, 3)));
+    scenario.waitUntil(superseded::isDone);
+    assertEquals(Reason.STALE_FENCE, ((ApiException) superseded.exceptionNow()).getReason());
+  }
+
+  private static CompletableFuture<Void> startPin(Scenario scenario, WriteFence fence) {
+    return scenario.getAdministration(2).withFence(fence).pinQuorum(StateClass.RESERVATION, new QuorumSize(2, 2), "scenario");
   }
 }

@@ -1,0 +1,99 @@
+package org.netquorum.reservation.admission;
+
+import java.util.List;
+import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.reservation.state.InventoryRefusal;
+import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.runtime.ConnectionFences;
+import org.netquorum.runtime.ConnectionOrder;
+
+/** Decides the chunks of inventory changes. */
+final class InventoryChunkRules {
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final InventoryRetryQueue retries;
+  private final ConnectionFences<Long> idFences;
+  private final RemovalHolds removalHolds;
+
+  /** Each inventory write is an object of its own, whose key and fence are its sequence number. */
+  private final ConnectionFences<Long> writeFences = new ConnectionFences<>();
+
+  InventoryChunkRules(
+      DecisionLog log,
+      InventoryRetryQueue retries,
+      ConnectionFences<Long> idFences,
+      RemovalHolds removalHolds) {
+    this.log = log;
+    this.retries = retries;
+    this.idFences = idFences;
+    this.removalHolds = removalHolds;
+    state = log.getState();
+  }
+
+  /** Decides the chunk of {@code pending}, or arranges that this method is called again. */
+  void decideChunk(PendingProposal pending) {
+    int originId = pending.origin.id();
+    InventoryChunk chunk = pending.proposal.getInventoryChunk();
+    if (!pending.checkToken()
+        || (chunk.getLast() && retries.tryDefer(originId, () -> decideChunk(pending)))) {
+      return;
+    }
+    MemoryBudget budget = pending.getMemoryBudget();
+    ConnectionOrder order = pending.getConnectionOrder();
+    // After a conflict the origin computes the change again, and reports a lack of memory itself.
+    InventoryRefusal refusal =
+        state.findRefusal(
+            chunk,
+            change -> budget.canChangeInventory(state, change),
+            sequence -> writeFences.getFence(sequence, sequence, order) < sequence,
+            idKey -> idFences.getFence(idKey, state.getFenceSequence(idKey), order));
+    if (refusal instanceof InventoryRefusal.Superseded(List<Integer> busySwitches)) {
+      busySwitches.forEach(removalHolds::holdSwitch);
+    } else if (chunk.getLast() && order.connectionId() != 0) {
+      // The origin derives the reason for a refusal from the logged chunk, without the exemptions.
+      chunk = chunk.toBuilder().setFenceSequence(state.getLastSequence()).build();
+    }
+    boolean isAccepted = refusal == null && (chunk.getLast() || freeUploadMemory(chunk, budget));
+    if (isAccepted && chunk.getLast()) {
+      // A change of delay alters the replies for all reservations on the link.
+      log.addKey(ReplicatedLog.ALL_KEYS);
+      long sequence = log.getWriter().getSequence();
+      writeFences.recordWrite(sequence, /* previousPosition= */ 0, sequence, order);
+    }
+    log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
+    log.endDecision();
+    if (chunk.getLast()) {
+      retries.recordDecision(
+          originId,
+          refusal instanceof InventoryRefusal.Conflict
+              || refusal instanceof InventoryRefusal.Superseded);
+    } else if (isAccepted) {
+      retries.recordUpload(originId);
+    }
+  }
+
+  /**
+   * Discards the least recently extended uploads until the rest fit beside {@code chunk}, and
+   * returns whether they do. A refused chunk that is out of sequence ends its upload.
+   */
+  private boolean freeUploadMemory(InventoryChunk chunk, MemoryBudget budget) {
+    List<InventoryChunk> uploads = state.getUploads();
+    long byteCount =
+        chunk.getData().size()
+            + uploads.stream().mapToLong(upload -> upload.getData().size()).sum();
+    for (InventoryChunk upload : uploads) {
+      if (byteCount > budget.getUploadBytes() && upload.getUploadId() != chunk.getUploadId()) {
+        byteCount -= upload.getData().size();
+        log.getWriter()
+            .addInventoryChunk(
+                /* originId= */ 0,
+                InventoryChunk.newBuilder().setUploadId(upload.getUploadId()).build(),
+                /* accepted= */ false);
+        log.endDecision();
+      }
+    }
+    return byteCount <= budget.getUploadBytes();
+  }
+}

@@ -1,0 +1,76 @@
+package org.netquorum.reservation.admission;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.netquorum.runtime.Scheduler;
+
+/**
+ * Defers the inventory changes of other origins until the origin of a rejected change has retried
+ * it, so that frequent changes near the leader cannot invalidate every attempt of a distant
+ * controller. A deferral equals a network delay, so it affects only progress.
+ */
+final class InventoryRetryQueue {
+  /**
+   * Exceeds a commit, a read and the computation of a large change. An origin that sends no chunk
+   * for this long is not retrying.
+   */
+  private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
+
+  private final Scheduler scheduler;
+
+  /** Oldest first. An origin awaits only its newest chunk, so that replaces an earlier one. */
+  private final SequencedMap<Integer, Runnable> deferredTasksByOriginId = new LinkedHashMap<>();
+
+  /** The origin whose retry is awaited, or 0. */
+  private int retryingOriginId;
+
+  private long timerId;
+
+  InventoryRetryQueue(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Runs {@code task} after the retries of other origins, or returns false if none is awaited. */
+  boolean tryDefer(int originId, Runnable task) {
+    if (retryingOriginId == 0 || retryingOriginId == originId) {
+      return false;
+    }
+    deferredTasksByOriginId.put(originId, task);
+    return true;
+  }
+
+  /** Records an accepted chunk that is not the last of its change. */
+  void recordUpload(int originId) {
+    if (originId == retryingOriginId) {
+      restartTimer();
+    }
+  }
+
+  /** Records the decision of a last chunk. One retry is awaited, whatever its outcome. */
+  void recordDecision(int originId, boolean needsRetry) {
+    if (originId == retryingOriginId) {
+      resumeTasks();
+    } else if (needsRetry) {
+      retryingOriginId = originId;
+      restartTimer();
+    }
+  }
+
+  private void restartTimer() {
+    long startedTimerId = ++timerId;
+    scheduler.schedule(
+        RETRY_TIMEOUT_NANOS,
+        () -> {
+          if (timerId == startedTimerId) {
+            resumeTasks();
+          }
+        });
+  }
+
+  private void resumeTasks() {
+    retryingOriginId = 0;
+    while (retryingOriginId == 0 && !deferredTasksByOriginId.isEmpty()) {
+      deferredTasksByOriginId.pollFirstEntry().getValue().run();
+    }
+  }
+}
