@@ -8,4 +8,4 @@
 
 **Test.** `ChangingInventoryTest.changeThatWasComputedOnAnEarlierRevisionIsComputedAgain`. The attempt's own test asserted the opposite.
 
-**Cost.** OUTAGE-39 is open again.
+**Cost.** [OUTAGE-39](OUTAGE-39-inventory-write-starves.md) needed another fix.

@@ -9,6 +9,9 @@
 **Failed attempt, undone.** Commit 13461bb let a change apply to any later inventory with the same switches and ports, and relied on the inventory fences for its values.
 That lost acknowledged writes ([LOSS-23](LOSS-23-inventory-write-restores-old-value.md)), and let two spellings of one region in. It also left additions and removals in conflict, since a change names elements by index.
 
-**Not tried.** The same with a base that is at least as new as the request's fence; a turn for the origin; changes that name elements by id.
+**Fix.** A change still applies only to its base revision. After a conflict or a stale fence, the leader's `InventoryRetryQueue` defers the last chunks of other origins until that origin's next one is decided.
+The deferred ones follow in their order, each with one awaited retry. A deferral is a delay that the network could also cause, and the token and fence are checked after it, so no safety rule depends on the queue.
 
-**Test.** `known-issues/run OUTAGE-39` is an expected failure.
+**Test.** `InventoryContentionTest`. The tester's script passes.
+
+**Cost.** Under contention, each inventory change takes a second attempt. An origin that does not retry, as after an abandoned write, delays the inventory changes of the others by 2 s.
