@@ -12,7 +12,8 @@ final class PipelinedRequests {
   private PipelinedRequests() {}
 
   /**
-   * Sends {@code requests} {@code repeatCount} times, asserts status 200 for each, and closes {@code socket}.
+   * Sends {@code requests} {@code repeatCount} times, asserts status 200 for each, and closes
+   * {@code socket}.
    *
    * @param headers complete header lines
    * @param requests each is "method path", or "method path body"

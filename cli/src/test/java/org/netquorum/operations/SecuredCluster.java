@@ -155,7 +155,9 @@ final class SecuredCluster implements AutoCloseable {
   }
 
   Socket openSocket(String id) throws IOException, GeneralSecurityException {
-    return createSslContext().getSocketFactory().createSocket(getUrl(id).getHost(), getUrl(id).getPort());
+    return createSslContext()
+        .getSocketFactory()
+        .createSocket(getUrl(id).getHost(), getUrl(id).getPort());
   }
 
   private SSLContext createSslContext() throws IOException, GeneralSecurityException {

@@ -89,7 +89,11 @@ public final class LeaderRole implements Role {
     resizer = new QuorumResizer(replica, leases, operatorWrites, this::appendConfiguration);
     membership =
         new MembershipChanger(
-            replica, leases, operatorWrites, this::holdsNewestConfiguration, this::appendConfiguration);
+            replica,
+            leases,
+            operatorWrites,
+            this::holdsNewestConfiguration,
+            this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks, this::announceSuccessor);
     stalls = new StallDetector(replica, acks);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());

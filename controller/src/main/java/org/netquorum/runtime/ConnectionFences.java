@@ -22,7 +22,9 @@ public final class ConnectionFences<K> {
   /** Least recently written first. */
   private final SequencedMap<K, LastWrite> lastWritesByKey = new LinkedHashMap<>();
 
-  /** Returns the fence that a write at {@code order} must pass, if the object's is {@code position}. */
+  /**
+   * Returns the fence that a write at {@code order} must pass, if the object's is {@code position}.
+   */
   public long getFence(K key, long position, ConnectionOrder order) {
     LastWrite last = order.connectionId() == 0 ? null : lastWritesByKey.get(key);
     return last != null && last.position() == position && order.isAfter(last.order())

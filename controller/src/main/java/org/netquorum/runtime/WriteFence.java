@@ -39,7 +39,8 @@ public record WriteFence(
   }
 
   public WriteFence withRequest(long newTokenId, ConnectionOrder newOrder) {
-    return new WriteFence(logIndex, sequence, nanos, isFromCaller, firstSequence, newTokenId, newOrder);
+    return new WriteFence(
+        logIndex, sequence, nanos, isFromCaller, firstSequence, newTokenId, newOrder);
   }
 
   /**

@@ -49,7 +49,8 @@ public final class TokenManager {
       TokenCommand planned = planner.apply(table);
       boolean changesTokens = planned.getAddedTokensCount() + planned.getRemovedNamesCount() > 0;
       previousWriteIndex = table.getLastWriteIndex(name);
-      if (changesTokens && nameFences.getFence(name, previousWriteIndex, fence.order()) > fence.logIndex()) {
+      if (changesTokens
+          && nameFences.getFence(name, previousWriteIndex, fence.order()) > fence.logIndex()) {
         throw fence.createRefusal("token \"" + name + "\"");
       }
       return planned;
@@ -155,7 +156,9 @@ public final class TokenManager {
       TokenTable table = stateMachine.getTable();
       try {
         TokenCommand command =
-            change.planCommand(table, nameFences).toBuilder().setCommandId(random.nextLong()).build();
+            change.planCommand(table, nameFences).toBuilder()
+                .setCommandId(random.nextLong())
+                .build();
         change.command = command;
         proposeUntilResolved(command);
       } catch (ApiException refusal) {
@@ -185,7 +188,10 @@ public final class TokenManager {
     }
     if (table.getState().getCommandId() == change.command.getCommandId()) {
       nameFences.recordWrite(
-          change.name, change.previousWriteIndex, table.getLastWriteIndex(change.name), change.fence.order());
+          change.name,
+          change.previousWriteIndex,
+          table.getLastWriteIndex(change.name),
+          change.fence.order());
       changes.removeFirst().result.complete(table);
     } else if (table.getRevision() == change.command.getBaseRevision() + 1) {
       change.command = null;

@@ -59,7 +59,11 @@ class InventoryContentionTest {
     var _ = startRemoval("c", 2);
     commitChunkAfterChange();
     CompletableFuture<InventoryUpdate> deferred = new CompletableFuture<>();
-    cluster.replicas.getFirst().manager.getInventoryLoader()
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getInventoryLoader()
         .removeLink("a", 1, cluster.takeFence().withRequest(77, ConnectionOrder.NONE), deferred);
     cluster.advanceMillis(100);
     assertFalse(deferred.isDone());

@@ -56,7 +56,8 @@ class UnconfirmedReleaseTest {
     // Otherwise the request would return through the queue, for a search at its origin.
     cluster.leaderRepairs = true;
     startShrink(0);
-    cluster.replicas.getFirst().writer.delayedFence = cluster.takeFence().withRequest(77, ConnectionOrder.NONE);
+    cluster.replicas.getFirst().writer.delayedFence =
+        cluster.takeFence().withRequest(77, ConnectionOrder.NONE);
     var reply = cluster.reserve(1, "new", "a", "b", 800);
     cluster.advanceMillis(TIMEOUT_MILLIS / 2);
 

@@ -272,7 +272,11 @@ public final class Administration {
   private CompletableFuture<Void> submit(
       AdminRequest.Builder request, @Nullable WriteFence fence, long timeoutNanos) {
     if (fence != null) {
-      request.setFenceIndex(fence.logIndex()).setTokenId(fence.tokenId()).setConnectionId(fence.order().connectionId()).setRequestNumber(fence.order().requestNumber());
+      request
+          .setFenceIndex(fence.logIndex())
+          .setTokenId(fence.tokenId())
+          .setConnectionId(fence.order().connectionId())
+          .setRequestNumber(fence.order().requestNumber());
     }
     PendingCall call = track(request, fence, timeoutNanos);
     int leaderId = roles.getRole().getLeaderId();

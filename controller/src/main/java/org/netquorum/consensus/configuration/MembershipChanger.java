@@ -48,7 +48,8 @@ public final class MembershipChanger {
   /** {@code readyReplica} tells whether a controller is reachable, confirmed and caught up. */
   public MembershipChanger(
       Replica replica,
-      LeaseGrantor leases, OperatorWrites operatorWrites,
+      LeaseGrantor leases,
+      OperatorWrites operatorWrites,
       IntPredicate readyReplica,
       Consumer<ConfigurationRecord.Builder> appender) {
     this.replica = replica;
@@ -143,7 +144,8 @@ public final class MembershipChanger {
             .toList();
     step = Step.CATCHING_UP;
     appender.accept(
-        operatorWrites.recordWrite(newest, current.request(), getNextIndex())
+        operatorWrites
+            .recordWrite(newest, current.request(), getNextIndex())
             .addAllJoiningMembers(joining));
   }
 

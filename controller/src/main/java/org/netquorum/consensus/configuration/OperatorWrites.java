@@ -22,7 +22,8 @@ public final class OperatorWrites {
     ConfigurationRecord.Builder next = previous.stored().toBuilder();
     if (request.hasFenceIndex()) {
       int key = getKey(request);
-      fences.recordWrite(key, next.getOperatorWriteIndexesOrDefault(key, 0), index, getOrder(request));
+      fences.recordWrite(
+          key, next.getOperatorWriteIndexesOrDefault(key, 0), index, getOrder(request));
       next.putOperatorWriteIndexes(key, index);
     }
     return next;
@@ -32,7 +33,8 @@ public final class OperatorWrites {
     int key = getKey(request);
     return request.hasFenceIndex()
         && newest.stored().getOperatorWriteIndexesMap().entrySet().stream()
-            .filter(write -> key == MEMBERS_KEY || write.getKey() == MEMBERS_KEY || write.getKey() == key)
+            .filter(write ->
+                key == MEMBERS_KEY || write.getKey() == MEMBERS_KEY || write.getKey() == key)
             .anyMatch(write ->
                 fences.getFence(write.getKey(), write.getValue(), getOrder(request))
                     > request.getFenceIndex());

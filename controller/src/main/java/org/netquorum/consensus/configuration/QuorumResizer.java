@@ -27,7 +27,10 @@ public final class QuorumResizer {
   private final Map<Integer, AdminCall> pendingCalls = new TreeMap<>();
 
   public QuorumResizer(
-      Replica replica, LeaseGrantor leases, OperatorWrites operatorWrites, Consumer<ConfigurationRecord.Builder> appender) {
+      Replica replica,
+      LeaseGrantor leases,
+      OperatorWrites operatorWrites,
+      Consumer<ConfigurationRecord.Builder> appender) {
     this.replica = replica;
     this.leases = leases;
     this.operatorWrites = operatorWrites;

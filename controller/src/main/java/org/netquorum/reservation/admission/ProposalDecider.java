@@ -42,7 +42,8 @@ final class ProposalDecider {
             unconfirmedResizes,
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches);
-    chunkRules = new InventoryChunkRules(log, new InventoryRetryQueue(scheduler), idFences, removalHolds);
+    chunkRules =
+        new InventoryChunkRules(log, new InventoryRetryQueue(scheduler), idFences, removalHolds);
   }
 
   void decideProposals(List<PendingProposal> batch) {

@@ -93,9 +93,7 @@ final class RequestRules {
           request.getCheckedSequence()
               < idFences.getFence(idKey, fenceSequence, pending.getConnectionOrder());
       outcome =
-          isBehindOthers
-              ? Outcome.SUPERSEDED
-              : writeChange(pending, request, record, isSuperseded);
+          isBehindOthers ? Outcome.SUPERSEDED : writeChange(pending, request, record, isSuperseded);
       if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
         return;
       }
@@ -146,7 +144,8 @@ final class RequestRules {
         request.getRequestId(), request.getAttempt(), request.getCheckedSequence());
   }
 
-  private void writeHistory(PendingProposal pending, Request request, Outcome outcome, long idKey, long fenceSequence) {
+  private void writeHistory(
+      PendingProposal pending, Request request, Outcome outcome, long idKey, long fenceSequence) {
     BlockWriter writer = log.getWriter();
     if (!outcome.isFinal()) {
       // After a rejection the origin may give a definite error, so every copy of that attempt must

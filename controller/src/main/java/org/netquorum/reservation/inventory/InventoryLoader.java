@@ -273,7 +273,11 @@ public final class InventoryLoader implements DecisionListener {
    */
   private void proposeFences(Load load, Inventory base) {
     proposeChange(
-        load, InventoryChange.newBuilder().setFenceOnly(true).setBaseRevision(base.getRevision()).build());
+        load,
+        InventoryChange.newBuilder()
+            .setFenceOnly(true)
+            .setBaseRevision(base.getRevision())
+            .build());
   }
 
   private void proposeChange(Load load, InventoryChange change) {
@@ -308,9 +312,7 @@ public final class InventoryLoader implements DecisionListener {
     void sendChunk() {
       load.unresolvedCount += chunk.getLast() ? 1 : 0;
       log.propose(
-          WorkClass.REQUEST,
-          WireValues.createProposal(load.fence).setInventoryChunk(chunk),
-          this);
+          WorkClass.REQUEST, WireValues.createProposal(load.fence).setInventoryChunk(chunk), this);
     }
 
     @Override
@@ -343,7 +345,10 @@ public final class InventoryLoader implements DecisionListener {
     Load load = current;
     // The leader may have raised the fence.
     if (load == null
-        || !chunk.toBuilder().setFenceSequence(load.fence.sequence()).build().equals(load.awaitedChunk)) {
+        || !chunk.toBuilder()
+            .setFenceSequence(load.fence.sequence())
+            .build()
+            .equals(load.awaitedChunk)) {
       return;
     }
     load.awaitedChunk = null;

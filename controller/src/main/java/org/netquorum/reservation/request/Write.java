@@ -25,7 +25,6 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
-import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathResult;
@@ -509,8 +508,7 @@ final class Write implements ProposalTracker.Proposer {
     proposalId =
         log.propose(
             isRetry ? WorkClass.RETRY : workClass,
-            WireValues.createProposal(start.fence())
-                .setRequest(Objects.requireNonNull(proposal)),
+            WireValues.createProposal(start.fence()).setRequest(Objects.requireNonNull(proposal)),
             this);
   }
 

@@ -289,11 +289,15 @@ public final class ReplicaState {
   /**
    * Also refuses, as a conflict, a complete change for which {@code fitsMemory} is false.
    *
-   * @param isExemptWrite true for the sequence number of an inventory write that cannot supersede it
+   * @param isExemptWrite true for the sequence number of an inventory write that cannot supersede
+   *     it
    * @param idFences maps the key of a reservation id to the fence that the change must pass
    */
   public @Nullable InventoryRefusal findRefusal(
-      InventoryChunk chunk, Predicate<InventoryChange> fitsMemory, LongPredicate isExemptWrite, LongUnaryOperator idFences) {
+      InventoryChunk chunk,
+      Predicate<InventoryChange> fitsMemory,
+      LongPredicate isExemptWrite,
+      LongUnaryOperator idFences) {
     ByteString data = copyUploads().addChunk(chunk);
     if (data == null) {
       return new InventoryRefusal.Conflict();
@@ -309,10 +313,13 @@ public final class ReplicaState {
       return new InventoryRefusal.Superseded(List.of());
     }
     if (change.getFenceOnly()) {
-      return change.getBaseRevision() == getInventory().getRevision() ? null : new InventoryRefusal.Conflict();
+      return change.getBaseRevision() == getInventory().getRevision()
+          ? null
+          : new InventoryRefusal.Conflict();
     }
     // The chunks that release 0.1.0 logged have no fence.
-    if (change.getWrittenKeysCount() > 0 && releasesNewerRecord(change, chunk.getFenceSequence(), idFences)) {
+    if (change.getWrittenKeysCount() > 0
+        && releasesNewerRecord(change, chunk.getFenceSequence(), idFences)) {
       return new InventoryRefusal.Superseded(change.getRemovedSwitchesList());
     }
     return InventoryChanges.isValid(getInventory(), change) && fitsMemory.test(change)
@@ -332,7 +339,8 @@ public final class ReplicaState {
         : new InventoryRefusal.Conflict();
   }
 
-  private boolean releasesNewerRecord(InventoryChange change, long fenceSequence, LongUnaryOperator idFences) {
+  private boolean releasesNewerRecord(
+      InventoryChange change, long fenceSequence, LongUnaryOperator idFences) {
     List<Integer> removed = change.getRemovedSwitchesList();
     for (int slot = 0; change.getReleasesReservations() && slot < store.getSlotLimit(); slot++) {
       EncodedRecord record = viewRecord(slot);

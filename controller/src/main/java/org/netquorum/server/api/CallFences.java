@@ -53,7 +53,11 @@ public final class CallFences {
 
     Attempt withFence(WriteFence renewed) {
       return new Attempt(
-          renewed.withRequest(fence.tokenId(), fence.order()), source, callId, arrivalNanos, startNanos);
+          renewed.withRequest(fence.tokenId(), fence.order()),
+          source,
+          callId,
+          arrivalNanos,
+          startNanos);
     }
   }
 
@@ -108,7 +112,8 @@ public final class CallFences {
       }
       WriteFence fence = token == null ? source.getFenceAt(arrivalNanos) : convertToken(token);
       // A caller's fence also guards against a proxy that reorders requests on a shared connection.
-      ConnectionOrder order = token == null ? ApiCall.getCurrent().getConnectionOrder() : ConnectionOrder.NONE;
+      ConnectionOrder order =
+          token == null ? ApiCall.getCurrent().getConnectionOrder() : ConnectionOrder.NONE;
       Attempt first =
           new Attempt(
               fence.withRequest(ApiCall.getCurrent().getTokenId(), order),

@@ -200,7 +200,8 @@ class ResizingScenarioTest {
     var fence = new WriteFence(scenario.getStatus(2).commitIndex(), 0, 0, false);
     scenario.await(startPin(scenario, fence.withRequest(0, new ConnectionOrder(7, 1))));
     scenario.await(startPin(scenario, fence.withRequest(0, new ConnectionOrder(7, 2))));
-    scenario.await(startPin(scenario, new WriteFence(scenario.getStatus(1).lastIndex(), 0, 0, true)));
+    scenario.await(
+        startPin(scenario, new WriteFence(scenario.getStatus(1).lastIndex(), 0, 0, true)));
 
     var superseded = startPin(scenario, fence.withRequest(0, new ConnectionOrder(7, 3)));
     scenario.waitUntil(superseded::isDone);
@@ -208,6 +209,9 @@ class ResizingScenarioTest {
   }
 
   private static CompletableFuture<Void> startPin(Scenario scenario, WriteFence fence) {
-    return scenario.getAdministration(2).withFence(fence).pinQuorum(StateClass.RESERVATION, new QuorumSize(2, 2), "scenario");
+    return scenario
+        .getAdministration(2)
+        .withFence(fence)
+        .pinQuorum(StateClass.RESERVATION, new QuorumSize(2, 2), "scenario");
   }
 }
