@@ -133,7 +133,10 @@ public final class Southbound {
     });
     logScheduler.execute(() -> {
       feed.start();
-      logScheduler.repeat(LEADER_POLL_NANOS, () -> hopExchange.setLeaderId(log.getLeaderId()));
+      logScheduler.repeat(LEADER_POLL_NANOS, () -> {
+ hopExchange.setLeaderId(log.getLeaderId());
+ hopExchange.setMembers(log.getMembers());
+ });
       logScheduler.repeat(TimeUnit.SECONDS.toNanos(1), this::checkReadiness);
     });
   }

@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -82,6 +84,48 @@ class DuplicateDpidTest {
     clone.connect(owner);
     fixture.events.runFor(30);
     assertNeitherIsProgrammed(owner);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -1", "1, 1", "2, -1", "2, 1"})
+  void exactCloneDiffersInItsPortDurations(int controllerId, int offsetSeconds) {
+    clone.generation = original.generation;
+    clone.portCreationNanos += offsetSeconds * 1_000_000_000L;
+    clone.connect(fixture.getController(controllerId));
+    fixture.events.runFor(1100);
+    assertNeitherIsProgrammed(owner);
+    assertRecoveryWithoutTheClone(owner);
+  }
+
+  @Test
+  void exactCloneThatReplacesTheSwitchOnlyAtItsOwnerIsDetected() {
+    fixture.events.runFor(2000);
+    original.findConnection(owner).close();
+    clone.portCreationNanos += 1_000_000_000L;
+    clone.connect(owner);
+    fixture.events.runFor(100);
+    assertNeitherIsProgrammed(owner);
+  }
+
+  @Test
+  void switchThatIgnoresStatisticsKeepsItsComparedConnections() {
+    original.ignoresStatistics = true;
+    original.connect(owner);
+    fixture.events.runFor(15_000);
+    assertEquals(4, original.connections.size());
+    assertEquals(Map.of(), owner.conditions);
+  }
+
+  @Test
+  void portThatIsRecreatedDuringTheComparisonIsNoDuplicate() {
+    for (int delayMillis = 0; delayMillis < 20; delayMillis++) {
+      FakeSwitch.Connection second = original.connect(owner);
+      fixture.events.runFor(delayMillis);
+      original.portCreationNanos = owner.scheduler.getNanos();
+      fixture.events.runFor(2000);
+      assertEquals(Map.of(), owner.conditions);
+      second.close();
+    }
   }
 
   @Test

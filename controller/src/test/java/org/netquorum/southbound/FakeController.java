@@ -273,7 +273,9 @@ public final class FakeController
 
   @Override
   public List<Member> getMembers() {
-    throw new UnsupportedOperationException();
+    return IntStream.rangeClosed(1, DataPlaneFixture.CONTROLLER_COUNT)
+        .mapToObj(memberId -> new Member(memberId, "west", "localhost", 0, 0, 0))
+        .toList();
   }
 
   @Override

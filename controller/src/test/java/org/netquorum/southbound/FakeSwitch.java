@@ -57,6 +57,7 @@ public final class FakeSwitch {
   String host = "192.0.2.1";
   Dialect dialect = Dialect.STANDARD;
   long hardwareAddress;
+  long portCreationNanos = -10_000 * MILLISECOND;
   long generation = -1;
   ErrorReply refusalError = new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
   Predicate<ControllerMessage> messageLoss = _ -> false;
@@ -433,8 +434,9 @@ public final class FakeSwitch {
                             new SwitchMessage.PortStatistics(
                                 new int[] {1}, new long[] {100}, 0, true)));
           } else if (!ignoresStatistics) {
-            reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, 0, false));
-            reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, 0, true));
+            long durationNanos = controller.scheduler.getNanos() - portCreationNanos;
+            reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, durationNanos, false));
+            reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, durationNanos, true));
           }
         }
         case RULES -> {

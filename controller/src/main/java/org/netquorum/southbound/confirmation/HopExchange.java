@@ -34,6 +34,7 @@ public final class HopExchange {
   private final int localId;
   private final PeerHealth health;
   private volatile int leaderId;
+  private volatile List<Member> members = List.of();
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
   private Predicate<HopQuery> installedTest = _ -> false;
@@ -74,6 +75,11 @@ public final class HopExchange {
     this.leaderId = leaderId;
   }
 
+  /** Callable from any thread. */
+  public void setMembers(List<Member> members) {
+    this.members = List.copyOf(members);
+  }
+
   /** Tells the owner of the path's ingress that the rule of {@code hop} is installed. */
   public void sendConfirmation(HopRule hop) {
     getBatch(owners.getOwner(hop.source()).controllerId())
@@ -110,6 +116,14 @@ public final class HopExchange {
 
   public void sendIdentityCheck(int controllerId, IdentityCheck.Builder check) {
     getBatch(controllerId).addIdentityChecks(check);
+  }
+
+  public void broadcastIdentityCheck(IdentityCheck.Builder check) {
+    for (Member member : members) {
+      if (member.id() != localId) {
+        sendIdentityCheck(member.id(), check);
+      }
+    }
   }
 
   private static HopId createId(int slot, long pathRevision, int hop) {

@@ -1,5 +1,8 @@
 package org.netquorum.southbound.session;
 
+import org.netquorum.southbound.wire.IdentityCheck.PortDuration;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -8,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
@@ -28,7 +30,8 @@ import org.netquorum.southbound.wire.IdentityCheck.Step;
  * all connections of one switch read the same <em>fingerprint</em>: its generation and the hardware
  * addresses of its ports. The owner reads it on its own connection, then on the other one, and then
  * on its own again. If only the middle value differs, two switches are alive at the same time. A
- * switch that restarts or changes meanwhile gives no such result.
+ * switch that restarts or changes meanwhile gives no such result. A clone with an equal fingerprint
+ * shows in the duration of a port, whose middle value does not lie between the other two.
  */
 public final class DuplicateDetector {
   /**
@@ -39,11 +42,16 @@ public final class DuplicateDetector {
 
   private record Duplicate(String detail, long lastSeenNanos) {}
 
+  private record Fencing(long epoch, String remoteAddress) {}
+
+  private record Fingerprint(long hash, PortDuration duration) {}
+
   private final Scheduler scheduler;
   private final HopExchange exchange;
   private final OwnerTable owners;
   private final int localId;
   private final Int2ObjectOpenHashMap<Duplicate> duplicates = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Fencing> lastFencings = new Int2ObjectOpenHashMap<>();
   private IntFunction<List<SwitchSession>> sessionsBySwitch = _ -> List.of();
   private IntConsumer duplicateListener = _ -> {};
 
@@ -76,9 +84,12 @@ public final class DuplicateDetector {
     duplicates.put(switchIndex, new Duplicate(detail, scheduler.getNanos()));
   }
 
-  /** Runs {@code equalAction} once all local connections have proved to lead to one switch. */
+  /** Runs {@code equalAction} once all local connections have proved to lead to the fenced switch. */
   void compareLocalConnections(int switchIndex, Runnable equalAction) {
     List<SwitchSession> unverified = new ArrayList<>(sessionsBySwitch.apply(switchIndex));
+    if (!unverified.isEmpty()) {
+      compareStandbysAfterReconnect(switchIndex, unverified.getFirst());
+    }
     if (unverified.size() < 2) {
       equalAction.run();
       return;
@@ -92,20 +103,37 @@ public final class DuplicateDetector {
             compareConnection(
                 other,
                 check,
-                localId,
-                () -> {
-                  unverified.remove(other);
-                  if (unverified.isEmpty()) {
-                    equalAction.run();
-                  }
-                });
+                result ->
+                    finishComparison(
+                        primary,
+                        result.build(),
+                        isDuplicate -> {
+                          if (!isDuplicate && result.getStep() == Step.MATCH) {
+                            unverified.remove(other);
+                          }
+                          if (unverified.isEmpty()) {
+                            equalAction.run();
+                          }
+                        }));
           }
         });
   }
 
+  /** A second fencing in one epoch can give the generation of one switch to another. */
+  private void compareStandbysAfterReconnect(int switchIndex, SwitchSession primary) {
+    Fencing fencing = new Fencing(owners.getOwner(switchIndex).epoch(), primary.getRemoteAddress());
+    Fencing previous = lastFencings.put(switchIndex, fencing);
+    if (previous != null && previous.epoch() == fencing.epoch() && !previous.equals(fencing)) {
+      readFingerprint(
+          primary,
+          fingerprint ->
+              exchange.broadcastIdentityCheck(createComparison(switchIndex, primary, fingerprint)));
+    }
+  }
+
   /**
-   * Called every second. The owner's switch holds the epoch as its generation, so only a connection
-   * with another generation needs a comparison. A known duplicate is compared again regardless.
+   * Called every second. The owner's switch holds the epoch as its generation, so a connection
+   * needs a comparison if it has another one, or had that one from its start. A known duplicate is compared again regardless.
    */
   void checkConnections(int switchIndex, List<SwitchSession> sessions) {
     Owner owner = owners.getOwner(switchIndex);
@@ -120,7 +148,7 @@ public final class DuplicateDetector {
     if (findDuplicate(switchIndex) != null) {
       reportSuspect.run();
     } else {
-      sessions.forEach(session -> session.runIfGenerationDiffers(owner.epoch(), reportSuspect));
+      sessions.forEach(session -> session.runIfSuspect(owner.epoch(), reportSuspect));
     }
   }
 
@@ -143,14 +171,15 @@ public final class DuplicateDetector {
         }
       }
       case COMPARE ->
-          sessions.forEach(session -> compareConnection(session, check, senderId, () -> {}));
-      case MISMATCH ->
-          readFingerprint(
+          sessions.forEach(session ->
+              compareConnection(
+                  session, check, result -> exchange.sendIdentityCheck(senderId, result)));
+      case MATCH, MISMATCH ->
+          finishComparison(
               primary,
-              fingerprint -> {
-                if (fingerprint == check.getFingerprint()
-                    && describeConnection(primary).equals(check.getOwnerConnection())) {
-                  recordDuplicate(check);
+              check,
+              isDuplicate -> {
+                if (isDuplicate) {
                   exchange.sendIdentityCheck(senderId, check.toBuilder().setStep(Step.DUPLICATE));
                 }
               });
@@ -160,29 +189,53 @@ public final class DuplicateDetector {
   }
 
   private IdentityCheck.Builder createComparison(
-      int switchIndex, SwitchSession primary, long fingerprint) {
+      int switchIndex, SwitchSession primary, Fingerprint fingerprint) {
     return IdentityCheck.newBuilder()
         .setStep(Step.COMPARE)
         .setSwitchIndex(switchIndex)
-        .setFingerprint(fingerprint)
+        .setFingerprint(fingerprint.hash())
+        .setOwnerDuration(fingerprint.duration())
         .setOwnerConnection(describeConnection(primary));
   }
 
   private void compareConnection(
-      SwitchSession session, IdentityCheck check, int ownerId, Runnable equalAction) {
+      SwitchSession session, IdentityCheck check, Consumer<IdentityCheck.Builder> resultConsumer) {
+    session.markCompared();
     readFingerprint(
         session,
-        fingerprint -> {
-          if (fingerprint == check.getFingerprint()) {
-            equalAction.run();
-          } else {
-            exchange.sendIdentityCheck(
-                ownerId,
+        fingerprint ->
+            resultConsumer.accept(
                 check.toBuilder()
-                    .setStep(Step.MISMATCH)
-                    .setOtherConnection(describeConnection(session)));
+                    .setStep(fingerprint.hash() == check.getFingerprint() ? Step.MATCH : Step.MISMATCH)
+                    .setOtherDuration(fingerprint.duration())
+                    .setOtherConnection(describeConnection(session))));
+  }
+
+  /** Reads the owner's connection again, and passes on whether it has recorded a duplicate. */
+  private void finishComparison(
+      SwitchSession primary, IdentityCheck check, BooleanConsumer resultConsumer) {
+    readFingerprint(
+        primary,
+        fingerprint -> {
+          boolean isDuplicate =
+              fingerprint.hash() == check.getFingerprint()
+                  && describeConnection(primary).equals(check.getOwnerConnection())
+                  && (check.getStep() == Step.MISMATCH
+                      || isOutOfOrder(
+                          check.getOwnerDuration(), check.getOtherDuration(), fingerprint.duration()));
+          if (isDuplicate) {
+            recordDuplicate(check);
           }
+          resultConsumer.accept(isDuplicate);
         });
+  }
+
+  /** Returns whether one port cannot have reported these durations in this order. */
+  private static boolean isOutOfOrder(PortDuration first, PortDuration middle, PortDuration last) {
+    return first.getPort() == middle.getPort()
+        && last.getPort() == middle.getPort()
+        && first.getNanos() <= last.getNanos()
+        && (middle.getNanos() < first.getNanos() || middle.getNanos() > last.getNanos());
   }
 
   private String describeConnection(SwitchSession session) {
@@ -202,20 +255,30 @@ public final class DuplicateDetector {
   }
 
   /** Does not call {@code consumer} if the switch refuses a request or the connection closes. */
-  private static void readFingerprint(SwitchSession session, LongConsumer consumer) {
+  private static void readFingerprint(SwitchSession session, Consumer<Fingerprint> consumer) {
     FingerprintReader reader = new FingerprintReader(consumer);
+    session.bufferRequest(ControllerMessage.Request.PORT_STATISTICS, reader::addStatistics);
     session.bufferRequest(new ControllerMessage.RoleRequest(Role.NO_CHANGE, 0), reader::addReply);
     session.sendRequest(ControllerMessage.Request.PORTS, reader::addReply);
   }
 
   /** Sums the hashes of the generation and the ports, so that their order does not matter. */
   private static final class FingerprintReader {
-    private final LongConsumer consumer;
+    private final Consumer<Fingerprint> consumer;
+    private PortDuration duration = PortDuration.getDefaultInstance();
     private int missingReplyCount = 2;
     private long fingerprint;
 
-    FingerprintReader(LongConsumer consumer) {
+    FingerprintReader(Consumer<Fingerprint> consumer) {
       this.consumer = consumer;
+    }
+
+    /** The statistics are not awaited, since a switch need not answer them. */
+    void addStatistics(SwitchMessage message) {
+      if (message instanceof SwitchMessage.PortStatistics part && part.ports().length > 0) {
+        duration =
+            PortDuration.newBuilder().setPort(part.ports()[0]).setNanos(part.durationNanos()).build();
+      }
     }
 
     void addReply(SwitchMessage message) {
@@ -231,7 +294,7 @@ public final class DuplicateDetector {
         }
       }
       if (message.last() && --missingReplyCount == 0) {
-        consumer.accept(fingerprint);
+        consumer.accept(new Fingerprint(fingerprint, duration));
       }
     }
   }

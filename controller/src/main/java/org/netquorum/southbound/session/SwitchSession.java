@@ -56,6 +56,8 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private Dialect dialect = Dialect.STANDARD;
   private long dpid;
   private long lastReadGeneration = UNDEFINED_GENERATION;
+  private long initialGeneration = UNDEFINED_GENERATION;
+  private int initialQueryXid;
   private int lastXid;
   private int descriptionXid;
   private int generationQueryXid;
@@ -117,9 +119,18 @@ public final class SwitchSession implements SwitchConnection.Handler {
     return master != null && master.wasFenced();
   }
 
-  /** Runs {@code action} if this is a standby, and its switch's generation is not {@code epoch}. */
-  void runIfGenerationDiffers(long epoch, Runnable action) {
-    if (master == null && lastReadGeneration != epoch && pendingRequests.isEmpty()) {
+  void markCompared() {
+    initialGeneration = UNDEFINED_GENERATION;
+  }
+
+  /**
+   * Runs {@code action} if this is a standby whose switch's generation is not {@code epoch}, or was
+   * {@code epoch} already when it connected and has not been compared since.
+   */
+  void runIfSuspect(long epoch, Runnable action) {
+    if (master == null && initialGeneration == epoch) {
+      action.run();
+    } else if (master == null && lastReadGeneration != epoch && pendingRequests.isEmpty()) {
       sendRequest(
           new RoleRequest(Role.NO_CHANGE, 0),
           message -> {
@@ -164,6 +175,11 @@ public final class SwitchSession implements SwitchConnection.Handler {
   }
 
   void onSecondElapsed() {
+    // A switch that ignores statistics requests is still usable.
+    pendingRequests.removeIf(
+        pending ->
+            pending.request == Request.PORT_STATISTICS
+                && pending.elapsedSeconds == REQUEST_TIMEOUT_SECONDS);
     for (PendingRequest pending : pendingRequests) {
       if (++pending.elapsedSeconds > REQUEST_TIMEOUT_SECONDS) {
         close(
@@ -270,6 +286,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
       registry.onIdentified(this, dpid);
       if (master == null) {
         becomeStandby();
+        initialQueryXid = generationQueryXid;
       }
     } else if (message instanceof SwitchMessage.ErrorReply error
         && (state == State.AWAITING_HELLO || xid != descriptionXid)) {
@@ -280,6 +297,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private void continueStandbyRequest(int xid, SwitchMessage message) {
     if (xid == generationQueryXid && message instanceof SwitchMessage.RoleReply reply) {
       generationQueryXid = NO_XID;
+      initialGeneration = xid == initialQueryXid ? reply.generation() : initialGeneration;
       if (reply.role() != Role.SLAVE) {
         long generation = reply.generation() == UNDEFINED_GENERATION ? 0 : reply.generation();
         slaveRequestXid = sendRequest(new RoleRequest(Role.SLAVE, generation));
