@@ -28,7 +28,6 @@ import org.netquorum.consensus.simulation.SimulatedStorage;
 import org.netquorum.consensus.simulation.StorageHost;
 import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
@@ -237,7 +236,7 @@ public final class ControllerHost {
               null,
               ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
               MeterBurst.DEFAULT,
-              FlowCacheLag.DEFAULT);
+              deployment.getSettings().flowCacheLag());
       try {
         assembly = new ControllerAssembly(config, this);
       } catch (IOException failure) {

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.FlowCacheLag;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +35,7 @@ import org.netquorum.simulation.checker.TruthfulRefusals;
 /** One seeded run of whole controllers: a fault phase under load, then a liveness phase. */
 public final class ControllerSimulation {
   private static final long FAULT_PHASE_MILLIS = 12_000;
+  private static final int SEEDS_PER_LAG = 16;
 
   /** Exceeds the attempts of one write with their backoff. */
   private static final long CLIENT_TIMEOUT_MILLIS = 30_000;
@@ -54,7 +56,7 @@ public final class ControllerSimulation {
 
   private ControllerSimulation(long seed, PrintStream traceOutput) {
     random = new SplittableRandom(seed).split();
-    deployment = new SimulatedDeployment(drawSettings(random), random);
+    deployment = new SimulatedDeployment(drawSettings(random, selectFlowCacheLag(seed)), random);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     if (traceOutput == null) {
@@ -84,7 +86,15 @@ public final class ControllerSimulation {
             List.of(fault), checker -> checker.getClass().getSimpleName().equals(checkerName));
   }
 
-  private static DeploymentSettings drawSettings(RandomGenerator random) {
+  /**
+   * Blocks of seeds alternate between the default lag and none. The lag would hide a confirmation
+   * that precedes the rule of a slow switch.
+   */
+  private static FlowCacheLag selectFlowCacheLag(long seed) {
+    return (seed - 1) / SEEDS_PER_LAG % 2 == 0 ? FlowCacheLag.DEFAULT : FlowCacheLag.NONE;
+  }
+
+  private static DeploymentSettings drawSettings(RandomGenerator random, FlowCacheLag flowCacheLag) {
     // Small limits make a short run evict entries, compact the log and send snapshots.
     ConsensusOptions.Limits limits =
         random.nextInt(4) == 0
@@ -98,7 +108,7 @@ public final class ControllerSimulation {
         random.nextInt(20),
         random.nextBoolean() ? 100 : random.nextInt(5000),
         limits,
-        Topologies.drawRingWithChords(random.nextInt(4, 10), random));
+        Topologies.drawRingWithChords(random.nextInt(4, 10), random), flowCacheLag);
   }
 
   private Result runPhases(

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.FlowCacheLag;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.netquorum.api.Topology;
@@ -22,17 +23,18 @@ public record DeploymentSettings(
     int regionSpacingMillis,
     int maxJitterMicros,
     ConsensusOptions.Limits limits,
-    Topology topology) {
+    Topology topology,
+    FlowCacheLag flowCacheLag) {
 
   /** Returns a deployment for scenarios: one region, little jitter, and the default limits. */
   public static DeploymentSettings create(int memberCount, Topology topology) {
     return new DeploymentSettings(
-        memberCount, 0, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology);
+        memberCount, 0, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology, FlowCacheLag.DEFAULT);
   }
 
   public DeploymentSettings withRegions(int count, int spacingMillis) {
     return new DeploymentSettings(
-        memberCount, spareCount, count, spacingMillis, maxJitterMicros, limits, topology);
+        memberCount, spareCount, count, spacingMillis, maxJitterMicros, limits, topology, flowCacheLag);
   }
 
   public int getControllerCount() {

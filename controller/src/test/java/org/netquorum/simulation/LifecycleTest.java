@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.FlowCacheLag;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -42,7 +43,7 @@ class LifecycleTest {
     deployment =
         new SimulatedDeployment(
             new DeploymentSettings(
-                3, 1, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology.build()),
+                3, 1, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology.build(), FlowCacheLag.DEFAULT),
             new SplittableRandom(1));
     deployment.loadInventory();
     onlySwitch = deployment.getDataPlane().getSwitches().getFirst();

@@ -48,6 +48,8 @@ class SeededBugTest {
             ~ path.labels()[hop + 1] ~ path.labels()[hop]
           InstalledDelivery ~ LINK_FAILURE ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
+          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
+            ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
           Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/CommandWriter \
             ~ GRACE_PERIOD_NANOS = TimeUnit.SECONDS ~ GRACE_PERIOD_NANOS = TimeUnit.DAYS
           ExactAdmission ~ LINK_FAILURE ~ leave the last Mbit/s unused ~ reservation/state/LinkBookings \

@@ -1,5 +1,7 @@
 package org.netquorum.simulation;
 
+import org.netquorum.southbound.openflow.FlowMatch;
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,10 @@ public final class SimulatedSwitch {
   private final SwitchTables tables = new SwitchTables();
   private final Map<Integer, Boolean> upByPort = new TreeMap<>();
   private final Map<Integer, ControlConnection> connections = new TreeMap<>();
+
+  /** By match: the time at which the switch last refused a drop rule. */
+  private final Map<FlowMatch, Long> dropRuleRefusalNanos = new HashMap<>();
+
   private List<Integer> controllerIds = List.of();
   private long generation = NO_GENERATION;
   private long commandNanos = DEFAULT_COMMAND_NANOS;
@@ -71,6 +77,15 @@ public final class SimulatedSwitch {
   /** Returns whether the switch was without power at any time since {@code nanos}. */
   public boolean hasLostTablesSince(long nanos) {
     return !powered || lastPowerChangeNanos >= nanos;
+  }
+
+  /** Returns whether it refused the drop rule of a match inside {@code match} since {@code nanos}. */
+  public boolean hasRefusedNarrowerMatchSince(FlowMatch match, long nanos) {
+    return dropRuleRefusalNanos.entrySet().stream()
+        .anyMatch(refusal ->
+            refusal.getValue() >= nanos
+                && refusal.getKey().getPriority() > match.getPriority()
+                && SwitchTables.matchesPacket(match, refusal.getKey()));
   }
 
   /** Sets the controllers that the switch dials, and closes its connections to all others. */
@@ -319,6 +334,9 @@ public final class SimulatedSwitch {
         deployment.notifyObservers(
             observer -> observer.onCommandExecuted(index, controllerId, role, command));
       } else {
+        if (command instanceof AddRule(FlowRule rule) && rule.isDropRule() && error.equals(TABLE_FULL)) {
+          dropRuleRefusalNanos.put(rule.match(), deployment.getNanos());
+        }
         sendReply(xid, error);
       }
       busy = true;

@@ -52,7 +52,7 @@ public final class SwitchTables {
         .orElse(null);
   }
 
-  private static boolean matchesPacket(FlowMatch match, FlowMatch packet) {
+  static boolean matchesPacket(FlowMatch match, FlowMatch packet) {
     return !match.isMpls()
         && (match.inPort() == 0 || match.inPort() == packet.inPort())
         && (match.vlan() == 0 || match.vlan() == packet.vlan())

@@ -27,7 +27,7 @@ import org.netquorum.southbound.openflow.Role;
 /**
  * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and
  * rate, and from then on every switch command keeps the packets flowing, through all moves and
- * resizes. Only a release, a failed link or a switch without power interrupts them. After a
+ * resizes. Only a release, a failed link, a switch without power or a full table that refuses the drop rule of a narrower match interrupts them. After a
  * confirmed release they never flow again.
  */
 public final class InstalledDelivery implements DeploymentObserver {
@@ -168,7 +168,12 @@ public final class InstalledDelivery implements DeploymentObserver {
             || (trace.result() == PacketTrace.Result.TABLE_MISS
                 && hasLostTables(trace.lastSwitch(), entry.firstReserve()))
             || (trace.result() == PacketTrace.Result.DROP_RULE
-                && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS)),
+                && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS))
+            || (trace.result() == PacketTrace.Result.DROP_RULE
+                && dataPlane
+                    .getSwitch(dataPlane.getSwitchIndex(reservation.getSource()))
+                    .hasRefusedNarrowerMatchSince(
+                        DataPlane.getIngressMatch(reservation), entry.firstReserve().getStartNanos())),
         this,
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
