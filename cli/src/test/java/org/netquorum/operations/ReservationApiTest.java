@@ -225,6 +225,38 @@ class ReservationApiTest {
   }
 
   @Test
+  void brokenPathIsRestoredAlthoughItsRuleFillsTheDestinationTable() throws Exception {
+    client.reserve(createRequest("r").build());
+    waitUntil(() -> getReservation("r"), value -> isInstalledOn(value, "abc"));
+    emulators.setTableLimit("c", 1);
+    try {
+      emulators.setLinkUp("b", 1, false).get();
+      Reservation moved =
+          waitUntil(() -> getReservation("r"), value -> isInstalledOn(value, "adc"));
+      TestCluster.waitUntilDelivered(cluster.directory, List.of(moved));
+    } finally {
+      emulators.setTableLimit("c", Integer.MAX_VALUE);
+      emulators.setLinkUp("b", 1, true).get();
+    }
+  }
+
+  @Test
+  void reservationIsCommittedWhileAFullTableStopsItsRule() throws Exception {
+    Match.Builder match = Match.newBuilder().setInPort(10);
+    client.reserve(createRequest("wide").setMatch(match).build());
+    waitUntil(() -> getReservation("wide"), value -> isInstalledOn(value, "abc"));
+    emulators.setTableLimit("a", 1);
+    try {
+      client.reserve(
+          createRequest("narrow").setMatch(match.setVlan(7)).setWaitFor(ReservationState.COMMITTED).build());
+      waitUntil(() -> getReservation("wide").getState(), ReservationState.COMMITTED::equals);
+    } finally {
+      emulators.setTableLimit("a", Integer.MAX_VALUE);
+    }
+    waitUntil(() -> getReservation("wide"), value -> isInstalledOn(value, "abc"));
+  }
+
+  @Test
   void foreignRuleAndDuplicateDpidAreFaults() throws Exception {
     client.reserve(createRequest("r").setMatch(Match.newBuilder().setInPort(10)).build());
     emulators.setDatapathId("e", 1);

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * deletes its rule instead. The path is then <em>truncated</em> to its first link, and has no
  * rules.
  *
+ * <p>A path is <em>renewed</em> if a switch has lost one of its rules and refuses it, or if its
+ * successor cannot be installed. It keeps its links and labels, and becomes the last path under a
+ * new revision, which needs all confirmations again.
+ *
  * @param slot a dense index, equal on all replicas and reused after the record is removed
  * @param createdRevision the sequence number of the decision that created the record
  * @param bindingLabel unique among the records of the source switch; selects traffic without a
@@ -92,6 +96,16 @@ public record ReservationRecord(
     return phase != Phase.ACTIVE
         && paths.stream()
             .anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
+  }
+
+  /** Returns the path with {@code pathRevision} if it can carry this active record, or null. */
+  public @Nullable PathVersion findRenewablePath(long pathRevision) {
+    for (PathVersion path : paths) {
+      if (path.revision() == pathRevision) {
+        return phase == Phase.ACTIVE && path.bookedMbps() >= bandwidthMbps ? path : null;
+      }
+    }
+    return null;
   }
 
   public boolean isSettled() {

@@ -1,5 +1,7 @@
 package org.netquorum.reservation;
 
+import org.netquorum.reservation.installation.RenewalProposer;
+import org.netquorum.model.MissingRuleListener;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -81,6 +83,7 @@ public final class ReservationManager {
   private final ReservationReader reader;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
+  private final RenewalProposer renewals;
   private final Restorer restorer;
   private final LostLabelProposer lostLabels;
   private final TruncationProposer truncations;
@@ -142,6 +145,7 @@ public final class ReservationManager {
     inventoryLoader =
         new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
+    renewals = new RenewalProposer(log, state, scheduler);
     truncations = new TruncationProposer(log, state);
     lostLabels = new LostLabelProposer(log, state);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
@@ -157,6 +161,7 @@ public final class ReservationManager {
             searches,
             planner,
             pathHealth,
+            renewals,
             counters,
             stateLimit,
             flowCacheLag,
@@ -251,6 +256,10 @@ public final class ReservationManager {
 
   public BlockedIngressListener getBlockedIngressListener() {
     return restorer;
+  }
+
+  public MissingRuleListener getMissingRuleListener() {
+    return renewals;
   }
 
   public LostLabelListener getLostLabelListener() {

@@ -205,6 +205,7 @@ public final class ControllerAssembly {
             network.getHealth(),
             reservations.getInstallListener(),
             reservations.getBlockedIngressListener(),
+            reservations.getMissingRuleListener(),
             reservations.getLostLabelListener(),
             reservations.getStoppedPathListener(),
             ownership,

@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.MissingRuleListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -64,6 +65,7 @@ public final class Southbound {
       PeerHealth health,
       InstallListener installListener,
       BlockedIngressListener blockedIngressListener,
+      MissingRuleListener missingRuleListener,
       LostLabelListener lostLabelListener,
       StoppedPathListener stoppedPathListener,
       ConnectionListener connectionListener,
@@ -96,6 +98,8 @@ public final class Southbound {
                 (slot, blocked) ->
                     toStateThread.execute(
                         () -> blockedIngressListener.onBlockedIngressChanged(slot, blocked))),
+            (slot, pathRevision) ->
+                toStateThread.execute(() -> missingRuleListener.onRuleMissing(slot, pathRevision)),
             reservations::awaitsLostLabels,
             (switchIndex, labels) ->
                 toStateThread.execute(

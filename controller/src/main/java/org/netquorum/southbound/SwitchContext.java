@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.MissingRuleListener;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ public record SwitchContext(
     IngressGate ingressGate,
     HopExchange hopExchange,
     IngressReporter ingressReporter,
+    MissingRuleListener missingRuleListener,
     IntPredicate awaitsLostLabels,
     LostLabelListener lostLabelListener,
     SwitchObserver observer,

@@ -321,6 +321,32 @@ public final class DataPlaneFixture {
             : copy(record, record.phase(), record.bandwidthMbps(), revision, revision, paths));
   }
 
+  /** Commits the renewal of a path, if it is confirmed and current. */
+  void renewPath(int slot, long pathRevision) {
+    if (isConfirmedPath(slot, pathRevision)) {
+      commitAppended();
+    }
+    if (isConfirmedPath(slot, pathRevision)) {
+      ReservationRecord record = records.get(slot);
+      PathVersion path = record.getCurrentPath();
+      long revision = toSequence(log.size() + 1);
+      invariants.onRenewed(pathRevision, revision);
+      revise(
+          slot,
+          Phase.ACTIVE,
+          record.bandwidthMbps(),
+          List.of(new PathVersion(revision, path.links(), path.labels(), path.bookedMbps())));
+    }
+  }
+
+  private boolean isConfirmedPath(int slot, long pathRevision) {
+    ReservationRecord record = records.get(slot);
+    return record != null
+        && record.getCurrentPath() != null
+        && record.getCurrentPath().revision() == pathRevision
+        && pathRevision <= record.retiredRevision();
+  }
+
   private static PathVersion changeBooking(PathVersion path, long bookedMbps) {
     return new PathVersion(path.revision(), path.links(), path.labels(), bookedMbps);
   }

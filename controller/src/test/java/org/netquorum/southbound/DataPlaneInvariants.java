@@ -31,6 +31,9 @@ public final class DataPlaneInvariants {
   /** Those of them whose first hop has deleted its rule. */
   private final Set<Long> stoppedPaths = new HashSet<>();
 
+  /** By the revision of a renewed path: the revision that created the path. */
+  private final Map<Long, Long> originalRevisions = new HashMap<>();
+
   private boolean hasEarlyRules;
 
   DataPlaneInvariants(DataPlaneFixture fixture) {
@@ -120,6 +123,16 @@ public final class DataPlaneInvariants {
     recordRestartCounts(index);
   }
 
+  /** An ingress may have used the path since {@code previousRevision}. */
+  void onRenewed(long previousRevision, long revision) {
+    restartCounts.put(revision, restartCounts.get(previousRevision));
+    originalRevisions.put(revision, getOriginalRevision(previousRevision));
+  }
+
+  private long getOriginalRevision(long pathRevision) {
+    return originalRevisions.getOrDefault(pathRevision, pathRevision);
+  }
+
   private void recordRestartCounts(long pathRevision) {
     restartCounts.putIfAbsent(
         pathRevision, fixture.switches.stream().mapToInt(fake -> fake.restartCount).toArray());
@@ -150,7 +163,7 @@ public final class DataPlaneInvariants {
       for (PathVersion path : record.paths()) {
         if (path.labels()[0] == rule.outLabel()) {
           require(
-              path.revision() <= DataPlaneFixture.toSequence(fixture.getVisibleIndex()),
+              getOriginalRevision(path.revision()) <= DataPlaneFixture.toSequence(fixture.getVisibleIndex()),
               "VisibleIngress",
               rule);
           require(

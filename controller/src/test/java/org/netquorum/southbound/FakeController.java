@@ -120,6 +120,7 @@ public final class FakeController
             this,
             fixture::retire,
             (slot, blocked) -> blockedIngressesBySlot.compute(slot, (_, _) -> blocked),
+            fixture::renewPath,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             stoppedPaths::addAll,
             connectionListener,

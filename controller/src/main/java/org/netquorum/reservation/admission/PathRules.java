@@ -111,7 +111,7 @@ final class PathRules {
   /**
    * Returns whether {@code links} are a loop-free path of the inventory that meets {@code demand}.
    */
-  private boolean isValidPath(int[] links, Demand demand) {
+  boolean isValidPath(int[] links, Demand demand) {
     Inventory inventory = state.getInventory();
     IntSet visitedSwitches = new IntOpenHashSet(links.length);
     int switchIndex = demand.source();

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.model.PathVersion;
 import java.util.List;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -10,7 +11,7 @@ import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
 
-/** Decides one change of a restoration: moves its record to a new path, or marks it down. */
+/** Decides one change of a restoration: moves its record, renews a path, or marks it down. */
 final class RestorationRules {
   private final DecisionLog log;
   private final ReplicaState state;
@@ -25,7 +26,26 @@ final class RestorationRules {
   }
 
   void decideRestoration(PendingProposal pending) {
-    decideChange(pending, getChange(pending).getCandidatesList());
+    Restore.Change change = getChange(pending);
+    if (change.getRenewedPathRevision() == 0) {
+      decideChange(pending, change.getCandidatesList());
+    } else {
+      decideRenewal(change);
+    }
+  }
+
+  /** A path that is newer than the inventory counts as valid in it, so it is checked again. */
+  private void decideRenewal(Restore.Change change) {
+    ReservationRecord record = state.getRecord(change.getSlot());
+    if (record == null || !record.hasSamePathSince(change.getExpectedRevision())) {
+      return;
+    }
+    PathVersion path = record.findRenewablePath(change.getRenewedPathRevision());
+    if (path != null && pathRules.isValidPath(path.links(), record.demand())) {
+      log.addKey(ReservationKeys.hashId(record.id()));
+      log.getWriter().addRenewPath(record.slot(), path.revision());
+      log.endDecision();
+    }
   }
 
   private static Restore.Change getChange(PendingProposal pending) {

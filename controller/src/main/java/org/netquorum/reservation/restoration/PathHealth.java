@@ -90,6 +90,15 @@ public final class PathHealth {
         .anyMatch(path -> path.revision() == pathRevision && !isFreshlyBroken(record, path));
   }
 
+  /** Returns whether the path with {@code pathRevision} would need no replacement once renewed. */
+  boolean canReturnToPath(ReservationRecord record, long pathRevision) {
+    PathVersion path = record.findRenewablePath(pathRevision);
+    return path != null
+        && !isBrokenByInventory(record, path)
+        && !crossesAvoidedSwitch(record, path)
+        && Arrays.stream(path.links()).allMatch(this::isStableLink);
+  }
+
   /** Returns whether the record's destination refuses rules. No new path can avoid that switch. */
   boolean hasFullDestination(ReservationRecord record) {
     return hasCondition(record.demand().destination(), SwitchCondition.REFUSED_RULE);
@@ -140,9 +149,11 @@ public final class PathHealth {
   }
 
   private boolean isStable(Route route) {
-    return !hasDampedLink(route)
-        && route.getLinksList().stream()
-            .allMatch(link -> linkStates.getState(link) == LinkState.UP);
+    return route.getLinksList().stream().allMatch(this::isStableLink);
+  }
+
+  private boolean isStableLink(int link) {
+    return !linkStates.isDamped(link) && linkStates.getState(link) == LinkState.UP;
   }
 
   boolean isBrokenByInventory(ReservationRecord record) {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.restoration;
 
+import org.netquorum.reservation.installation.RenewalProposer;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -72,6 +73,7 @@ public final class Restorer
   private final Scheduler scheduler;
   private final WorkScheduler<Job> searches;
   private final PathHealth pathHealth;
+  private final RenewalProposer renewals;
   private final FailureScanner scanner;
   private final ReservationCounters counters;
   private final InFlightWindow window;
@@ -112,6 +114,7 @@ public final class Restorer
       WorkScheduler<Job> searches,
       PathPlanner planner,
       PathHealth pathHealth,
+      RenewalProposer renewals,
       ReservationCounters counters,
       StateLimit stateLimit,
       FlowCacheLag flowCacheLag,
@@ -121,6 +124,7 @@ public final class Restorer
     this.scheduler = scheduler;
     this.searches = searches;
     this.pathHealth = pathHealth;
+    this.renewals = renewals;
     this.counters = counters;
     this.stateLimit = stateLimit;
     lagNanos = flowCacheLag.toNanos();
@@ -194,6 +198,16 @@ public final class Restorer
           .map(BlockedIngress::record)
           .filter(pathHealth::isDeadlocked)
           .forEach(this::addAffected);
+      blockedIngressesBySlot.values().forEach(this::revertRefusedMove);
+    }
+  }
+
+  /** Returns to the path in use if a full destination, which no path avoids, blocks the move. */
+  private void revertRefusedMove(BlockedIngress blocked) {
+    ReservationRecord record = blocked.record();
+    if (pathHealth.hasFullDestination(record)
+        && pathHealth.canReturnToPath(record, blocked.installedPathRevision())) {
+      renewals.renewPath(record.slot(), record.revision(), blocked.installedPathRevision());
     }
   }
 

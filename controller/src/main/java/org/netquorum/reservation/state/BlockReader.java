@@ -117,7 +117,7 @@ public final class BlockReader {
         slot = readInt();
         endSlot = readInt();
       }
-      case CONFIRM, TRUNCATE_PATH -> {
+      case CONFIRM, TRUNCATE_PATH, RENEW_PATH -> {
         slot = readInt();
         revision = readSequence();
       }

@@ -175,6 +175,13 @@ public final class BlockWriter {
     writeSequence(pathRevision);
   }
 
+  /** Makes a booked path of an active record its current one, at a new, unconfirmed revision. */
+  public void addRenewPath(int slot, long pathRevision) {
+    writeTag(Operation.RENEW_PATH);
+    writeInt(slot);
+    writeSequence(pathRevision);
+  }
+
   /** Excludes binding labels from allocation. The last ones let the switch allocate again. */
   public void addLostLabels(LostLabels labels) {
     writeTag(Operation.LOST_LABELS);

@@ -74,6 +74,7 @@ final class DecisionApplier {
         case CANCELLATION -> state.cancelledReserves.addKey(reader.getKey());
         case INVENTORY_CHUNK -> applyChunk(reader);
         case TRUNCATE_PATH -> truncatePath(reader.getSlot(), reader.getRevision());
+        case RENEW_PATH -> renewPath(reader.getSlot(), reader.getRevision());
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
@@ -200,6 +201,30 @@ final class DecisionApplier {
     after.setLastHopCount(record.lastHopCount());
     after.setModifiedIndex(logIndex);
     publishChange(slot, before, after);
+  }
+
+  private void renewPath(int slot, long pathRevision) {
+    loadRecord(slot);
+    ReservationRecord record = before.decode();
+    PathVersion renewed = record.findRenewablePath(pathRevision);
+    if (renewed == null) {
+      throw new IllegalStateException("slot " + slot + " cannot renew path " + pathRevision);
+    }
+    while (after.getPathCount() > 0) {
+      after.removeFirstPath();
+    }
+    for (PathVersion path : record.paths()) {
+      if (path.revision() != pathRevision) {
+        appendPath(path, path.revision());
+      }
+    }
+    appendPath(renewed, sequence);
+    reviseRecord(/* isAwaited= */ false, 0);
+    publishChange(slot, before, after);
+  }
+
+  private void appendPath(PathVersion path, long revision) {
+    after.appendPath(revision, path.links(), path.labels(), path.links().length, path.bookedMbps());
   }
 
   /** An ingress at {@code revision} may use the last path created at or before that revision. */

@@ -67,13 +67,15 @@ public final class CommandWriter {
     final int xid;
     final TableEntry entry;
     final Command command;
+    final boolean isRepair;
 
     /** Whether only the inspection of the command's meter was sent. */
     final boolean isInspection;
 
     SwitchMessage.@Nullable ErrorReply error;
 
-    SentCommand(int xid, TableEntry entry, Command command, boolean isInspection) {
+    SentCommand(int xid, TableEntry entry, Command command, boolean isInspection, boolean isRepair) {
+      this.isRepair = isRepair;
       this.xid = xid;
       this.entry = entry;
       this.command = command;
@@ -81,7 +83,7 @@ public final class CommandWriter {
     }
   }
 
-  /** {@code backlog} tells whether the window kept entries out of the batch. */
+  /** {@code backlog} tells whether the window or a repair kept entries out of the batch. */
   private record Batch(
       int barrierXid, long sentNanos, List<SentCommand> commands, boolean backlog) {}
 
@@ -92,6 +94,13 @@ public final class CommandWriter {
   private final Runnable rereadTables;
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<TableEntry> queued = new ArrayDeque<>();
+
+  /**
+   * The urgent entries without a rule. While one of them is queued or in flight, no other entry is
+   * written or retried, since it could take the last free table entry.
+   */
+  private final ArrayDeque<TableEntry> repairs = new ArrayDeque<>();
+
   private final ArrayDeque<Deferral> deferred = new ArrayDeque<>();
 
   /**
@@ -112,6 +121,7 @@ public final class CommandWriter {
   private int measuredCapacity = MIN_MEASURED_CAPACITY;
 
   private int inFlightCount;
+  private int inFlightRepairCount;
 
   /** The remainder of the deletions' share in quarters of a command, for the next batch. */
   private int deletionCredit;
@@ -163,9 +173,15 @@ public final class CommandWriter {
         entry.dueNanos = scheduler.getNanos() + gracePeriodNanos;
         deferred.add(new Deferral(entry, entry.dueNanos));
       }
-    } else if (entry.stage == Stage.IDLE || entry.stage == Stage.DEFERRED) {
+    } else if (entry.stage == Stage.IDLE
+        || entry.stage == Stage.DEFERRED
+        || entry.stage == Stage.QUEUED) {
+      if (!entry.hasInstalledRule() && entry.isUrgent()) {
+        repairs.add(entry);
+      } else if (entry.stage != Stage.QUEUED) {
+        queued.add(entry);
+      }
       entry.stage = Stage.QUEUED;
-      queued.add(entry);
       scheduleFlush();
     }
   }
@@ -272,8 +288,8 @@ public final class CommandWriter {
       takeExpiredCommands(limit, commands);
     }
     takeQueuedCommands(limit, commands);
-    boolean backlog = commands.size() == limit;
-    if (batches.isEmpty() || !commands.isEmpty()) {
+    boolean backlog = commands.size() == limit || !queued.isEmpty();
+    if (!isRepairing() && (batches.isEmpty() || !commands.isEmpty())) {
       takeRetriedCommands(
           Math.min(limit, commands.size() + Math.ceilDiv(limit, RETRY_DIVISOR)), commands);
     }
@@ -304,18 +320,26 @@ public final class CommandWriter {
   }
 
   private void takeQueuedCommands(int limit, List<SentCommand> commands) {
-    while (commands.size() < limit && !queued.isEmpty()) {
-      TableEntry entry = queued.remove();
+    while (commands.size() < limit) {
+      boolean isRepair = isRepairing();
+      TableEntry entry = isRepair ? repairs.poll() : queued.poll();
+      if (entry == null) {
+        return;
+      }
       if (entry.stage == Stage.QUEUED) {
-        sendNextCommand(entry, commands);
+        sendNextCommand(entry, isRepair, commands);
       }
     }
+  }
+
+  private boolean isRepairing() {
+    return !repairs.isEmpty() || inFlightRepairCount > 0;
   }
 
   private void takeRetriedCommands(int limit, List<SentCommand> commands) {
     TableEntry entry;
     while (commands.size() < limit && (entry = refusals.pollRetry()) != null) {
-      sendNextCommand(entry, commands);
+      sendNextCommand(entry, /* isRepair= */ false, commands);
     }
   }
 
@@ -324,12 +348,12 @@ public final class CommandWriter {
       Deferral deferral = expired.remove();
       TableEntry entry = deferral.entry();
       if (entry.stage == Stage.DEFERRED && entry.dueNanos == deferral.dueNanos()) {
-        sendNextCommand(entry, commands);
+        sendNextCommand(entry, /* isRepair= */ false, commands);
       }
     }
   }
 
-  private void sendNextCommand(TableEntry entry, List<SentCommand> commands) {
+  private void sendNextCommand(TableEntry entry, boolean isRepair, List<SentCommand> commands) {
     Command command = entry.getNextCommand();
     entry.stage = Stage.IDLE;
     entry.hasChanged = false;
@@ -340,7 +364,8 @@ public final class CommandWriter {
       entry.stage =
           command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
       int xid = needsInspection ? meterInspector.startInspection(meterId) : session.send(command);
-      commands.add(new SentCommand(xid, entry, command, needsInspection));
+      commands.add(new SentCommand(xid, entry, command, needsInspection, isRepair));
+      inFlightRepairCount += isRepair ? 1 : 0;
     }
   }
 
@@ -390,6 +415,7 @@ public final class CommandWriter {
     inFlightCount -= batch.commands().size();
     long nowNanos = scheduler.getNanos();
     for (SentCommand sent : batch.commands()) {
+      inFlightRepairCount -= sent.isRepair ? 1 : 0;
       sent.entry.stage = Stage.IDLE;
       if (sent.isInspection) {
         finishInspection(sent);

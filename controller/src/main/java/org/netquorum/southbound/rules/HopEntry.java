@@ -19,6 +19,8 @@ final class HopEntry extends TableEntry {
   private enum Content {
     NO_RULE,
     TARGET_RULE,
+    /** Forwards as the target rule does, in the format of an earlier release. */
+    LEGACY_RULE,
     OTHER_RULE
   }
 
@@ -61,8 +63,13 @@ final class HopEntry extends TableEntry {
 
   void setInstalled(FlowRule rule) {
     HopRule target = getTarget();
-    content =
-        target != null && target.hasActionsOf(rule) ? Content.TARGET_RULE : Content.OTHER_RULE;
+    if (target != null && target.hasActionsOf(rule)) {
+      content = Content.TARGET_RULE;
+    } else if (target != null && target.hasActionsOf(rule.withFormat(FlowRule.Format.CURRENT))) {
+      content = Content.LEGACY_RULE;
+    } else {
+      content = Content.OTHER_RULE;
+    }
   }
 
   @Override
@@ -145,6 +152,14 @@ final class HopEntry extends TableEntry {
     }
   }
 
+  @Override
+  boolean onRefused() {
+    if (committed != null && (content == Content.NO_RULE || content == Content.OTHER_RULE)) {
+      table.getContext().missingRuleListener().onRuleMissing(committed.slot(), committed.pathRevision());
+    }
+    return false;
+  }
+
   private boolean holdsCommittedRule() {
     return content == Content.TARGET_RULE && (earlyRule == null || isEarlyRuleCommitted());
   }
@@ -160,6 +175,8 @@ final class HopEntry extends TableEntry {
   private void updateContent(@Nullable HopRule previousTarget) {
     if (previousTarget != null && content == Content.TARGET_RULE) {
       setInstalled(previousTarget.toFlowRule());
+    } else if (previousTarget != null && content == Content.LEGACY_RULE) {
+      setInstalled(previousTarget.toFlowRule().withFormat(FlowRule.Format.LEGACY_ACTIONS));
     }
   }
 }

@@ -179,8 +179,14 @@ public final class IngressEntry extends TableEntry {
   boolean isUrgent() {
     Claim unreleased = findUnreleasedClaim();
     return unreleased != null
-        && (unreleased.record.retiredRevision() != 0
+        && (hasConfirmedPath(unreleased.record)
+            || table.getIngressOrder().hasUrgentWaiter(this)
             || table.getRefusedMatches().blocksWiderMatch(this));
+  }
+
+  private static boolean hasConfirmedPath(ReservationRecord record) {
+    return record.phase() == ReservationRecord.Phase.ACTIVE
+        && record.paths().getFirst().revision() <= record.retiredRevision();
   }
 
   void suspendHopWaits() {
@@ -268,7 +274,7 @@ public final class IngressEntry extends TableEntry {
         && hasLegacyPriority()
         && installed.createdRevision() == rule.createdRevision()
         && !installed.withFormat(Format.CURRENT).equals(rule)) {
-      return hasDropRule() && !table.getRefusedMatches().awaitRefusedMatches(this)
+      return hasDropRule() && !awaitRefusedMatches()
           ? null
           : new AddRule(rule.withFormat(Format.LEGACY_PRIORITY));
     }
@@ -284,9 +290,26 @@ public final class IngressEntry extends TableEntry {
     IngressOrder order = table.getIngressOrder();
     sequenceLimit = Math.min(sequenceLimit, order.getNextSequence());
     return order.awaitNarrowerRules(this, sequenceLimit, hasDropRule())
-            && (rule.isDropRule() || table.getRefusedMatches().awaitRefusedMatches(this))
+            && (rule.isDropRule() || awaitRefusedMatches())
         ? new AddRule(rule)
         : null;
+  }
+
+  /** Returns whether this entry may forward; if not, reports its rule as missing. */
+  private boolean awaitRefusedMatches() {
+    boolean mayForward = table.getRefusedMatches().awaitRefusedMatches(this);
+    if (!mayForward) {
+      reportIfRuleMissing();
+    }
+    return mayForward;
+  }
+
+  private void reportIfRuleMissing() {
+    Claim claim = findUnreleasedClaim();
+    PathVersion path = claim == null ? null : claim.record.getCurrentPath();
+    if (claim != null && path != null && !isInstalled(claim.record, path)) {
+      context.missingRuleListener().onRuleMissing(claim.record.slot(), path.revision());
+    }
   }
 
   /**
@@ -468,6 +491,7 @@ public final class IngressEntry extends TableEntry {
 
   @Override
   boolean onRefused() {
+    reportIfRuleMissing();
     boolean triesDropRule = !lastCommandRefused && isUncovered();
     isDropRuleRefused = lastCommandRefused && installed == null;
     isOverwriteRefused = forwardsRefusedMatch();

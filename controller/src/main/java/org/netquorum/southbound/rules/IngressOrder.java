@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -19,7 +20,8 @@ final class IngressOrder {
   /**
    * After a restart all matches are uncovered, and comparing each pair would take quadratic time.
    * Beyond this count an uncovered match is assumed to overlap. The replacement of a drop rule is
-   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered.
+   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered. An urgent
+   * entry assumes it only of urgent ones, since the others would take its table entry.
    */
   private static final int MAX_COMPARISON_COUNT = 256;
 
@@ -29,6 +31,9 @@ final class IngressOrder {
 
   /** By priority, and then by sequence number. */
   private final TreeMap<Integer, TreeMap<Long, Uncovered>> uncovered = new TreeMap<>();
+
+  /** The uncovered entries for which an urgent entry has waited. */
+  private final Set<IngressEntry> urgentlyAwaited = new HashSet<>();
 
   private long nextSequence;
 
@@ -46,6 +51,10 @@ final class IngressOrder {
 
   boolean mayHaveWiderMatch(IngressEntry entry) {
     return entry.getMatch().getPriority() > lowestPriority;
+  }
+
+  boolean hasUrgentWaiter(IngressEntry entry) {
+    return urgentlyAwaited.contains(entry);
   }
 
   /** Returns a number above the sequence number of each match that is uncovered now. */
@@ -66,6 +75,7 @@ final class IngressOrder {
   private void removeUncovered(IngressEntry entry) {
     Uncovered removed = uncoveredByEntry.remove(entry);
     if (removed != null) {
+      urgentlyAwaited.remove(entry);
       uncovered.computeIfPresent(
           entry.getMatch().getPriority(),
           (_, entries) -> {
@@ -83,12 +93,14 @@ final class IngressOrder {
    */
   boolean awaitNarrowerRules(IngressEntry entry, long sequenceLimit, boolean replacesDropRule) {
     int comparisonCount = 0;
+    boolean isUrgent = entry.isUrgent();
     // The entries that will be covered last come first, which keeps the number of wake-ups low.
     for (var entries : uncovered.tailMap(entry.getMatch().getPriority(), false).values()) {
       for (Uncovered narrower : entries.headMap(sequenceLimit).reversed().values()) {
-        if ((!replacesDropRule && ++comparisonCount > MAX_COMPARISON_COUNT)
+        if ((!replacesDropRule && (!isUrgent || narrower.entry().isUrgent()) && ++comparisonCount > MAX_COMPARISON_COUNT)
             || narrower.entry().getMatch().overlaps(entry.getMatch())) {
-          if (narrower.waiters().isEmpty()) {
+          boolean becomesUrgent = isUrgent && urgentlyAwaited.add(narrower.entry());
+          if (becomesUrgent || narrower.waiters().isEmpty()) {
             // It may have omitted its drop rule for lack of a wider match.
             narrower.entry().resumeUpdate();
           }

@@ -234,7 +234,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     }
     Inventory inventory = reservations.getInventory();
     for (PathVersion path : before.paths()) {
-      if (isTruncated(before, path) || (isSameReservation(before, after) && hasPath(after, path))) {
+      if (isTruncated(before, path) || (isSameReservation(before, after) && hasHopRules(after, path))) {
         continue;
       }
       for (int hop = 0; hop < path.links().length; hop++) {
@@ -302,6 +302,19 @@ public final class RuleFeed implements ReservationTable.Listener {
   private static boolean isSameReservation(
       ReservationRecord record, @Nullable ReservationRecord other) {
     return other != null && other.createdRevision() == record.createdRevision();
+  }
+
+  /** A renewed path has another revision, but the same rules. */
+  private static boolean hasHopRules(@Nullable ReservationRecord record, PathVersion path) {
+    if (record != null) {
+      for (PathVersion candidate : record.paths()) {
+        if (Arrays.equals(candidate.labels(), path.labels())
+            && Arrays.equals(candidate.links(), path.links())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean hasPath(@Nullable ReservationRecord record, PathVersion path) {

@@ -187,8 +187,6 @@ public final class RuleTable {
     unrecognizedRuleCount =
         actual.unrecognizedRules.stream().filter(rule -> rule.tableId() == 0).count();
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
-    hops.values().stream().filter(HopEntry::isUrgent).forEach(newWriter::enqueue);
-    ingresses.values().stream().filter(IngressEntry::isUrgent).forEach(newWriter::enqueue);
     hops.values().forEach(newWriter::enqueue);
     ingresses.values().forEach(newWriter::enqueue);
     for (SwitchMessage.Meter meter : actual.meters) {
@@ -321,6 +319,12 @@ public final class RuleTable {
     @Override
     boolean needsGracePeriod() {
       return command instanceof ControllerMessage.DeleteMeter;
+    }
+
+    /** A repair may need the table entry of an unrecognized rule. */
+    @Override
+    boolean isUrgent() {
+      return command instanceof ControllerMessage.DeleteUnrecognizedRule;
     }
 
     @Override
