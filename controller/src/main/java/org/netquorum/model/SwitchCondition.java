@@ -14,5 +14,7 @@ public enum SwitchCondition {
   /** The switch refused a request other than a role, rule or meter change. */
   REFUSED_REQUEST,
   /** The switch lacks ports that the inventory lists. */
-  MISSING_PORTS
+  MISSING_PORTS,
+  /** More commands wait for the switch than it executes in a second. */
+  COMMAND_BACKLOG
 }

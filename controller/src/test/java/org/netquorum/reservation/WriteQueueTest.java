@@ -191,6 +191,26 @@ class WriteQueueTest {
     assertReserveStartsAtOnce("c", "e");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "d", "e"})
+  void writesForASwitchWithABacklogLeaveTheWindowAndHaveTheirOwnLimit(String switchId) {
+    cluster.confirmsIngress = false;
+    submitBurst("c", "e");
+    int switchIndex = cluster.getState().getInventory().findSwitch(switchId);
+    cluster.linkStates.setCondition(switchIndex, SwitchCondition.COMMAND_BACKLOG);
+    cluster.advanceMillis(400);
+    assertReserveStartsAtOnce("a", "b");
+    cluster.assertRefused(Reason.OVERLOADED, submitReserve("c", "e"));
+
+    cluster.advanceMillis(5000);
+    for (int count = 0; count < 85; count++) {
+      assertReserveStartsAtOnce("c", "e");
+    }
+    cluster.assertRefused(Reason.OVERLOADED, submitReserve("c", "e"));
+    cluster.linkStates.setCondition(switchIndex, null);
+    assertReserveStartsAtOnce("c", "e");
+  }
+
   @Test
   void writesThatWaitForTheLinksOfAnUnreachableEndpointLeaveTheWindow() {
     cluster.linkStates.unreachableSwitches.add(cluster.getState().getInventory().findSwitch("e"));

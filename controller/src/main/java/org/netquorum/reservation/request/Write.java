@@ -398,6 +398,15 @@ final class Write implements ProposalTracker.Proposer {
         && (record == null || !record.canResizeWithoutPath(request.bandwidthMbps()))) {
       waitForFreshView();
     } else {
+      Inventory inventory = search.bookings().getInventory();
+      int blockedSwitch =
+          record == null && !plan.candidates().isEmpty()
+              ? dispatcher.findBlockedHop(plan.candidates().getFirst(), inventory)
+              : -1;
+      if (blockedSwitch >= 0) {
+        failWrite(WriteErrors.createBlockedError(inventory.getSwitch(blockedSwitch).id()));
+        return;
+      }
       blockingSwitchId = plan.blockingSwitchId();
       proposeAttempt(addPlan(createAttempt(), search, plan));
     }
@@ -612,6 +621,8 @@ final class Write implements ProposalTracker.Proposer {
     flowCacheDelayNanos = context.flowCacheLag().getDelayNanos(record);
     if (isUnreachable(record.demand().source())) {
       leaveWindow(/* isCompleted= */ false);
+    } else {
+      moveToSwitchLimit(dispatcher::hasBacklog);
     }
     if (!request.waitsForInstall()) {
       // The switches' work is part of the write: otherwise their backlog would have no bound.
@@ -695,13 +706,21 @@ final class Write implements ProposalTracker.Proposer {
     } else if (occupiesWindow && ageNanos > InFlightWindow.TARGET_LATENCY_NANOS / 2) {
       if (findAwaitedSwitch(this::isUnreachable) >= 0) {
         leaveWindow(/* isCompleted= */ false);
-      } else if (request.kind() != Request.Kind.RELEASE) {
-        refusingSwitch = findAwaitedSwitch(this::installsNoRules);
-        if (refusingSwitch >= 0) {
-          dispatcher.addBlockedWrites(refusingSwitch, 1);
-          leaveWindow(/* isCompleted= */ false);
-        }
+      } else {
+        moveToSwitchLimit(
+            switchIndex ->
+                dispatcher.hasBacklog(switchIndex)
+                    || (request.kind() != Request.Kind.RELEASE && installsNoRules(switchIndex)));
       }
+    }
+  }
+
+  /** Counts the write against an awaited switch that meets {@code condition}, if there is one. */
+  private void moveToSwitchLimit(IntPredicate condition) {
+    refusingSwitch = findAwaitedSwitch(condition);
+    if (refusingSwitch >= 0) {
+      dispatcher.addBlockedWrites(refusingSwitch, 1);
+      leaveWindow(/* isCompleted= */ false);
     }
   }
 

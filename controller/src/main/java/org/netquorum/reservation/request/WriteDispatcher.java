@@ -1,5 +1,8 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.inventory.Inventory;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -22,6 +25,10 @@ public final class WriteDispatcher implements DecisionListener {
   private static final int CLUSTER_WINDOW_SIZE = 2048;
 
   private static final int MIN_WINDOW_SIZE = 128;
+
+  /** A switch with a backlog gets this fraction of the base window, as a late window does. */
+  private static final int BACKLOG_LIMIT_DIVISOR = 8;
+
   private static final long CHECK_PERIOD_NANOS = 50_000_000L;
 
   private final WriteContext context;
@@ -31,7 +38,7 @@ public final class WriteDispatcher implements DecisionListener {
   /** Also holds the writes that are answered, but not yet installed. */
   private final List<Write> startedWrites = new ArrayList<>();
 
-  /** By switch: the writes that have left their window because it installs no rules. */
+  /** By switch: the writes that have left their window because it installs rules late or never. */
   private final Int2IntOpenHashMap blockedCounts = new Int2IntOpenHashMap();
 
   private volatile int windowSize = MIN_WINDOW_SIZE;
@@ -97,12 +104,33 @@ public final class WriteDispatcher implements DecisionListener {
     blockedCounts.remove(switchIndex, 0);
   }
 
-  /** Returns an endpoint for which a whole base window of writes waits, or -1. */
+  /** Returns an endpoint that has reached its limit of waiting writes, or -1. */
   int findBlockedEndpoint(Demand demand) {
-    if (blockedCounts.get(demand.source()) >= windowSize) {
+    if (isAtLimit(demand.source())) {
       return demand.source();
     }
-    return blockedCounts.get(demand.destination()) >= windowSize ? demand.destination() : -1;
+    return isAtLimit(demand.destination()) ? demand.destination() : -1;
+  }
+
+  /** Returns a switch of {@code route} that has a backlog and has reached its limit, or -1. */
+  int findBlockedHop(Route route, Inventory inventory) {
+    for (int hop = 0; hop < route.getLinksCount() && !blockedCounts.isEmpty(); hop++) {
+      int switchIndex = inventory.getTarget(route.getLinks(hop));
+      if (isAtLimit(switchIndex) && hasBacklog(switchIndex)) {
+        return switchIndex;
+      }
+    }
+    return -1;
+  }
+
+  boolean hasBacklog(int switchIndex) {
+    return context.planner().getSwitchStates().hasCondition(switchIndex, SwitchCondition.COMMAND_BACKLOG);
+  }
+
+  private boolean isAtLimit(int switchIndex) {
+    int blockedCount = blockedCounts.get(switchIndex);
+    return blockedCount >= windowSize
+        || (blockedCount >= windowSize / BACKLOG_LIMIT_DIVISOR && hasBacklog(switchIndex));
   }
 
   private void checkWrites() {

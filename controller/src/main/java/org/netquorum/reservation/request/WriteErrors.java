@@ -127,7 +127,7 @@ final class WriteErrors {
 
   static ApiException createBlockedError(String switchId) {
     return createOverloadError(
-        "too many writes wait for switch \"%s\", which cannot install rules".formatted(switchId));
+        "too many writes wait for switch \"%s\" to install their rules".formatted(switchId));
   }
 
   static ApiException createSearchTimeoutError() {

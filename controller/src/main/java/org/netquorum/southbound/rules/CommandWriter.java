@@ -111,6 +111,7 @@ public final class CommandWriter {
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final RefusalTracker refusals;
   private final MeterInspector meterInspector;
+  private final BacklogDetector backlogDetector;
   private final long gracePeriodNanos;
   private int window = INITIAL_WINDOW;
 
@@ -148,6 +149,7 @@ public final class CommandWriter {
     gracePeriodNanos =
         Math.max(GRACE_PERIOD_NANOS, owned.getRules().getContext().ingressReporter().getLagNanos());
     meterInspector = new MeterInspector(session, owned.getRules());
+    backlogDetector = new BacklogDetector(owned);
     refusals =
         new RefusalTracker(
             owned,
@@ -216,6 +218,7 @@ public final class CommandWriter {
   /** Discards all queued commands. */
   public void close() {
     closed = true;
+    owned.clearCondition(SwitchCondition.COMMAND_BACKLOG);
   }
 
   public int getInFlightCount() {
@@ -233,6 +236,7 @@ public final class CommandWriter {
       scheduleFlush();
     }
     checkBarrierTimeout(elapsedTicks);
+    backlogDetector.tick(elapsedTicks, repairs.size() + queued.size());
     while (!deferred.isEmpty() && nowNanos - deferred.element().dueNanos() >= 0) {
       expired.add(deferred.remove());
     }
@@ -326,6 +330,7 @@ public final class CommandWriter {
       if (entry == null) {
         return;
       }
+      backlogDetector.onDequeued();
       if (entry.stage == Stage.QUEUED) {
         sendNextCommand(entry, isRepair, commands);
       }
