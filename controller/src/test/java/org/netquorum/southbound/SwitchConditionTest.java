@@ -112,7 +112,7 @@ class SwitchConditionTest {
 
   @ParameterizedTest
   @CsvSource({"5, true", "5, false", "50, true", "50, false", "2000, true", "2000, false"})
-  void slowSwitchIsNeitherReportedNorDisconnected(
+  void slowSwitchStaysConnectedAndReportsOnlyItsBacklog(
       int commandsPerSecond, boolean prioritizesEchoes) {
     faulty.nanosPerCommand = 1_000_000_000 / commandsPerSecond;
     faulty.prioritizesEchoes = prioritizesEchoes;
@@ -123,9 +123,14 @@ class SwitchConditionTest {
     }
     // Each reservation needs a meter and a rule.
     for (int step = 0; step < 25 * reservationCount / commandsPerSecond + 5; step++) {
-      assertConditionsAfter(100);
+      fixture.events.runFor(100);
+      if (!owner.conditions.isEmpty()) {
+        assertEquals(Set.of("s2 COMMAND_BACKLOG"), owner.conditions.keySet());
+        assertTrue(commandsPerSecond < reservationCount);
+      }
       assertEquals(List.of(), owner.observations);
     }
+    assertConditionsAfter(0);
     fixture.invariants.checkConverged();
   }
 

@@ -41,7 +41,8 @@ class BlockFormatTest {
       0c 02 07 01 07
       0d 07 0b
       0e 021801
-      0f 07 01 00
+      0f 07 01
+      10 07 01 00
       """;
 
   @Test
@@ -64,6 +65,7 @@ class BlockFormatTest {
     writer.addLowerBooking(7, 11);
     writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
     writer.addTruncatePath(7, 100);
+    writer.addRenewPath(7, 100);
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision();
     // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.
