@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -186,6 +187,52 @@ class RestorationProgressTest {
     cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(3, getRecord(cluster, "r").paths().size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, DOWN", "1, ACTIVE"})
+  void abandonedPathDoesNotKeepTheTableEntryThatItsReservationNeeds(
+      int installedPathIndex, Phase expectedPhase) {
+    ScriptedCluster cluster =
+        new ScriptedCluster("a b 10 1", "a x 10 2", "x b 10 2", "a y 10 3", "y b 10 3");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    for (String id : List.of("x", "y")) {
+      cluster.advanceMillis(100);
+      cluster.linkStates.setCondition(
+          cluster.getState().getInventory().findSwitch(id), SwitchCondition.REFUSED_RULE);
+    }
+    assertEquals(3, getRecord(cluster, "r").paths().size());
+    reportBlockedIngress(cluster, installedPathIndex);
+    cluster.advanceMillis(1000);
+    assertEquals(expectedPhase, getRecord(cluster, "r").phase());
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(100);
+    cluster.linkStates.setCondition(cluster.getState().getInventory().findSwitch("x"), null);
+    cluster.advanceMillis(1000);
+    assertEquals(List.of(1L, 0L), List.of(cluster.getBookedMbps(1), cluster.getBookedMbps(3)));
+  }
+
+  /** Asserts the symptom of the known issue MINOR-17. */
+  @Test
+  void delayedTeardownStillAppliesAfterTheIngressWasUnblocked() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 10 2");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
+    cluster.replicas.getLast().withholdsProposals = true;
+    BlockedIngressListener listener = reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
+    cluster.advanceMillis(300);
+    listener.onBlockedIngressChanged(0, null);
+    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
+    cluster.commit(cluster.withheldProposals.getFirst());
+    cluster.advanceMillis(100);
+    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase(), "MINOR-17 is fixed; expect ACTIVE");
   }
 
   /** Reports the ingress of "r" to a controller whose share does not contain its slot. */

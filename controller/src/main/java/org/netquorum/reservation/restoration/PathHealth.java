@@ -64,8 +64,8 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether the record's unconfirmed paths and a broken one all use full tables. Only the
-   * confirmation of a new path or of {@code DOWN} deletes the broken path's rules. A table may have
+   * Returns whether the record's intact paths are all unconfirmed and use full tables, and an earlier path, intact or broken, may occupy one. Only the
+   * confirmation of a new path or of {@code DOWN} deletes that path's rules. A table may have
    * refused other rules only, so a new path may work nevertheless.
    */
   boolean isDeadlocked(ReservationRecord record) {
@@ -79,6 +79,8 @@ public final class PathHealth {
         occupiesFullTable |= usesFullTable(record, path);
       } else if (path.revision() <= record.retiredRevision() || !usesFullTable(record, path)) {
         return false;
+      } else {
+        occupiesFullTable |= path.revision() != current.revision();
       }
     }
     return occupiesFullTable;
@@ -90,12 +92,16 @@ public final class PathHealth {
         .anyMatch(path -> path.revision() == pathRevision && !isFreshlyBroken(record, path));
   }
 
-  /** Returns whether the path with {@code pathRevision} would need no replacement once renewed. */
-  boolean canReturnToPath(ReservationRecord record, long pathRevision) {
+  /**
+   * Returns whether the path with {@code pathRevision} works and a switch may refuse the current one.
+   * It is false if the renewed path would at once be replaced with the current one's route again.
+   */
+  boolean shouldReturnToPath(ReservationRecord record, long pathRevision) {
     PathVersion path = record.findRenewablePath(pathRevision);
     return path != null
+        && (crossesAvoidedSwitch(record, record.paths().getLast())
+            || (hasFullDestination(record) && !crossesAvoidedSwitch(record, path)))
         && !isBrokenByInventory(record, path)
-        && !crossesAvoidedSwitch(record, path)
         && Arrays.stream(path.links()).allMatch(this::isStableLink);
   }
 

@@ -202,11 +202,9 @@ public final class Restorer
     }
   }
 
-  /** Returns to the path in use if a full destination, which no path avoids, blocks the move. */
   private void revertRefusedMove(BlockedIngress blocked) {
     ReservationRecord record = blocked.record();
-    if (pathHealth.hasFullDestination(record)
-        && pathHealth.canReturnToPath(record, blocked.installedPathRevision())) {
+    if (pathHealth.shouldReturnToPath(record, blocked.installedPathRevision())) {
       renewals.renewPath(record.slot(), record.revision(), blocked.installedPathRevision());
     }
   }
