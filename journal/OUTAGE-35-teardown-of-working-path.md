@@ -19,8 +19,8 @@ Reports of refused hops would not suffice: the ingress may forward to an earlier
 
 **Cost.** A blocked reservation is `DOWN` after about 0.3 s instead of 1.9 s, also if a later retry would have succeeded. It delivers nothing then, but other requests can take its bandwidth.
 
-**Limit.** A proposed teardown is not withdrawn. It still applies if the last hop is confirmed between its proposal and its commit. No run showed that.
+**Limit.** A proposed teardown is not withdrawn ([MINOR-17](MINOR-17-teardown-is-not-withdrawn.md)).
 
 **A related lead** of the same tester was confirmed in a scripted cluster: a detour moved to a shorter path although its destination refused rules, and kept both paths booked. Such moves now
-wait until the destination accepts rules (`RestorationProgressTest.detourMovesOnlyOnceItsDestinationAcceptsRules`). A move whose own rule is the first to be refused still keeps both bookings
-until an entry is free; its old path delivers meanwhile.
+wait until the destination accepts rules (`RestorationProgressTest.detourMovesOnlyOnceItsDestinationAcceptsRules`). A move whose own rule is the first to be refused is
+[OUTAGE-45](OUTAGE-45-refused-move-keeps-both-paths.md).

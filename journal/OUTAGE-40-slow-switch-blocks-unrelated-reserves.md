@@ -4,10 +4,14 @@
 
 **Promise.** A25 ("clients take turns"), and the aim of OUTAGE-12. docs/data-plane.md supports switches with 5 commands/s.
 
-**Cause** (read from the code, not confirmed by a patch). A write leaves the shared `InFlightWindow` only if its switch is unreachable or has a condition (`Write.installsNoRules`). A slow switch answers every barrier, so its writes hold their slots for 4.5 s.
+**Cause.** A write leaves the shared `InFlightWindow` only if its switch is unreachable or has a condition (`Write.installsNoRules`). A slow switch answers every barrier, so its writes hold their slots for 4.5 s.
 
 **Runs** on 781658d5. The bug showed in 2 of 2 runs, and 0 of 1 with `--control`. The slow pair got 30 to 65 committed reserves per second. Unrelated reserves took up to 2.4 s (control: 0.6 s), and 2 of about 20 got `OVERLOADED`. `status` listed no problem.
 
-**Fix.** Not reached.
+**Fix.** The owner, which alone knows the queue and its rate, raises `COMMAND_BACKLOG` (`BacklogDetector`). Writes that wait for such a switch count against it instead of the shared window.
+The latency of a write alone cannot tell one slow switch from an overloaded cluster.
 
-**Test.** `known-issues/run OUTAGE-40` is an expected failure.
+**Test.** `CommandBacklogTest` and `WriteQueueTest.writesForASwitchWithABacklog*`. In the reproduction, all 47 unrelated reserves were `INSTALLED` within 0.5 s.
+`SwitchConditionTest` required that a slow switch has no condition; it now permits this one.
+
+**Cost.** Past an eighth of the base window, reserves through that switch get `OVERLOADED` at once instead of after a wait. Detection takes 1 s, during which a burst of six base windows still delays others.

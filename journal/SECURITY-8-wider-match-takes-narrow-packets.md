@@ -8,10 +8,10 @@
 
 **Test.** `OverlappingMatchesTest.enclosingMatchDropsWhileAFullTableRefusesANarrowMatch`.
 
-**Cost.** Those wider reservations deliver nothing until an entry is free or the narrow one is released. They stay `INSTALLED`, with the fault `RULES_REFUSED`.
+**Cost.** Those wider reservations deliver nothing until an entry is free or the narrow one is released. They are `COMMITTED` meanwhile (WRONG-12), with the fault `RULES_REFUSED`.
 One table entry cannot both forward the wide match and spare the narrow one, and the narrow reservation is committed, so loss was preferred to misdelivery.
 
-This is an exception to "after `INSTALLED`, packets arrive". The controller simulation does not exercise it, since its full tables refuse overwrites too.
+This is an exception to "after `INSTALLED`, packets arrive". The controller simulation reaches it only at the end of a fault (TEST-5).
 
 **Regression.** The first version retried a refused overwrite after the table had recovered, which the simulation's `InstalledDelivery` reported. Only a new refusal
 of the narrow match repeats it now (`wideRuleIsNotStoppedAfterItsSwitchHasRecovered`).

@@ -59,4 +59,6 @@ Another independent model reviewer read the changes between b2def74d and e308845
 | Test | Verdict | Replacement |
 |---|---|---|
 | `LegacyReplayTest` | Weaker: it ignored the snapshot's lost labels | It computes the exact labels for each replica |
+| `SeededBugTest`: ingress rule first | Weaker: the flow cache lag hid the bug under `SLOW_SWITCH` | The old row beside the new one. Seeds 17 to 32 have no lag, and reveal it |
+| `RestorationProgressTest.brokenPathIsDeleted*` | Weaker: no test joined the ingress's report and the teardown | `ReservationApiTest.brokenPathIsRestoredAlthoughItsRuleFillsTheDestinationTable` |
 | `OverloadTest` | Wrong: it required that `OUTCOME_UNKNOWN` has no effect, which A9 allows | The assertion of 0.2.0, beside the new bound of 1% unknown outcomes |

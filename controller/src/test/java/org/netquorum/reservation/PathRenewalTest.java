@@ -102,6 +102,18 @@ class PathRenewalTest {
     assertConfirmedBookings(10, 0);
   }
 
+  /** Asserts the symptom of the known issue OUTAGE-45. */
+  @Test
+  void refusedMoveKeepsBothPathsIfTheWorkingOneCrossesAnotherFullTable() {
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    cluster.setLinkState(0, LinkState.UP);
+    refuseRules("x");
+    reportRefusedMove();
+    assertEquals(installed.revision(), getRecord().paths().getFirst().revision(), "OUTAGE-45 is fixed");
+    assertEquals(List.of(10L, 10L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(2)));
+  }
+
   @Test
   void refusedResizeDoesNotReturnToANarrowerPath() {
     cluster.resize("r", 50);

@@ -107,6 +107,15 @@ class DuplicateDpidTest {
     assertNeitherIsProgrammed(owner);
   }
 
+  /** Asserts the symptom of the known issue WRONG-12. */
+  @Test
+  void cloneWithEqualPortDurationsIsNotDetected() {
+    clone.generation = original.generation;
+    clone.connect(owner);
+    fixture.events.runFor(3000);
+    assertEquals(Map.of(), owner.conditions, "WRONG-12 is fixed; expect DUPLICATE_DPID");
+  }
+
   @Test
   void switchThatIgnoresStatisticsKeepsItsComparedConnections() {
     original.ignoresStatistics = true;
