@@ -248,7 +248,10 @@ class ReservationApiTest {
     emulators.setTableLimit("a", 1);
     try {
       client.reserve(
-          createRequest("narrow").setMatch(match.setVlan(7)).setWaitFor(ReservationState.COMMITTED).build());
+          createRequest("narrow")
+              .setMatch(match.setVlan(7))
+              .setWaitFor(ReservationState.COMMITTED)
+              .build());
       waitUntil(() -> getReservation("wide").getState(), ReservationState.COMMITTED::equals);
     } finally {
       emulators.setTableLimit("a", Integer.MAX_VALUE);

@@ -1,7 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.reservation.installation.RenewalProposer;
-import org.netquorum.model.MissingRuleListener;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,12 +15,14 @@ import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
+import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.LostLabelProposer;
+import org.netquorum.reservation.installation.RenewalProposer;
 import org.netquorum.reservation.installation.RetirementProposer;
 import org.netquorum.reservation.installation.TruncationProposer;
 import org.netquorum.reservation.inventory.InventoryLoader;

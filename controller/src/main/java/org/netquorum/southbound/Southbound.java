@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.MissingRuleListener;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -18,6 +17,7 @@ import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
@@ -137,10 +137,12 @@ public final class Southbound {
     });
     logScheduler.execute(() -> {
       feed.start();
-      logScheduler.repeat(LEADER_POLL_NANOS, () -> {
- hopExchange.setLeaderId(log.getLeaderId());
- hopExchange.setMembers(log.getMembers());
- });
+      logScheduler.repeat(
+          LEADER_POLL_NANOS,
+          () -> {
+            hopExchange.setLeaderId(log.getLeaderId());
+            hopExchange.setMembers(log.getMembers());
+          });
       logScheduler.repeat(TimeUnit.SECONDS.toNanos(1), this::checkReadiness);
     });
   }

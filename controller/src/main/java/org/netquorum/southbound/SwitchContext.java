@@ -1,12 +1,12 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.MissingRuleListener;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.HopExchange;

@@ -15,8 +15,7 @@ import org.netquorum.model.SwitchCondition;
 
 /** The reservation "r" is installed on a-x-b, and a-b is a slower, wider alternative. */
 class PathRenewalTest {
-  private final ScriptedCluster cluster =
-      new ScriptedCluster("a x 10 1", "x b 10 1", "a b 100 5");
+  private final ScriptedCluster cluster = new ScriptedCluster("a x 10 1", "x b 10 1", "a b 100 5");
   private final ScriptedCluster.Replica owner = cluster.replicas.get(1);
   private final ReservationRecord installed;
 
@@ -55,7 +54,8 @@ class PathRenewalTest {
     cluster.advanceMillis(100);
     assertTrue(getRecord().isSettled());
     assertEquals(
-        List.of(transitMbps, directMbps), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(2)));
+        List.of(transitMbps, directMbps),
+        List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(2)));
   }
 
   @Test
@@ -110,7 +110,8 @@ class PathRenewalTest {
     cluster.setLinkState(0, LinkState.UP);
     refuseRules("x");
     reportRefusedMove();
-    assertEquals(installed.revision(), getRecord().paths().getFirst().revision(), "OUTAGE-45 is fixed");
+    assertEquals(
+        installed.revision(), getRecord().paths().getFirst().revision(), "OUTAGE-45 is fixed");
     assertEquals(List.of(10L, 10L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(2)));
   }
 

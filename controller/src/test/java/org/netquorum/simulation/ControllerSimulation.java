@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.FlowCacheLag;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.stream.Stream;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.simulation.checker.BoundedViews;
 import org.netquorum.simulation.checker.CatchUpFirst;
 import org.netquorum.simulation.checker.Convergence;
@@ -94,7 +94,8 @@ public final class ControllerSimulation {
     return (seed - 1) / SEEDS_PER_LAG % 2 == 0 ? FlowCacheLag.DEFAULT : FlowCacheLag.NONE;
   }
 
-  private static DeploymentSettings drawSettings(RandomGenerator random, FlowCacheLag flowCacheLag) {
+  private static DeploymentSettings drawSettings(
+      RandomGenerator random, FlowCacheLag flowCacheLag) {
     // Small limits make a short run evict entries, compact the log and send snapshots.
     ConsensusOptions.Limits limits =
         random.nextInt(4) == 0
@@ -108,7 +109,8 @@ public final class ControllerSimulation {
         random.nextInt(20),
         random.nextBoolean() ? 100 : random.nextInt(5000),
         limits,
-        Topologies.drawRingWithChords(random.nextInt(4, 10), random), flowCacheLag);
+        Topologies.drawRingWithChords(random.nextInt(4, 10), random),
+        flowCacheLag);
   }
 
   private Result runPhases(

@@ -1,10 +1,10 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.FlowCacheLag;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 
 /**
@@ -34,7 +34,14 @@ public record DeploymentSettings(
 
   public DeploymentSettings withRegions(int count, int spacingMillis) {
     return new DeploymentSettings(
-        memberCount, spareCount, count, spacingMillis, maxJitterMicros, limits, topology, flowCacheLag);
+        memberCount,
+        spareCount,
+        count,
+        spacingMillis,
+        maxJitterMicros,
+        limits,
+        topology,
+        flowCacheLag);
   }
 
   public int getControllerCount() {

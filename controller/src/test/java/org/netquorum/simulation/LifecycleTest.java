@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.FlowCacheLag;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -26,6 +25,7 @@ import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.runtime.ControllerThread;
 
 /** Drains and membership changes of three members, with one spare controller and one switch. */
@@ -43,7 +43,14 @@ class LifecycleTest {
     deployment =
         new SimulatedDeployment(
             new DeploymentSettings(
-                3, 1, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology.build(), FlowCacheLag.DEFAULT),
+                3,
+                1,
+                1,
+                0,
+                100,
+                ConsensusOptions.Limits.DEFAULT,
+                topology.build(),
+                FlowCacheLag.DEFAULT),
             new SplittableRandom(1));
     deployment.loadInventory();
     onlySwitch = deployment.getDataPlane().getSwitches().getFirst();

@@ -1,9 +1,8 @@
 package org.netquorum.simulation;
 
-import org.netquorum.southbound.openflow.FlowMatch;
-import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +16,7 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchConnection;
@@ -79,7 +79,9 @@ public final class SimulatedSwitch {
     return !powered || lastPowerChangeNanos >= nanos;
   }
 
-  /** Returns whether it refused the drop rule of a match inside {@code match} since {@code nanos}. */
+  /**
+   * Returns whether it refused the drop rule of a match inside {@code match} since {@code nanos}.
+   */
   public boolean hasRefusedNarrowerMatchSince(FlowMatch match, long nanos) {
     return dropRuleRefusalNanos.entrySet().stream()
         .anyMatch(refusal ->
@@ -334,7 +336,9 @@ public final class SimulatedSwitch {
         deployment.notifyObservers(
             observer -> observer.onCommandExecuted(index, controllerId, role, command));
       } else {
-        if (command instanceof AddRule(FlowRule rule) && rule.isDropRule() && error.equals(TABLE_FULL)) {
+        if (command instanceof AddRule(FlowRule rule)
+            && rule.isDropRule()
+            && error.equals(TABLE_FULL)) {
           dropRuleRefusalNanos.put(rule.match(), deployment.getNanos());
         }
         sendReply(xid, error);

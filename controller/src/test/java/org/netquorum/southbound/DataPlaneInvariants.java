@@ -163,7 +163,8 @@ public final class DataPlaneInvariants {
       for (PathVersion path : record.paths()) {
         if (path.labels()[0] == rule.outLabel()) {
           require(
-              getOriginalRevision(path.revision()) <= DataPlaneFixture.toSequence(fixture.getVisibleIndex()),
+              getOriginalRevision(path.revision())
+                  <= DataPlaneFixture.toSequence(fixture.getVisibleIndex()),
               "VisibleIngress",
               rule);
           require(

@@ -435,8 +435,14 @@ public final class FakeSwitch {
                                 new int[] {1}, new long[] {100}, 0, true)));
           } else if (!ignoresStatistics) {
             long durationNanos = controller.scheduler.getNanos() - portCreationNanos;
-            reply(xid, new SwitchMessage.PortStatistics(new int[] {1}, new long[] {100}, durationNanos, false));
-            reply(xid, new SwitchMessage.PortStatistics(new int[] {2}, new long[] {200}, durationNanos, true));
+            reply(
+                xid,
+                new SwitchMessage.PortStatistics(
+                    new int[] {1}, new long[] {100}, durationNanos, false));
+            reply(
+                xid,
+                new SwitchMessage.PortStatistics(
+                    new int[] {2}, new long[] {200}, durationNanos, true));
           }
         }
         case RULES -> {

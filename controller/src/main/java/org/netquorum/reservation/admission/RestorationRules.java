@@ -1,7 +1,7 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.model.PathVersion;
 import java.util.List;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.LinkBookings;

@@ -12,11 +12,13 @@ import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
+import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
-import org.netquorum.runtime.ProposalTracker;
 
-/** Proposes renewals of paths in batches. Their callers repeat them, which covers lost proposals. */
+/**
+ * Proposes renewals of paths in batches. Their callers repeat them, which covers lost proposals.
+ */
 public final class RenewalProposer implements MissingRuleListener {
   private static final int MAX_BATCH_SIZE = 64;
 

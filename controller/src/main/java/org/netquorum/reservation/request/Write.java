@@ -707,10 +707,9 @@ final class Write implements ProposalTracker.Proposer {
       if (findAwaitedSwitch(this::isUnreachable) >= 0) {
         leaveWindow(/* isCompleted= */ false);
       } else {
-        moveToSwitchLimit(
-            switchIndex ->
-                dispatcher.hasBacklog(switchIndex)
-                    || (request.kind() != Request.Kind.RELEASE && installsNoRules(switchIndex)));
+        moveToSwitchLimit(switchIndex ->
+            dispatcher.hasBacklog(switchIndex)
+                || (request.kind() != Request.Kind.RELEASE && installsNoRules(switchIndex)));
       }
     }
   }

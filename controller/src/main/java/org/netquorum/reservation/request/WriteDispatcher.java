@@ -1,8 +1,5 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.reservation.wire.Route;
-import org.netquorum.model.SwitchCondition;
-import org.netquorum.inventory.Inventory;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -12,10 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.WorkClass;
 
@@ -124,7 +124,10 @@ public final class WriteDispatcher implements DecisionListener {
   }
 
   boolean hasBacklog(int switchIndex) {
-    return context.planner().getSwitchStates().hasCondition(switchIndex, SwitchCondition.COMMAND_BACKLOG);
+    return context
+        .planner()
+        .getSwitchStates()
+        .hasCondition(switchIndex, SwitchCondition.COMMAND_BACKLOG);
   }
 
   private boolean isAtLimit(int switchIndex) {

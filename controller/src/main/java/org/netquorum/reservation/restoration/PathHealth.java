@@ -64,9 +64,10 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether the record's intact paths are all unconfirmed and use full tables, and an earlier path, intact or broken, may occupy one. Only the
-   * confirmation of a new path or of {@code DOWN} deletes that path's rules. A table may have
-   * refused other rules only, so a new path may work nevertheless.
+   * Returns whether the record's intact paths are all unconfirmed and use full tables, and an
+   * earlier path, intact or broken, may occupy one. Only the confirmation of a new path or of
+   * {@code DOWN} deletes that path's rules. A table may have refused other rules only, so a new
+   * path may work nevertheless.
    */
   boolean isDeadlocked(ReservationRecord record) {
     PathVersion current = record.getCurrentPath();
@@ -93,8 +94,9 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether the path with {@code pathRevision} works and a switch may refuse the current one.
-   * It is false if the renewed path would at once be replaced with the current one's route again.
+   * Returns whether the path with {@code pathRevision} works and a switch may refuse the current
+   * one. It is false if the renewed path would at once be replaced with the current one's route
+   * again.
    */
   boolean shouldReturnToPath(ReservationRecord record, long pathRevision) {
     PathVersion path = record.findRenewablePath(pathRevision);

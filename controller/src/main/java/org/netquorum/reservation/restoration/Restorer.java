@@ -1,6 +1,5 @@
 package org.netquorum.reservation.restoration;
 
-import org.netquorum.reservation.installation.RenewalProposer;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,6 +23,7 @@ import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
+import org.netquorum.reservation.installation.RenewalProposer;
 import org.netquorum.reservation.restoration.RestorationPlanner.Plan;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.LinkBookings;

@@ -74,7 +74,8 @@ public final class CommandWriter {
 
     SwitchMessage.@Nullable ErrorReply error;
 
-    SentCommand(int xid, TableEntry entry, Command command, boolean isInspection, boolean isRepair) {
+    SentCommand(
+        int xid, TableEntry entry, Command command, boolean isInspection, boolean isRepair) {
       this.isRepair = isRepair;
       this.xid = xid;
       this.entry = entry;

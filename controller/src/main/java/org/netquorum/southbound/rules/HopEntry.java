@@ -155,7 +155,10 @@ final class HopEntry extends TableEntry {
   @Override
   boolean onRefused() {
     if (committed != null && (content == Content.NO_RULE || content == Content.OTHER_RULE)) {
-      table.getContext().missingRuleListener().onRuleMissing(committed.slot(), committed.pathRevision());
+      table
+          .getContext()
+          .missingRuleListener()
+          .onRuleMissing(committed.slot(), committed.pathRevision());
     }
     return false;
   }

@@ -1,7 +1,7 @@
 package org.netquorum.southbound.rules;
 
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -97,7 +97,9 @@ final class IngressOrder {
     // The entries that will be covered last come first, which keeps the number of wake-ups low.
     for (var entries : uncovered.tailMap(entry.getMatch().getPriority(), false).values()) {
       for (Uncovered narrower : entries.headMap(sequenceLimit).reversed().values()) {
-        if ((!replacesDropRule && (!isUrgent || narrower.entry().isUrgent()) && ++comparisonCount > MAX_COMPARISON_COUNT)
+        if ((!replacesDropRule
+                && (!isUrgent || narrower.entry().isUrgent())
+                && ++comparisonCount > MAX_COMPARISON_COUNT)
             || narrower.entry().getMatch().overlaps(entry.getMatch())) {
           boolean becomesUrgent = isUrgent && urgentlyAwaited.add(narrower.entry());
           if (becomesUrgent || narrower.waiters().isEmpty()) {

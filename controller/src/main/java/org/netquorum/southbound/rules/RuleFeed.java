@@ -234,7 +234,8 @@ public final class RuleFeed implements ReservationTable.Listener {
     }
     Inventory inventory = reservations.getInventory();
     for (PathVersion path : before.paths()) {
-      if (isTruncated(before, path) || (isSameReservation(before, after) && hasHopRules(after, path))) {
+      if (isTruncated(before, path)
+          || (isSameReservation(before, after) && hasHopRules(after, path))) {
         continue;
       }
       for (int hop = 0; hop < path.links().length; hop++) {

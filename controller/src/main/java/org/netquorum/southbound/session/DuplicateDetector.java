@@ -1,14 +1,13 @@
 package org.netquorum.southbound.session;
 
-import org.netquorum.southbound.wire.IdentityCheck.PortDuration;
-import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,7 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.wire.IdentityCheck;
+import org.netquorum.southbound.wire.IdentityCheck.PortDuration;
 import org.netquorum.southbound.wire.IdentityCheck.Step;
 
 /**
@@ -84,7 +84,9 @@ public final class DuplicateDetector {
     duplicates.put(switchIndex, new Duplicate(detail, scheduler.getNanos()));
   }
 
-  /** Runs {@code equalAction} once all local connections have proved to lead to the fenced switch. */
+  /**
+   * Runs {@code equalAction} once all local connections have proved to lead to the fenced switch.
+   */
   void compareLocalConnections(int switchIndex, Runnable equalAction) {
     List<SwitchSession> unverified = new ArrayList<>(sessionsBySwitch.apply(switchIndex));
     if (!unverified.isEmpty()) {
@@ -133,7 +135,8 @@ public final class DuplicateDetector {
 
   /**
    * Called every second. The owner's switch holds the epoch as its generation, so a connection
-   * needs a comparison if it has another one, or had that one from its start. A known duplicate is compared again regardless.
+   * needs a comparison if it has another one, or had that one from its start. A known duplicate is
+   * compared again regardless.
    */
   void checkConnections(int switchIndex, List<SwitchSession> sessions) {
     Owner owner = owners.getOwner(switchIndex);
@@ -206,7 +209,8 @@ public final class DuplicateDetector {
         fingerprint ->
             resultConsumer.accept(
                 check.toBuilder()
-                    .setStep(fingerprint.hash() == check.getFingerprint() ? Step.MATCH : Step.MISMATCH)
+                    .setStep(
+                        fingerprint.hash() == check.getFingerprint() ? Step.MATCH : Step.MISMATCH)
                     .setOtherDuration(fingerprint.duration())
                     .setOtherConnection(describeConnection(session))));
   }
@@ -222,7 +226,9 @@ public final class DuplicateDetector {
                   && describeConnection(primary).equals(check.getOwnerConnection())
                   && (check.getStep() == Step.MISMATCH
                       || isOutOfOrder(
-                          check.getOwnerDuration(), check.getOtherDuration(), fingerprint.duration()));
+                          check.getOwnerDuration(),
+                          check.getOtherDuration(),
+                          fingerprint.duration()));
           if (isDuplicate) {
             recordDuplicate(check);
           }
@@ -277,7 +283,10 @@ public final class DuplicateDetector {
     void addStatistics(SwitchMessage message) {
       if (message instanceof SwitchMessage.PortStatistics part && part.ports().length > 0) {
         duration =
-            PortDuration.newBuilder().setPort(part.ports()[0]).setNanos(part.durationNanos()).build();
+            PortDuration.newBuilder()
+                .setPort(part.ports()[0])
+                .setNanos(part.durationNanos())
+                .build();
       }
     }
 

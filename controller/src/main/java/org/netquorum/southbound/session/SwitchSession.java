@@ -176,10 +176,9 @@ public final class SwitchSession implements SwitchConnection.Handler {
 
   void onSecondElapsed() {
     // A switch that ignores statistics requests is still usable.
-    pendingRequests.removeIf(
-        pending ->
-            pending.request == Request.PORT_STATISTICS
-                && pending.elapsedSeconds == REQUEST_TIMEOUT_SECONDS);
+    pendingRequests.removeIf(pending ->
+        pending.request == Request.PORT_STATISTICS
+            && pending.elapsedSeconds == REQUEST_TIMEOUT_SECONDS);
     for (PendingRequest pending : pendingRequests) {
       if (++pending.elapsedSeconds > REQUEST_TIMEOUT_SECONDS) {
         close(

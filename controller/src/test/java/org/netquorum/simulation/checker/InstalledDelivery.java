@@ -27,8 +27,8 @@ import org.netquorum.southbound.openflow.Role;
 /**
  * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and
  * rate, and from then on every switch command keeps the packets flowing, through all moves and
- * resizes. Only a release, a failed link, a switch without power or a full table that refuses the drop rule of a narrower match interrupts them. After a
- * confirmed release they never flow again.
+ * resizes. Only a release, a failed link, a switch without power or a full table that refuses the
+ * drop rule of a narrower match interrupts them. After a confirmed release they never flow again.
  */
 public final class InstalledDelivery implements DeploymentObserver {
   /**
@@ -173,7 +173,8 @@ public final class InstalledDelivery implements DeploymentObserver {
                 && dataPlane
                     .getSwitch(dataPlane.getSwitchIndex(reservation.getSource()))
                     .hasRefusedNarrowerMatchSince(
-                        DataPlane.getIngressMatch(reservation), entry.firstReserve().getStartNanos())),
+                        DataPlane.getIngressMatch(reservation),
+                        entry.firstReserve().getStartNanos())),
         this,
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
