@@ -26,6 +26,12 @@
         <include>bin/find-jdk.sh</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The manual links to these; DeploymentIT checks that none is missing. -->
+        <include>bench/src/main/protobuf/history.proto</include>
+        <include>benchmarks/reference/phases.json</include>
+        <include>emulator/src/main/protobuf/emulator.proto</include>
+        <include>journal/**</include>
+        <include>known-issues/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -154,6 +154,21 @@ class LauncherTest {
     assertTrue(result.error().contains("-Dio.netty.native.workdir="), result.error());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
+  void collectorInAJvmVariableReplacesTheDefault(String variable) throws Exception {
+    ProcessBuilder launcher = createLauncher("--version");
+    launcher.environment().put(variable, "-XX:+UseParallelGC -XX:+PrintCommandLineFlags");
+    CommandResult result = runLauncher(launcher);
+    assertEquals(0, result.exitCode(), result.toString());
+    assertTrue(result.output().contains("-XX:+UseParallelGC"), result.toString());
+
+    launcher.environment().put("NETQUORUM_JAVA_OPTIONS", "-XX:+UseG1GC");
+    result = runLauncher(launcher);
+    assertEquals(0, result.exitCode(), result.toString());
+    assertTrue(result.output().contains("-XX:+UseG1GC"), result.toString());
+  }
+
   @Test
   void variablesThatNameDifferentClustersAreRefused() throws Exception {
     ProcessBuilder launcher = createLauncher("release", "r");

@@ -9,9 +9,11 @@ import static org.netquorum.operations.Polling.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,27 @@ class DeploymentIT {
   void demoRunsFromTheArchive() {
     String output = runScript(null, "/opt/netquorum/bin/netquorum demo");
     assertTrue(output.contains("DELIVERED at"), output);
+  }
+
+  @Test
+  void archiveHasEveryFileThatItsManualLinksTo() throws IOException {
+    Path home = directory.resolve("opt");
+    List<Path> pages = new ArrayList<>(List.of(home.resolve("README.md"), home.resolve("CHANGELOG.md")));
+    try (Stream<Path> files = Files.list(home.resolve("docs"))) {
+      files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+    }
+    Pattern relativeLink = Pattern.compile("]\\(([\\w./-]+)[)#]");
+    for (Path page : pages) {
+      assertEquals(
+          List.of(),
+          relativeLink
+              .matcher(Files.readString(page))
+              .results()
+              .map(link -> link.group(1))
+              .filter(target -> !Files.exists(page.resolveSibling(target)))
+              .toList(),
+          "targets of " + home.relativize(page) + " that distribution/assembly.xml omits");
+    }
   }
 
   @Test

@@ -181,7 +181,7 @@ final class LinkImporter {
         "links with capacity from " + Attribute.find(edge.labelRates.getFirst().field().key()));
   }
 
-  private void applyDefaults(Link.Builder link) {
+  private void applyDefaults(Link.Builder link) throws InvalidFileException {
     if (!link.hasCapacityMbps()) {
       summary.count("links without capacity, set to " + defaults.capacityMbps() + " Mbit/s");
       link.setCapacityMbps(defaults.capacityMbps());
@@ -201,8 +201,8 @@ final class LinkImporter {
     }
   }
 
-  private @Nullable Coordinates findCoordinates(String switchId) {
+  private @Nullable Coordinates findCoordinates(String switchId) throws InvalidFileException {
     ImportedNode node = nodes.get(switchId);
-    return node == null ? null : node.coordinates();
+    return node == null ? null : node.parseCoordinates();
   }
 }

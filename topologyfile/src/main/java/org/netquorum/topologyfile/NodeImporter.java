@@ -3,6 +3,7 @@ package org.netquorum.topologyfile;
 import static java.util.stream.Collectors.toSet;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,8 +23,17 @@ import org.netquorum.inventory.RegionNames;
 
 /** Validates a file's nodes and assigns missing dpids and regions. */
 final class NodeImporter {
-  /** A switch being imported; {@code coordinates} is null if the file gives none. */
-  record ImportedNode(Node.Builder node, Element element, @Nullable Coordinates coordinates) {}
+  /** A switch being imported; {@code position} is its {@code pos}, if that holds degrees. */
+  record ImportedNode(Node.Builder node, Element element, @Nullable Coordinates position) {
+    /** Returns null if the file gives none. Only the coordinates that are used need be valid. */
+    @Nullable Coordinates parseCoordinates() throws InvalidFileException {
+      Coordinates stated =
+          createCoordinates(
+              element.findNumber(Attribute.LONGITUDE, -180, 360),
+              element.findNumber(Attribute.LATITUDE, -90, 90));
+      return stated == null ? position : stated;
+    }
+  }
 
   private static final Pattern DPID_KEY = Pattern.compile("dpid|datapath ?id");
 
@@ -45,7 +55,7 @@ final class NodeImporter {
       ImportedNode sameId =
           nodes.put(
               node.getId(),
-              new ImportedNode(node, element, parseCoordinates(element, hasPositions)));
+              new ImportedNode(node, element, hasPositions ? parsePosition(element) : null));
       requireUnique(element, Attribute.ID, sameId == null ? null : sameId.element());
       if (element.findText(Attribute.DPID) == null) {
         element.refuseUnreadField(DPID_KEY, "dpid");
@@ -108,15 +118,19 @@ final class NodeImporter {
   }
 
   private static void assignRegions(
-      Collection<ImportedNode> nodes, List<String> regions, ImportSummary summary) {
-    List<ImportedNode> westToEast =
-        nodes.stream()
-            .filter(imported -> imported.node().getRegion().isEmpty())
-            .sorted(
-                Comparator.comparing(
-                    ImportedNode::coordinates,
-                    Comparator.nullsLast(Comparator.comparingDouble(Coordinates::longitude))))
-            .toList();
+      Collection<ImportedNode> nodes, List<String> regions, ImportSummary summary) throws InvalidFileException {
+    record LocatedNode(Node.Builder node, double longitude) {}
+    List<LocatedNode> westToEast = new ArrayList<>();
+    for (ImportedNode imported : nodes) {
+      if (imported.node().getRegion().isEmpty()) {
+        Coordinates coordinates = regions.size() > 1 ? imported.parseCoordinates() : null;
+        westToEast.add(
+            new LocatedNode(
+                imported.node(),
+                coordinates == null ? Double.POSITIVE_INFINITY : coordinates.longitude()));
+      }
+    }
+    westToEast.sort(Comparator.comparingDouble(LocatedNode::longitude));
     for (int index = 0; index < westToEast.size(); index++) {
       String region = regions.get((int) ((long) index * regions.size() / westToEast.size()));
       westToEast.get(index).node().setRegion(region);
@@ -151,15 +165,6 @@ final class NodeImporter {
     return x == null || y == null
         ? null
         : createCoordinates(Element.parseNumber(x), Element.parseNumber(y));
-  }
-
-  private static @Nullable Coordinates parseCoordinates(Element element, boolean hasPositions)
-      throws InvalidFileException {
-    Coordinates stated =
-        createCoordinates(
-            element.findNumber(Attribute.LONGITUDE, -180, 360),
-            element.findNumber(Attribute.LATITUDE, -90, 90));
-    return stated == null && hasPositions ? parsePosition(element) : stated;
   }
 
   private static @Nullable Coordinates createCoordinates(

@@ -171,6 +171,22 @@ class StatedValuesTest {
     assertEquals("0", topology.getLinks(0).getSource());
   }
 
+  @Test
+  void invalidCoordinateIsRefusedOnlyIfADelayOrRegionNeedsIt() throws IOException {
+    String json =
+        "{'nodes': [{'id': 'a', 'longitude': 10, 'latitude': 500}, {'id': 'b', 'longitude': 11, 'latitude': 51}], 'links': [%s]}";
+    assertRefused("latitude", () -> readFile("t.json", json.formatted("{A_B}")));
+    assertEquals(
+        7, readFile("t.json", json.formatted("{A_B, 'delay_us': 7}")).getLinks(0).getDelayUs());
+    assertRefused(
+        "latitude",
+        () ->
+            TopologyFiles.read(
+                directory.resolve("t.json"),
+                ImportDefaults.STANDARD.withRegions(List.of("west", "east")),
+                stored));
+  }
+
   private Topology readGraphml(String header, String edge) throws IOException {
     return readFile(
         "t.graphml",
