@@ -15,6 +15,7 @@ import java.net.URI;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ final class Endpoint {
   interface ActiveCall {
     /** Cancels this call if another controller can take it over. */
     void failOver();
+
+    /** Reports that a probe on the connection with {@code connectionNumber} found it ready. */
+    default void onConnectionReady(int connectionNumber) {}
   }
 
   private final URI url;
@@ -54,6 +58,7 @@ final class Endpoint {
   private final CallQueue callQueue = new CallQueue(System::nanoTime);
   private final Runnable onUnresponsive;
   private final AtomicLong callCount = new AtomicLong();
+  private final AtomicInteger connectionNumber = new AtomicInteger();
   private volatile long lastActivityNanos = System.nanoTime();
   private volatile long busySinceNanos = lastActivityNanos;
   private volatile long lastProbeNanos = lastActivityNanos;
@@ -114,6 +119,11 @@ final class Endpoint {
         : new FencedTransmission<>(
                 authenticatedChannel, method, request, fences, timeoutNanos, listener)
             .start();
+  }
+
+  /** Returns the number of the connection that new calls use. Each replacement increments it. */
+  int getConnectionNumber() {
+    return connectionNumber.get();
   }
 
   boolean isSuspended() {
@@ -182,6 +192,9 @@ final class Endpoint {
               replaceConnection();
             }
             setSuspended(!status.getReady());
+            if (status.getReady()) {
+              activeCalls.forEach(call -> call.onConnectionReady(getConnectionNumber()));
+            }
           }
 
           @Override
@@ -216,6 +229,7 @@ final class Endpoint {
     if (channel.getState(/* requestConnection= */ false) == ConnectivityState.READY) {
       // Calls in flight continue on the old connection.
       channel.enterIdle();
+      connectionNumber.incrementAndGet();
       CallMultiplexer retired = multiplexer;
       multiplexer = multiplexerFactory.get();
       retired.retire();

@@ -465,11 +465,17 @@ final class RetryingCall<Q, R> {
         endAttempt();
         return;
       }
-      endpoint.suspend();
+      boolean isExpired = deadlineNanos - System.nanoTime() <= 0;
+      if (isExpired) {
+        // The caller's timeout may be shorter than the response time of a healthy controller.
+        endpoint.requestProbe();
+      } else {
+        endpoint.suspend();
+      }
       // A failed connection is not an attempt yet, since a host may listen on only one address.
       Endpoint sibling =
           settings.pool().getGroup(endpoint.getUrl()).findHealthyEndpoint(0, endpoint);
-      if (!transmitted && sibling != null && deadlineNanos - System.nanoTime() > 0) {
+      if (!transmitted && sibling != null && !isExpired) {
         sendAttempt(sibling);
         return;
       }

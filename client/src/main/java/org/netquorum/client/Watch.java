@@ -170,12 +170,7 @@ public final class Watch implements AutoCloseable {
         continue;
       }
       Context.CancellableContext attempt = context.withCancellation();
-      Endpoint.ActiveCall activeCall =
-          () -> {
-            if (settings.selector().hasAlternative(endpoint)) {
-              attempt.cancel(null);
-            }
-          };
+      Endpoint.ActiveCall activeCall = createActiveCall(endpoint, attempt);
       endpoint.addCall(activeCall);
       Context outer = attempt.attach();
       try {
@@ -206,6 +201,27 @@ public final class Watch implements AutoCloseable {
       previous = endpoint;
       Thread.sleep(RECONNECT_DELAY_MILLIS);
     }
+  }
+
+  /** An unready controller still serves a partial watch, so it moves only to a ready connection. */
+  private Endpoint.ActiveCall createActiveCall(
+      Endpoint endpoint, Context.CancellableContext attempt) {
+    int attemptConnectionNumber = endpoint.getConnectionNumber();
+    return new Endpoint.ActiveCall() {
+      @Override
+      public void failOver() {
+        if (settings.selector().hasAlternative(endpoint)) {
+          attempt.cancel(null);
+        }
+      }
+
+      @Override
+      public void onConnectionReady(int connectionNumber) {
+        if (connectionNumber > attemptConnectionNumber) {
+          attempt.cancel(null);
+        }
+      }
+    };
   }
 
   /** A probe waits behind a large message, so each of its bytes shows that the controller works. */

@@ -259,30 +259,48 @@ class ClientProgressTest {
   void partialWatchLeavesAControllerThatIsNotReady() throws Exception {
     FakeController first = startController();
     FakeController second = startController();
-    BlockingQueue<URI> sources = new LinkedBlockingQueue<>();
-    for (FakeController controller : List.of(first, second)) {
-      controller.setHandler(
-          ViewServiceGrpc.getWatchTopologyMethod(),
-          (_, observer) -> {
-            sources.add(controller.url);
-            Thread.startVirtualThread(() -> {
-              try {
-                while (true) {
-                  observer.onNext(TopologyView.getDefaultInstance());
-                  Thread.sleep(20);
-                }
-              } catch (InterruptedException | StatusRuntimeException _) {
-                // The watch has ended.
-              }
-            });
-          });
-    }
+    BlockingQueue<URI> sources = serveTopologyWatches(first, second);
     NetquorumClient client =
         createClient(first.url, second.url).withPreferredControllers(List.of(first.url));
     addResource(client.watchTopology(SCOPE.toBuilder().setPartial(true).build(), _ -> {}));
     assertEquals(first.url, sources.take());
     first.ready = false;
     assertEquals(second.url, sources.poll(20, TimeUnit.SECONDS));
+  }
+
+  @Test
+  void partialWatchBehindAProxyMovesOnceAnotherConnectionIsReady() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    BlockingQueue<URI> sources = serveTopologyWatches(first, second);
+    TcpProxy proxy = addResource(new TcpProxy(first.url));
+    addResource(
+        createClient(proxy.url).watchTopology(SCOPE.toBuilder().setPartial(true).build(), _ -> {}));
+    assertEquals(first.url, sources.take());
+    first.ready = false;
+    first.probes.drainPermits();
+    first.probes.acquire(10); // The connection is replaced after 8 probes.
+    assertNull(sources.poll());
+
+    proxy.target = second.url;
+    assertEquals(second.url, sources.poll(20, TimeUnit.SECONDS));
+    second.probes.drainPermits();
+    second.probes.acquire(2);
+    assertNull(sources.poll());
+  }
+
+  @Test
+  void expiredTimeoutKeepsItsControllerInUse() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    first.setHandler(ViewServiceGrpc.getGetLoadMethod(), (_, _) -> {});
+    NetquorumClient client =
+        createClient(first.url, second.url).withPreferredControllers(List.of(first.url));
+    for (int round = 0; round < 20; round++) {
+      assertEquals(first.url.toString(), client.listReservations(LISTING).getNextPageToken());
+      assertThrows(
+          NetquorumException.class, () -> client.withTimeout(Duration.ofMillis(20)).getLoad(SCOPE));
+    }
   }
 
   @Test
@@ -365,6 +383,29 @@ class ClientProgressTest {
     assertNull(tokens.poll(500, TimeUnit.MILLISECONDS));
     stream.get().onNext(TopologyView.newBuilder().setSessionToken("new").build());
     assertEquals("new", tokens.take());
+  }
+
+  /** Returns a queue that receives the controller's URL at the start of each watch. */
+  private static BlockingQueue<URI> serveTopologyWatches(FakeController... controllers) {
+    BlockingQueue<URI> sources = new LinkedBlockingQueue<>();
+    for (FakeController controller : controllers) {
+      controller.setHandler(
+          ViewServiceGrpc.getWatchTopologyMethod(),
+          (_, observer) -> {
+            sources.add(controller.url);
+            Thread.startVirtualThread(() -> {
+              try {
+                while (true) {
+                  observer.onNext(TopologyView.getDefaultInstance());
+                  Thread.sleep(20);
+                }
+              } catch (InterruptedException | StatusRuntimeException _) {
+                // The watch has ended.
+              }
+            });
+          });
+    }
+    return sources;
   }
 
   /** The controller answers a listing with its URL. */
