@@ -65,8 +65,12 @@ final class TestCluster implements AutoCloseable {
 
   /** Creates a cluster in {@code directory}, or restarts the one that is there. */
   TestCluster(Path directory) throws IOException {
+    this(directory, TOPOLOGY);
+  }
+
+  TestCluster(Path directory, String topologyJson) throws IOException {
     this.directory = Files.createDirectories(directory);
-    Path topologyFile = Files.writeString(directory.resolve("topology.json"), TOPOLOGY);
+    Path topologyFile = Files.writeString(directory.resolve("topology.json"), topologyJson);
     client =
         LocalCluster.start(directory, topologyFile, CONTROLLERS.size(), null, _ -> {})
             .createClientBuilder()

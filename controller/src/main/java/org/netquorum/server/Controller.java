@@ -13,6 +13,7 @@ import org.netquorum.server.api.ApiServer;
 import org.netquorum.transport.ConnectionInterceptor;
 import org.netquorum.transport.PeerNetwork;
 import org.netquorum.transport.SocketTransport;
+import org.netquorum.transport.ConnectionLimiter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +78,7 @@ public final class Controller {
             assembly.getTokenSource(),
             assembly.getServices(),
             assembly.createMetricsRegistry(),
-            assembly::isReady,
+            () -> assembly.isReady() && ConnectionLimiter.PROCESS.findProblem().isEmpty(),
             assembly.getFenceSource())
         .start();
     LOG.info(

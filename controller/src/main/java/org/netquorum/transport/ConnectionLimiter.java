@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A new connection is never refused in favor of an old one. At a limit, the address with the
  * most evictable connections loses one: its least recently used, and an idle one if it has any. The
- * connections of peers and of inventory switches are exempt. Thread-safe.
+ * connections of peers and of inventory switches are exempt. Switches therefore have a limit of
+ * their own, which leaves descriptors for peers and API clients. Thread-safe.
  */
 public final class ConnectionLimiter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
@@ -32,6 +35,11 @@ public final class ConnectionLimiter {
 
   /** For log segments, snapshots, event loops and the connections that this controller dials. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 320;
+
+  private static final int RESERVED_API_AND_PEER_CONNECTIONS = 512;
+
+  /** Exceeds the 8 s after which Open vSwitch dials again by default. */
+  private static final long SHORTAGE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final int MAX_API_CONNECTIONS = 16_384;
   private static final int HEAP_BYTES_PER_API_CONNECTION = 128 << 10;
@@ -69,15 +77,18 @@ public final class ConnectionLimiter {
 
   private final int totalLimit;
   private final int apiLimit;
+  private final int switchLimit;
   private final Map<Origin, Set<Connection>> evictableConnections = new HashMap<>();
   private final Multiset<Listener> evictableCounts = EnumMultiset.create(Listener.class);
   private final RateLimiter warningRate = RateLimiter.create(1.0 / 60);
-  private int totalCount;
+  private final Multiset<Listener> openCounts = EnumMultiset.create(Listener.class);
+  private volatile long shortageNanos = System.nanoTime() - SHORTAGE_DURATION_NANOS;
 
   /** {@code apiLimit} also determines the limits of the other listeners. */
   public ConnectionLimiter(int totalLimit, int apiLimit) {
     this.totalLimit = totalLimit;
     this.apiLimit = apiLimit;
+    switchLimit = totalLimit - Math.min(totalLimit / 4, RESERVED_API_AND_PEER_CONNECTIONS);
   }
 
   private static ConnectionLimiter createForProcess() {
@@ -102,6 +113,31 @@ public final class ConnectionLimiter {
       // All switches may be in their handshakes at once.
       case OPENFLOW -> 2 * apiLimit;
     };
+  }
+
+  /** Returns a description while switches are refused for lack of file descriptors. */
+  public Optional<String> findProblem() {
+    return System.nanoTime() - shortageNanos < SHORTAGE_DURATION_NANOS
+        ? Optional.of(describeShortage())
+        : Optional.empty();
+  }
+
+  private String describeShortage() {
+    return "this controller is out of file descriptors and refuses switch connections beyond %d; raise \"ulimit -n\" (LimitNOFILE), or connect fewer switches to it"
+        .formatted(switchLimit);
+  }
+
+  /** Ignores a limit that was reached by many devices outside the inventory. */
+  private void recordSwitchLimitReached() {
+    int exemptCount =
+        openCounts.count(Listener.OPENFLOW) - evictableCounts.count(Listener.OPENFLOW);
+    // Handshakes evict each other, so inventory switches may never get the last descriptors.
+    if (exemptCount >= switchLimit - switchLimit / 8) {
+      if (findProblem().isEmpty()) {
+        LOG.error("{}", describeShortage());
+      }
+      shortageNanos = System.nanoTime();
+    }
   }
 
   /** Counts {@code channel} until it closes. {@code closer} evicts it, and runs on any thread. */
@@ -138,9 +174,14 @@ public final class ConnectionLimiter {
     Listener listener = added.origin.listener();
     evictableConnections.computeIfAbsent(added.origin, _ -> new LinkedHashSet<>()).add(added);
     evictableCounts.add(listener);
-    totalCount++;
-    boolean isListenerFull = evictableCounts.count(listener) > getLimit(listener);
-    if (!isListenerFull && totalCount <= totalLimit) {
+    openCounts.add(listener);
+    boolean exceedsSwitchLimit =
+        listener == Listener.OPENFLOW && openCounts.count(listener) > switchLimit;
+    if (exceedsSwitchLimit) {
+      recordSwitchLimitReached();
+    }
+    boolean isListenerFull = exceedsSwitchLimit || evictableCounts.count(listener) > getLimit(listener);
+    if (!isListenerFull && openCounts.size() <= totalLimit) {
       return null;
     }
     int maxCount =
@@ -165,7 +206,7 @@ public final class ConnectionLimiter {
   }
 
   private synchronized void removeConnection(Connection connection) {
-    totalCount--;
+    openCounts.remove(connection.origin.listener());
     removeEvictable(connection);
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.server.status;
 
+import java.util.Optional;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.config.ControllerConfig;
@@ -15,6 +16,7 @@ import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.Southbound;
+import org.netquorum.transport.ConnectionLimiter;
 import org.netquorum.view.NetworkView;
 
 /**
@@ -75,11 +77,12 @@ public final class StatusReporter {
       ownedCounts[owners.getOwner(index).controllerId()] +=
           inventory.isSwitchRemoved(index) ? 0 : 1;
     }
+    Optional<String> descriptorProblem = ConnectionLimiter.PROCESS.findProblem();
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setClusterId(config.clusterId())
             .setController(Member.formatId(config.id()))
-            .setReady(quorum.isReady())
+            .setReady(quorum.isReady() && descriptorProblem.isEmpty())
             .setCaughtUp(hasCaughtUp())
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
@@ -107,6 +110,7 @@ public final class StatusReporter {
               .setRoundTripMs(health.getRoundTripNanos(member.id()) / 1e6));
       addConfigurationProblem(status, member);
     }
+    descriptorProblem.ifPresent(status::addProblems);
     status.addAllProblems(quorum.describeProblems()).addAllProblems(peers.getProblems());
     if (status.getCaughtUp()) {
       addNetworkProblems(status, scan);
