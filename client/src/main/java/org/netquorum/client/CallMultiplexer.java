@@ -35,12 +35,18 @@ import org.netquorum.api.ResultBatch;
  * Sends the reservation calls for one controller in batches on one stream. Its state is confined to
  * an event loop. A call is transmitted only while the stream is connected and writable, so one that
  * ends before that has no effect.
+ *
+ * <p>The controller reads the stream in order, so its answer to a call or to an empty batch
+ * acknowledges all earlier calls.
  */
 final class CallMultiplexer {
   /** A larger request is left to a unary call, where its size cannot fail other calls. */
   private static final int MAX_REQUEST_BYTES = 2048;
 
   private static final int MAX_BATCH_SIZE = 256;
+
+  /** This many unacknowledged calls are followed by an empty batch. */
+  private static final int ACKNOWLEDGEMENT_CALL_COUNT = CallQueue.BASE_WINDOW_SIZE / 4;
 
   private final Channel channel;
   private final EventLoop eventLoop;
@@ -50,10 +56,15 @@ final class CallMultiplexer {
   private final Map<Long, PendingCall<?>> transmittedCalls = new HashMap<>();
   private final Set<PendingCall<?>> queuedCalls = new LinkedHashSet<>();
   private final ArrayDeque<Long> cancelledIds = new ArrayDeque<>();
+
+  /** For each awaited message without results, the last call id that it acknowledges. */
+  private final ArrayDeque<Long> awaitedAcknowledgements = new ArrayDeque<>();
+
   private @Nullable ClientCall<CallBatch, ResultBatch> stream;
   private boolean hasCurrentFence;
   private boolean issuesFences;
   private long lastCallId;
+  private long acknowledgedCallId;
   private boolean flushScheduled;
   private boolean isRetired;
 
@@ -135,6 +146,7 @@ final class CallMultiplexer {
           channel.newCall(
               CallServiceGrpc.getMultiplexCallsMethod(),
               CallOptions.DEFAULT.withExecutor(eventLoop));
+      awaitedAcknowledgements.add(lastCallId); // The first message has only a fence.
       stream.start(new StreamListener(), new Metadata());
       stream.request(Integer.MAX_VALUE);
     }
@@ -144,7 +156,7 @@ final class CallMultiplexer {
         && latestFence.isOld()
         && queuedCalls.stream().anyMatch(pending -> pending.fences != null)) {
       hasCurrentFence = false;
-      stream.sendMessage(CallBatch.getDefaultInstance());
+      sendBatch(stream, CallBatch.getDefaultInstance());
     }
     while (stream != null
         && hasCurrentFence
@@ -166,7 +178,31 @@ final class CallMultiplexer {
         pending.callId = lastCallId;
         batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId).setFence(fence));
       }
-      stream.sendMessage(batch.build());
+      sendBatch(stream, batch.build());
+    }
+    if (stream != null && needsAcknowledgement()) {
+      sendBatch(stream, CallBatch.getDefaultInstance());
+    }
+  }
+
+  private void sendBatch(ClientCall<CallBatch, ResultBatch> openStream, CallBatch batch) {
+    if (batch.getCallsCount() == 0) {
+      awaitedAcknowledgements.add(lastCallId);
+    }
+    openStream.sendMessage(batch);
+  }
+
+  private boolean needsAcknowledgement() {
+    return awaitedAcknowledgements.isEmpty()
+        && lastCallId - acknowledgedCallId >= ACKNOWLEDGEMENT_CALL_COUNT;
+  }
+
+  private void acknowledgeCalls(long throughCallId) {
+    while (acknowledgedCallId < Math.min(throughCallId, lastCallId)) {
+      PendingCall<?> pending = transmittedCalls.get(++acknowledgedCallId);
+      if (pending != null) {
+        pending.listener.onAcknowledged();
+      }
     }
   }
 
@@ -212,8 +248,12 @@ final class CallMultiplexer {
         if (pending != null) {
           pending.complete(result);
         }
+        acknowledgeCalls(result.getCallId());
       }
-      if (isRetired) {
+      if (batch.getResultsCount() == 0 && !awaitedAcknowledgements.isEmpty()) {
+        acknowledgeCalls(awaitedAcknowledgements.remove());
+      }
+      if (isRetired || needsAcknowledgement()) {
         scheduleFlush();
       }
     }
@@ -227,6 +267,7 @@ final class CallMultiplexer {
       transmittedCalls.clear();
       queuedCalls.clear();
       cancelledIds.clear();
+      awaitedAcknowledgements.clear();
       // Once the stream has run calls, the reason for its end says nothing about their outcomes.
       calls.forEach(pending -> pending.fail(status, accepted ? new Metadata() : trailers));
     }

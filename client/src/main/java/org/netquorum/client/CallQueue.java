@@ -10,9 +10,16 @@ import org.jspecify.annotations.Nullable;
  * Bounds the attempts in flight to one controller by a base count plus the answers of about the
  * last second. An excess would wait in the connection, where nothing can refuse it, until it timed
  * out with an unknown outcome. It waits here instead, and is shed unsent. Thread-safe.
+ *
+ * <p>A call that the controller has acknowledged is no longer in the connection. It does not count,
+ * since it may wait for a faulty switch that other calls do not need. That allowance falls to zero
+ * as the answers rise to the base count per second: the queue then moves anyway, and more calls would
+ * only add to an overload.
  */
 final class CallQueue {
   static final int BASE_WINDOW_SIZE = 512;
+
+  private static final int MAX_UNCOUNTED_CALLS = 8 * BASE_WINDOW_SIZE;
 
   private static final long ANSWER_DECAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -36,6 +43,7 @@ final class CallQueue {
   private final SequencedSet<Entry> urgentEntries = new LinkedHashSet<>();
   private final SequencedSet<Entry> otherEntries = new LinkedHashSet<>();
   private int inFlightCount;
+  private int acknowledgedCount;
   private double recentAnswerCount;
   private long decayNanos;
   private long lastShedNanos;
@@ -75,21 +83,33 @@ final class CallQueue {
     entry.shed();
   }
 
+  /** Records that the controller has read a started call. */
+  void acknowledgeCall() {
+    synchronized (this) {
+      acknowledgedCount++;
+    }
+    runEntries();
+  }
+
   /** A refusal by the controller counts as an answer. */
-  void endCall(boolean isAnswered) {
+  void endCall(boolean isAnswered, boolean isAcknowledged) {
     synchronized (this) {
       inFlightCount--;
+      acknowledgedCount -= isAcknowledged ? 1 : 0;
       decayAnswers();
       recentAnswerCount += isAnswered ? 1 : 0;
+    }
+    runEntries();
+  }
+
+  /** Starts or sheds the entries that are due. Call it periodically, as the allowance recovers. */
+  void runEntries() {
+    synchronized (this) {
       if (isRunningEntries) {
         return;
       }
       isRunningEntries = true;
     }
-    runEntries();
-  }
-
-  private void runEntries() {
     for (Runnable action = pollAction(); action != null; action = pollAction()) {
       action.run();
     }
@@ -120,7 +140,8 @@ final class CallQueue {
 
   private boolean hasFreeSlot() {
     decayAnswers();
-    return inFlightCount < BASE_WINDOW_SIZE + (int) recentAnswerCount;
+    long allowance = Math.round(MAX_UNCOUNTED_CALLS * (1 - recentAnswerCount / BASE_WINDOW_SIZE));
+    return inFlightCount - Math.clamp(allowance, 0, acknowledgedCount) < BASE_WINDOW_SIZE + (int) recentAnswerCount;
   }
 
   private void decayAnswers() {

@@ -165,6 +165,7 @@ final class Endpoint {
    * Starts a probe on request, or if the controller is suspended or silent. Called periodically.
    */
   void checkHealth() {
+    callQueue.runEntries();
     long startNanos = System.nanoTime();
     boolean isProbeDue = isProbeRequested && startNanos - lastProbeNanos > RESPONSE_TIMEOUT_NANOS;
     if (probing || !(suspended || isSilent() || isProbeDue)) {

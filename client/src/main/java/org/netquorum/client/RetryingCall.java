@@ -120,6 +120,14 @@ final class RetryingCall<Q, R> {
     };
   }
 
+  /** Returns whether the log records such a refusal, so that no other attempt can take effect. */
+  private static boolean isLoggedRefusal(Reason reason) {
+    return switch (reason) {
+      case NOT_FOUND, ALREADY_EXISTS, NO_PATH, NO_CAPACITY, REVISION_MISMATCH -> true;
+      default -> false;
+    };
+  }
+
   private void startAttempt(@Nullable Endpoint previous) {
     if (session == null) {
       runAttempt(previous);
@@ -253,12 +261,7 @@ final class RetryingCall<Q, R> {
 
   private NetquorumException getFinalFailure(NetquorumException failure) {
     Reason reason = failure.getReason();
-    boolean undecided =
-        isTransient(reason)
-            || reason == Reason.STALE_FENCE
-            || reason == Reason.UNAUTHENTICATED
-            || reason == Reason.PERMISSION_DENIED;
-    if (outcomeUnknown && undecided && reason != Reason.OUTCOME_UNKNOWN) {
+    if (outcomeUnknown && !isLoggedRefusal(reason) && reason != Reason.OUTCOME_UNKNOWN) {
       return new NetquorumException(
           Reason.OUTCOME_UNKNOWN,
           "an earlier attempt may have taken effect; the last one failed with %s: %s"
@@ -295,6 +298,7 @@ final class RetryingCall<Q, R> {
     private final Endpoint endpoint;
     private final long enqueueNanos = System.nanoTime();
     private volatile boolean occupiesWindow;
+    private volatile boolean isAcknowledged;
     private volatile @Nullable Future<?> queueTimer;
     private volatile @Nullable Transmission transmission;
     private volatile @Nullable Future<?> stallTimer;
@@ -399,6 +403,14 @@ final class RetryingCall<Q, R> {
     }
 
     @Override
+    public void onAcknowledged() {
+      if (occupiesWindow) {
+        isAcknowledged = true;
+        endpoint.getCallQueue().acknowledgeCall();
+      }
+    }
+
+    @Override
     public void onProgress() {
       lastProgressNanos = System.nanoTime();
       endpoint.recordActivity();
@@ -410,7 +422,7 @@ final class RetryingCall<Q, R> {
       cancelTimer(stallTimer);
       cancelTimer(queueTimer);
       if (occupiesWindow) {
-        endpoint.getCallQueue().endCall(isAnswered);
+        endpoint.getCallQueue().endCall(isAnswered, isAcknowledged);
       }
     }
 

@@ -18,9 +18,12 @@ interface Transmission {
     @Nullable String encodeFence(FenceToken received);
   }
 
-  /** Gets exactly one call, apart from {@link #onProgress}. */
+  /** Gets exactly one call, apart from {@link #onAcknowledged} and {@link #onProgress}. */
   interface Listener<R> {
     void onResponse(R response);
+
+    /** The controller has read the request, and has not answered it yet. */
+    default void onAcknowledged() {}
 
     /** A part of the response has arrived. */
     default void onProgress() {}

@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.client.FakeController.sendResponse;
 
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +21,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Call;
+import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallResult;
+import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.ResultBatch;
 import org.netquorum.api.Reason;
 import org.netquorum.api.SwitchOwner;
 
@@ -51,6 +66,69 @@ class ClientOverloadTest {
                     TimeUnit.MILLISECONDS);
           });
       assertEquals(Set.of(Reason.REASON_UNSPECIFIED), awaitReasons(startCalls(client)));
+    }
+  }
+
+  @Test
+  void writesThatWaitInTheControllerBlockNoOtherCall() throws Exception {
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .addService(new BlockedWriteService())
+            .addService(
+                new ReservationServiceGrpc.ReservationServiceImplBase() {
+                  @Override
+                  public void getReservation(
+                      GetReservationRequest request, StreamObserver<Reservation> observer) {
+                    sendResponse(observer, Reservation.getDefaultInstance());
+                  }
+                })
+            .build()
+            .start();
+    URI url = URI.create("http://127.0.0.1:" + server.getPort());
+    try (NetquorumClient client = NetquorumClient.newBuilder(List.of(url)).build()) {
+      for (int count = 0; count < 20; count++) { // The first 16 calls are not multiplexed.
+        client.getReservation(GetReservationRequest.getDefaultInstance());
+      }
+      for (int count = 0; count < 2 * CALL_COUNT; count++) {
+        var _ = client.resizeAsync(ResizeRequest.getDefaultInstance());
+      }
+      assertEquals(
+          "healthy",
+          client.getReservation(GetReservationRequest.newBuilder().setId("healthy").build()).getId());
+    } finally {
+      server.shutdownNow().awaitTermination();
+    }
+  }
+
+  /** Answers reads and empty batches, but no write. */
+  private static final class BlockedWriteService extends CallServiceGrpc.CallServiceImplBase {
+    private static final ResultBatch EMPTY_BATCH =
+        ResultBatch.newBuilder().setFence(new FenceToken(0, 0, 0, 0, 0, 0, 0).formatText()).build();
+
+    @Override
+    public StreamObserver<CallBatch> multiplexCalls(StreamObserver<ResultBatch> results) {
+      results.onNext(EMPTY_BATCH);
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(CallBatch batch) {
+          if (batch.getCallsCount() == 0) {
+            results.onNext(EMPTY_BATCH);
+          }
+          batch.getCallsList().stream()
+              .filter(Call::hasGetReservation)
+              .map(call ->
+                  CallResult.newBuilder()
+                      .setCallId(call.getCallId())
+                      .setReservation(Reservation.newBuilder().setId(call.getGetReservation().getId())))
+              .forEach(result -> results.onNext(EMPTY_BATCH.toBuilder().addResults(result).build()));
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
     }
   }
 

@@ -93,7 +93,7 @@ class NetquorumClientTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NO_QUORUM", "OVERLOADED", "STALE_VIEW", "UNAUTHENTICATED"})
+  @EnumSource(names = {"NO_QUORUM", "OVERLOADED", "STALE_VIEW", "UNAUTHENTICATED", "INVALID_ARGUMENT"})
   void refusalAfterAnUnknownOutcomeIsAnUnknownOutcome(Reason refusal) {
     first.setHandler(
         RESERVE,
