@@ -30,6 +30,11 @@ public interface SwitchObserver {
     return 0;
   }
 
+  /** Returns whether a distant switch may be probed now, before its probe period has ended. */
+  default boolean tryAcquireExtraProbe() {
+    return false;
+  }
+
   /**
    * The switch answered a request sent at {@code requestNanos}; all earlier port changes were
    * delivered.

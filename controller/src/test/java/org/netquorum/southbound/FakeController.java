@@ -76,6 +76,7 @@ public final class FakeController
   boolean failsReservationReads;
   boolean pollsLoad;
   long probeExtensionNanos;
+  int extraProbePermits;
 
   /** Each expected rule counts as one byte. */
   long ruleCapacity = Integer.MAX_VALUE;
@@ -451,6 +452,11 @@ public final class FakeController
   @Override
   public boolean isLoadPolled(int switchIndex) {
     return pollsLoad;
+  }
+
+  @Override
+  public boolean tryAcquireExtraProbe() {
+    return extraProbePermits-- > 0;
   }
 
   @Override

@@ -132,6 +132,22 @@ class MonitoringTest {
   }
 
   @Test
+  void distantSwitchGetsExtraProbesWhileTheObserverPermitsThem() {
+    monitored.replyDelayNanos = 220 * MILLISECOND;
+    monitored.findConnection(owner).close();
+    fixture.connectAll();
+    owner.extraProbePermits = 1000;
+    takeObservations(5000);
+    assertAgeStaysWithin(282);
+
+    monitored.replyDelayNanos = 100 * MILLISECOND;
+    takeObservations(1000);
+    owner.extraProbePermits = 1;
+    takeObservations(1000);
+    assertEquals(1, owner.extraProbePermits);
+  }
+
+  @Test
   void switchThatRefusesStatisticsIsProbedWithEchoes() {
     owner.pollsLoad = true;
     monitored.refusesStatistics = true;

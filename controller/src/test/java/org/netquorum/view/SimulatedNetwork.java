@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.netquorum.model.EventQueue;
@@ -154,7 +155,7 @@ public final class SimulatedNetwork {
     public long getRoundTripNanos(int controllerId) {
       return controllerId == member.id()
           ? 0
-          : MILLISECOND * ROUND_TRIP_MILLIS[getRegion(member.id())][getRegion(controllerId)];
+          : MILLISECOND * roundTripMillis.applyAsInt(getRegion(member.id()), getRegion(controllerId));
     }
 
     private void runBacklog() {
@@ -169,6 +170,10 @@ public final class SimulatedNetwork {
   final int regionSize;
   long messageCount;
   double lossProbability;
+
+  /** Maps two region indexes to their round-trip time. */
+  IntBinaryOperator roundTripMillis = SimulatedNetwork::getRoundTripMillis;
+
   Interceptor interceptor = (_, _, message) -> message;
   private final List<Node> nodes = new ArrayList<>();
   private final EventQueue events = new EventQueue();
@@ -220,6 +225,10 @@ public final class SimulatedNetwork {
     getNode(secondId).blockedIds.set(firstId);
     getNode(firstId).faultNanos = getTrueNanos();
     getNode(secondId).faultNanos = getTrueNanos();
+  }
+
+  void reconnectPairs() {
+    nodes.forEach(node -> node.blockedIds.clear());
   }
 
   void scheduleEvent(long delayNanos, Runnable task) {

@@ -334,7 +334,7 @@ final class SimulatedViews {
     }
   }
 
-  private void sendEcho(int switchIndex) {
+  void sendEcho(int switchIndex) {
     Node owner = network.getNode(ownerIds[switchIndex]);
     long requestNanos = owner.getNanos();
     if (network.getTrueNanos() >= owner.pausedUntilNanos) {

@@ -39,6 +39,37 @@ class ViewAvailabilityTest {
   }
 
   @Test
+  void distantDisconnectedPairKeepsAllViewsFresh() {
+    startDistantRegions(3, 1);
+    cluster.network.disconnectPair(2, 3);
+    cluster.network.runMillis(2000);
+    assertViewsStayFresh();
+    for (int step = 0; step < 30; step++) {
+      assertEquals(24, cluster.readLoad(1 + step % 3, ViewRequest.newBuilder()).getLinksCount());
+    }
+
+    cluster.toggleLink(5);
+    cluster.network.runMillis(160);
+    assertEquals(LinkState.DOWN, cluster.getState(3, 5));
+
+    cluster.network.reconnectPairs();
+    assertViewsStayFresh();
+  }
+
+  @Test
+  void forwardingForARelayWithoutTheWanEndsWithTheFault() {
+    startDistantRegions(3, 4);
+    long healthyCount = countMessagesPerSecond();
+    IntStream.rangeClosed(5, 12).forEach(id -> cluster.network.disconnectPair(4, id));
+    cluster.network.runMillis(3000);
+    assertViewsStayFresh();
+
+    cluster.network.reconnectPairs();
+    cluster.network.runMillis(3000);
+    assertEquals(healthyCount, countMessagesPerSecond(), 0.03 * healthyCount);
+  }
+
+  @Test
   void loadOfADisconnectedOwnerIsReadThroughAnotherPeer() {
     startCluster(1, 3, 4);
     cluster.setQuorumEverywhere(StateClass.LOAD, 2, 1);
@@ -131,6 +162,21 @@ class ViewAvailabilityTest {
   private void startCluster(int regionCount, int regionSize, int switchesPerController) {
     cluster = new SimulatedViews(1, regionCount, regionSize, switchesPerController);
     cluster.network.runMillis(1000);
+  }
+
+  /** The regions are 140 ms apart, and the switches are probed every 120 ms, as by a controller. */
+  private void startDistantRegions(int regionCount, int regionSize) {
+    cluster = new SimulatedViews(1, regionCount, regionSize, 4);
+    cluster.network.roundTripMillis = (first, second) -> first == second ? 1 : 140;
+    cluster.network.repeatEvent(
+        120 * MILLISECOND, () -> IntStream.range(0, cluster.switchCount).forEach(cluster::sendEcho));
+    cluster.network.runMillis(2000);
+  }
+
+  private long countMessagesPerSecond() {
+    long previousCount = cluster.network.messageCount;
+    cluster.network.runMillis(1000);
+    return cluster.network.messageCount - previousCount;
   }
 
   private void assertViewsStayFresh() {

@@ -33,7 +33,13 @@ public final class SwitchMonitor {
   /** Half a tick short of 120 ms, so that timer jitter does not add a tick to it. */
   private static final long PROBE_PERIOD_NANOS = 11 * OwnedSwitches.TICK_NANOS / 2;
 
-  /** The longest round trip that echoes overlap; it bounds their number to 3. */
+  /** Extra probes keep a distant switch at about this age, which leaves time to relay it. */
+  private static final long TARGET_AGE_NANOS = 250_000_000;
+
+  /** Half a tick short of 40 ms. */
+  private static final long MIN_PROBE_PERIOD_NANOS = 3 * OwnedSwitches.TICK_NANOS / 2;
+
+  /** The longest round trip that echoes overlap; it bounds their number. */
   private static final long MAX_OVERLAP_NANOS = 300_000_000;
 
   private static final int UNREACHABLE_TICKS = 50 + PROBE_PERIOD_TICKS;
@@ -79,9 +85,14 @@ public final class SwitchMonitor {
   private int silentTicks;
   private int ticksUntilPortCheck;
   private @Nullable Inventory checkedInventory;
+  private long lastProbeNanos;
   private long nextProbeNanos;
   private long lastVerifiedNanos;
   private long echoRoundTripNanos;
+
+  /** Of this connection, or 0 before the first reply. A later overload does not increase it. */
+  private long minRoundTripNanos;
+
   private int portsXid;
   private long portsNanos;
   private int statisticsXid;
@@ -134,6 +145,7 @@ public final class SwitchMonitor {
 
   /** Records a request whose reply will verify the switch, which makes an echo unnecessary. */
   public void onProbeSent(long nowNanos) {
+    lastProbeNanos = nowNanos;
     nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
   }
 
@@ -155,10 +167,14 @@ public final class SwitchMonitor {
     }
   }
 
-  /** Returns the time of the next probe, which is in the past while an echo is overdue. */
+  /** Returns the time of the next probe, which is in the past while an echo is overdue. A distant switch needs every tick. */
   long tick(long nowNanos, int elapsedTicks, int unansweredCommandCount, boolean mayProbe) {
     if (mayProbe && isProbeDue(nowNanos) && !isEchoOverdue(nowNanos)) {
       sendProbe(nowNanos);
+    }
+    if (mayProbe && isExtraProbeDue(nowNanos) && observer.tryAcquireExtraProbe()) {
+      lastProbeNanos = nowNanos;
+      sendEcho(nowNanos);
     }
 
     silentTicks += elapsedTicks;
@@ -176,7 +192,7 @@ public final class SwitchMonitor {
       ticksUntilPortCheck = PORT_CHECK_PERIOD_TICKS;
       checkPorts();
     }
-    return nextProbeNanos;
+    return isDistant() ? nowNanos : nextProbeNanos;
   }
 
   void onMessage(int xid, SwitchMessage message) {
@@ -194,6 +210,9 @@ public final class SwitchMonitor {
     } else if (message == Signal.ECHO_REPLY && echoNanosByXid.containsKey(xid)) {
       long requestNanos = echoNanosByXid.remove(xid);
       echoRoundTripNanos = context.scheduler().getNanos() - requestNanos;
+      if (minRoundTripNanos == 0 || echoRoundTripNanos < minRoundTripNanos) {
+        minRoundTripNanos = echoRoundTripNanos;
+      }
       onProbeAnswered(requestNanos);
     } else if (xid == portsXid && message instanceof SwitchMessage.Ports part) {
       onPorts(part);
@@ -225,8 +244,23 @@ public final class SwitchMonitor {
     }
     if (isProbeDue(nowNanos)) {
       onProbeSent(nowNanos);
-      echoNanosByXid.put(session.sendNow(Request.ECHO), nowNanos);
+      sendEcho(nowNanos);
     }
+  }
+
+  private void sendEcho(long nowNanos) {
+    echoNanosByXid.put(session.sendNow(Request.ECHO), nowNanos);
+  }
+
+  private boolean isDistant() {
+    return minRoundTripNanos + PROBE_PERIOD_NANOS > TARGET_AGE_NANOS;
+  }
+
+  private boolean isExtraProbeDue(long nowNanos) {
+    long periodNanos = Math.max(MIN_PROBE_PERIOD_NANOS, TARGET_AGE_NANOS - minRoundTripNanos);
+    return isDistant()
+        && nowNanos - lastProbeNanos >= periodNanos + observer.getProbeExtensionNanos()
+        && !hasEchoOlderThan(MAX_OVERLAP_NANOS, nowNanos);
   }
 
   /**
@@ -234,12 +268,15 @@ public final class SwitchMonitor {
    * distant switch would reach two round trips.
    */
   private boolean isEchoOverdue(long nowNanos) {
-    long expectedNanos = Math.min(echoRoundTripNanos, MAX_OVERLAP_NANOS);
+    return hasEchoOlderThan(Math.min(echoRoundTripNanos, MAX_OVERLAP_NANOS), nowNanos);
+  }
+
+  private boolean hasEchoOlderThan(long ageNanos, long nowNanos) {
     return !echoNanosByXid.isEmpty()
         && echoNanosByXid
             .values()
             .longStream()
-            .anyMatch(sentNanos -> nowNanos - sentNanos >= expectedNanos);
+            .anyMatch(sentNanos -> nowNanos - sentNanos >= ageNanos);
   }
 
   /** An unanswered request gets no extension, since the switch may answer an echo sooner. */

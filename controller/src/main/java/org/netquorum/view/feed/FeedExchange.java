@@ -21,19 +21,41 @@ import org.netquorum.view.wire.ViewMessage;
  * relay subscribes to the regional feeds at every other relay and sends its region's feeds there.
  * Each message carries all watermarks of its scope, and whatever the receiver lacks, so nothing is
  * queued and a storm increases only the size of messages.
+ *
+ * <p>The feed of an unreachable owner takes an extra hop, which leaves no time to poll for it. A
+ * controller subscribes to such a feed at each peer that has recently advanced its watermark. {@link
+ * FeedRepair} finds the first of those.
  */
 public final class FeedExchange {
   private static final int SUBSCRIPTION_TICKS = 12;
   private static final int RESYNCHRONIZATION_TICKS = 6;
 
+  /** Covers the time in which the relays resume after an owner has become reachable. */
+  private static final long OWNER_SUBSCRIPTION_TICKS = 2 * ViewClock.MAX_AGE_TICKS;
+
   /** The exchange with one peer. */
   private static final class Route {
     Subscription outgoing = Subscription.NONE;
     Subscription incoming = Subscription.NONE;
+
+    /** The tick in which the peer last advanced the watermark of each unreachable owner. */
+    final Map<Integer, Long> advancedTicksByOwner = new TreeMap<>();
+
+    /** The owners whose feeds the peer requests in addition to {@link #incoming}. */
+    List<Integer> requestedOwnerIds = List.of();
+
     long subscribedTick = ViewClock.NEVER;
     long sentNanos = ViewClock.NEVER;
     long resynchronizedTick = ViewClock.NEVER;
     boolean cursorsSent;
+
+    boolean hasSubscriber() {
+      return incoming != Subscription.NONE || !requestedOwnerIds.isEmpty();
+    }
+
+    boolean isUnused() {
+      return !hasSubscriber() && outgoing == Subscription.NONE && advancedTicksByOwner.isEmpty();
+    }
   }
 
   private final Peers peers;
@@ -53,7 +75,7 @@ public final class FeedExchange {
   /** Returns whether this controller forwards feeds other than its own. */
   public boolean isRelaying() {
     return relaying
-        || routes.values().stream().anyMatch(route -> route.incoming != Subscription.NONE);
+        || routes.values().stream().anyMatch(Route::hasSubscriber);
   }
 
   /** Applies the feed part of {@code message}. */
@@ -62,14 +84,19 @@ public final class FeedExchange {
     List<FeedCursor> gaps = new ArrayList<>();
     for (ByteString encoded : message.getDeltasList()) {
       Delta delta = new Delta(encoded);
+      int ownerId = Peers.getControllerId(delta.stream);
+      long previousNanos = getWatermarkNanos(delta.stream);
       if (!store.applyDelta(senderId, delta, echoNanos)) {
         gaps.add(Objects.requireNonNull(store.findFeed(delta.stream)).createCursor());
+      } else if (getWatermarkNanos(delta.stream) > previousNanos && !peers.isAlive(ownerId)) {
+        getOrCreateRoute(senderId).advancedTicksByOwner.put(ownerId, clock.getTick());
       }
     }
     message.getCursorsList().forEach(cursor -> store.applyCursor(senderId, cursor));
     Route route = routes.get(senderId);
-    if (message.getSubscription() != Subscription.NONE) {
-      route = routes.computeIfAbsent(senderId, _ -> new Route());
+    if (message.getSubscription() != Subscription.NONE || message.getRequestedOwnerIdsCount() > 0) {
+      route = getOrCreateRoute(senderId);
+      route.requestedOwnerIds = message.getRequestedOwnerIdsList();
       route.incoming = message.getSubscription();
       route.subscribedTick = clock.getTick();
       if (!route.cursorsSent) {
@@ -114,7 +141,12 @@ public final class FeedExchange {
       route.outgoing = Subscription.NONE;
       if (clock.getTicksSince(route.subscribedTick) > SUBSCRIPTION_TICKS) {
         route.incoming = Subscription.NONE;
+        route.requestedOwnerIds = List.of();
       }
+      route
+          .advancedTicksByOwner
+          .values()
+          .removeIf(tick -> clock.getTicksSince(tick) > OWNER_SUBSCRIPTION_TICKS);
       relaying |= route.incoming == Subscription.ALL;
     }
     subscribeTo(localRelayId, Subscription.ALL);
@@ -131,26 +163,37 @@ public final class FeedExchange {
     routes
         .values()
         .removeIf(
-            route -> route.outgoing == Subscription.NONE && route.incoming == Subscription.NONE);
+            Route::isUnused);
   }
 
   private void subscribeTo(int relayId, Subscription subscription) {
     if (relayId != 0 && relayId != peers.getLocalId()) {
-      routes.computeIfAbsent(relayId, _ -> new Route()).outgoing = subscription;
+      getOrCreateRoute(relayId).outgoing = subscription;
     }
+  }
+
+  private Route getOrCreateRoute(int peerId) {
+    return routes.computeIfAbsent(peerId, _ -> new Route());
+  }
+
+  private long getWatermarkNanos(long stream) {
+    Feed feed = store.findFeed(stream);
+    return feed == null ? ViewClock.NEVER : feed.lastVerifiedNanos;
   }
 
   private IntPredicate getFeedFilter(Route route) {
     if (route.incoming == Subscription.ALL) {
       return _ -> true;
     }
-    return relaying || route.incoming == Subscription.REGION
-        ? peers::isInLocalRegion
-        : id -> id == peers.getLocalId();
+    IntPredicate isRelayed =
+        relaying || route.incoming == Subscription.REGION
+            ? peers::isInLocalRegion
+            : id -> id == peers.getLocalId();
+    return isRelayed.or(route.requestedOwnerIds::contains);
   }
 
   private void sendFeeds(int peerId, Route route) {
-    ViewMessage.Builder message = ViewMessage.newBuilder().setSubscription(route.outgoing);
+    ViewMessage.Builder message = ViewMessage.newBuilder().setSubscription(route.outgoing).addAllRequestedOwnerIds(route.advancedTicksByOwner.keySet());
     if (!route.cursorsSent) {
       // Saves the round trip of a gap after a change of relay.
       store.addCursors(message);

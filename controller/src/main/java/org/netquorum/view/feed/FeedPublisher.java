@@ -37,6 +37,9 @@ public final class FeedPublisher implements SwitchObserver {
   private static final long ISOLATED_MARGIN_NANOS = 100 * ViewClock.MILLISECOND_NANOS;
   private static final long OVERLOAD_MARGIN_NANOS = 200 * ViewClock.MILLISECOND_NANOS;
 
+  /** Overload can make all new connections seem distant, and their probes must not sustain it. */
+  private static final int MAX_EXTRA_PROBES_PER_TICK = 32;
+
   private static final int DECAY_PERIOD_TICKS = 16;
   private static final int MAX_DETAIL_LENGTH = 200;
 
@@ -46,6 +49,7 @@ public final class FeedPublisher implements SwitchObserver {
   private final LoadPoller loadPoller;
   private final Runnable changeListener;
   private volatile long probeExtensionNanos;
+  private int extraProbeCount;
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Map<SwitchCondition, String>> conditionsBySwitch =
       new Int2ObjectOpenHashMap<>();
@@ -194,6 +198,11 @@ public final class FeedPublisher implements SwitchObserver {
     return probeExtensionNanos;
   }
 
+  @Override
+  public boolean tryAcquireExtraProbe() {
+    return ++extraProbeCount <= MAX_EXTRA_PROBES_PER_TICK;
+  }
+
   public void setProbeExtensionNanos(long extensionNanos) {
     probeExtensionNanos = extensionNanos;
   }
@@ -204,6 +213,7 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   public void onTick() {
+    extraProbeCount = 0;
     if (clock.getTick() % DECAY_PERIOD_TICKS == 0) {
       long nowNanos = clock.getNanos();
       for (OwnedSwitch owned : switches.values()) {

@@ -74,7 +74,8 @@ public final class FeedRepair {
       return;
     }
     Repair repair = repairsByOwner.computeIfAbsent(ownerId, Repair::new);
-    if (repair.failureCount > 0 || !peers.isAlive(repair.sourceId)) {
+    // FeedExchange keeps the best source of an unreachable owner, so requests try the others.
+    if (repair.failureCount > 0 || !peers.isAlive(ownerId) || !peers.isAlive(repair.sourceId)) {
       repair.sourceId = findNextSource(repair.sourceId);
     }
     // A reply has all feeds, so the members that nobody hears share their requests.
