@@ -25,9 +25,9 @@
 | Unescaped UTF-8 in a URL was stored as Latin-1 | Refused now: `ApiServerTest.unescapedUtf8InTheUrlIsRefused` |
 | A `session_token` of 5,000 characters got an undocumented 414 | The manual states the limit of a request line |
 | Directory modes | The manual now speaks only of the directories that have mode 700 |
-| Coordinates out of range refuse a file that needs none | Not reached |
-| Links of the archive's manual to files that the archive lacks | Not reached |
-| A collector in `JAVA_TOOL_OPTIONS` conflicts with the launcher's | Not reached |
+| Coordinates out of range refuse a file that needs none | They are checked when a delay or a choice of region uses them: `StatedValuesTest.invalidCoordinateIsRefusedOnlyIfADelayOrRegionNeedsIt` |
+| Links of the archive's manual to files that the archive lacks | The archive has those files: `DeploymentIT.archiveHasEveryFileThatItsManualLinksTo` |
+| A collector in `JAVA_TOOL_OPTIONS` conflicts with the launcher's | The launcher moves it to `NETQUORUM_JAVA_OPTIONS`, which also covers the build, the caches and `local up`: `LauncherTest.collectorInAJvmVariableReplacesTheDefault` |
 | An emulated switch saturates at 65,000 matches without `in_port` | Not reached; that is speed work |
 
 **Cost.** Files with the three unread forms need an explicit value.

@@ -2,8 +2,10 @@
 
 **Found by** an independent model tester of the earlier fix.
 
-**Cause** (read from the code). The client replaces the connection for new calls, but moves a watch only to another URL or address.
+**Cause.** The client replaces the connection for new calls, but moves a watch only to another URL or address.
 
-**Fix.** Not reached.
+**Fix.** A watch resumes when a probe finds a later connection of its endpoint ready. Moving at each replacement was rejected: it would reset a partial watch of a minority every 2 s.
 
-**Test.** `known-issues/run OUTAGE-43` is an expected failure.
+**Test.** `ClientProgressTest.partialWatchBehindAProxyMovesOnceAnotherConnectionIsReady` fails without the fix. The original script passes.
+
+**Cost.** The client cannot tell a proxy from a controller, so a watch also resumes once if its only controller recovers after 2 s or more.

@@ -1,0 +1,12 @@
+# OUTAGE-49: a switch 220 ms away was stale at controllers 140 ms from its owner
+
+**Found by** an independent model tester, as a lead.
+
+**Cause.** The age at the owner reached the round trip plus the probe period, 340 ms. The hop to another controller adds its round trip and a heartbeat, which passes 475 ms.
+
+**Fix.** A switch whose shortest round trip exceeds 140 ms gets extra echoes, down to a period of 40 ms, so its age at the owner stays within 280 ms.
+More probes were rejected in OUTAGE-21, because they could sustain an overload. Overload cannot raise a connection's shortest round trip, and a controller sends at most 32 extra probes per tick.
+
+**Test.** `MonitoringTest.distantSwitchGetsExtraProbesWhileTheObserverPermitsThem` fails without the fix.
+
+**Cost.** Up to 2,000 echoes per second and controller. They cover about 100 such switches; an owner of more has the earlier ages.
