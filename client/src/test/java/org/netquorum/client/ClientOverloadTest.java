@@ -7,6 +7,7 @@ import static org.netquorum.client.FakeController.sendResponse;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -72,7 +73,7 @@ class ClientOverloadTest {
   @Test
   void writesThatWaitInTheControllerBlockNoOtherCall() throws Exception {
     Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
             .addService(new BlockedWriteService())
             .addService(
                 new ReservationServiceGrpc.ReservationServiceImplBase() {
