@@ -59,7 +59,7 @@ class ViewAvailabilityTest {
   @Test
   void forwardingForARelayWithoutTheWanEndsWithTheFault() {
     startDistantRegions(3, 4);
-    long healthyCount = countMessagesPerSecond();
+    int healthyCount = countMessagesPerSecond();
     IntStream.rangeClosed(5, 12).forEach(id -> cluster.network.disconnectPair(4, id));
     cluster.network.runMillis(3000);
     assertViewsStayFresh();
@@ -173,10 +173,10 @@ class ViewAvailabilityTest {
     cluster.network.runMillis(2000);
   }
 
-  private long countMessagesPerSecond() {
+  private int countMessagesPerSecond() {
     long previousCount = cluster.network.messageCount;
     cluster.network.runMillis(1000);
-    return cluster.network.messageCount - previousCount;
+    return Math.toIntExact(cluster.network.messageCount - previousCount);
   }
 
   private void assertViewsStayFresh() {
