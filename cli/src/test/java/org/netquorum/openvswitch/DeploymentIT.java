@@ -59,7 +59,8 @@ class DeploymentIT {
   @Test
   void archiveHasEveryFileThatItsManualLinksTo() throws IOException {
     Path home = directory.resolve("opt");
-    List<Path> pages = new ArrayList<>(List.of(home.resolve("README.md"), home.resolve("CHANGELOG.md")));
+    List<Path> pages =
+        new ArrayList<>(List.of(home.resolve("README.md"), home.resolve("CHANGELOG.md")));
     try (Stream<Path> files = Files.list(home.resolve("docs"))) {
       files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
     }

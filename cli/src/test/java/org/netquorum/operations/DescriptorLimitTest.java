@@ -24,13 +24,15 @@ class DescriptorLimitTest {
   void controllerWithMoreSwitchesThanDescriptorsReportsItAndIsNotReady(@TempDir Path directory)
       throws Exception {
     Path topologyFile = directory.resolve("generated.json");
-    CommandResult.runCommand("topology", "generate", topologyFile, "--switches", 400, "--regions", 1)
+    CommandResult.runCommand(
+            "topology", "generate", topologyFile, "--switches", 400, "--regions", 1)
         .assertSuccess();
     try (TestCluster cluster = new TestCluster(directory, Files.readString(topologyFile));
         HttpClient http = TestCluster.createHttpClient()) {
       cluster.injectFault(Fault.KILL, "c1");
       Process process =
-          cluster.startController("c1", List.of("bash", "-c", "ulimit -n 512 && exec \"$@\"", "bash"));
+          cluster.startController(
+              "c1", List.of("bash", "-c", "ulimit -n 512 && exec \"$@\"", "bash"));
 
       waitUntil(
           cluster.connect("c1")::getStatus,

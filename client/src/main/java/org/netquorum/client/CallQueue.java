@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call that the controller has acknowledged is no longer in the connection. It does not count,
  * since it may wait for a faulty switch that other calls do not need. That allowance falls to zero
- * as the answers rise to the base count per second: the queue then moves anyway, and more calls would
- * only add to an overload.
+ * as the answers rise to the base count per second: the queue then moves anyway, and more calls
+ * would only add to an overload.
  */
 final class CallQueue {
   static final int BASE_WINDOW_SIZE = 512;
@@ -141,7 +141,8 @@ final class CallQueue {
   private boolean hasFreeSlot() {
     decayAnswers();
     long allowance = Math.round(MAX_UNCOUNTED_CALLS * (1 - recentAnswerCount / BASE_WINDOW_SIZE));
-    return inFlightCount - Math.clamp(allowance, 0, acknowledgedCount) < BASE_WINDOW_SIZE + (int) recentAnswerCount;
+    return inFlightCount - Math.clamp(allowance, 0, acknowledgedCount)
+        < BASE_WINDOW_SIZE + (int) recentAnswerCount;
   }
 
   private void decayAnswers() {

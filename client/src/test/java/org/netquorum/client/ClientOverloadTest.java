@@ -20,19 +20,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.netquorum.api.GetOwnerRequest;
-import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.ResultBatch;
-import org.netquorum.api.Reason;
 import org.netquorum.api.SwitchOwner;
 
 @Timeout(60)
@@ -95,7 +95,9 @@ class ClientOverloadTest {
       }
       assertEquals(
           "healthy",
-          client.getReservation(GetReservationRequest.newBuilder().setId("healthy").build()).getId());
+          client
+              .getReservation(GetReservationRequest.newBuilder().setId("healthy").build())
+              .getId());
     } finally {
       server.shutdownNow().awaitTermination();
     }
@@ -120,8 +122,10 @@ class ClientOverloadTest {
               .map(call ->
                   CallResult.newBuilder()
                       .setCallId(call.getCallId())
-                      .setReservation(Reservation.newBuilder().setId(call.getGetReservation().getId())))
-              .forEach(result -> results.onNext(EMPTY_BATCH.toBuilder().addResults(result).build()));
+                      .setReservation(
+                          Reservation.newBuilder().setId(call.getGetReservation().getId())))
+              .forEach(
+                  result -> results.onNext(EMPTY_BATCH.toBuilder().addResults(result).build()));
         }
 
         @Override

@@ -93,7 +93,8 @@ class NetquorumClientTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NO_QUORUM", "OVERLOADED", "STALE_VIEW", "UNAUTHENTICATED", "INVALID_ARGUMENT"})
+  @EnumSource(
+      names = {"NO_QUORUM", "OVERLOADED", "STALE_VIEW", "UNAUTHENTICATED", "INVALID_ARGUMENT"})
   void refusalAfterAnUnknownOutcomeIsAnUnknownOutcome(Reason refusal) {
     first.setHandler(
         RESERVE,

@@ -11,9 +11,9 @@ import org.netquorum.runtime.ControllerThread;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.transport.ConnectionInterceptor;
+import org.netquorum.transport.ConnectionLimiter;
 import org.netquorum.transport.PeerNetwork;
 import org.netquorum.transport.SocketTransport;
-import org.netquorum.transport.ConnectionLimiter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

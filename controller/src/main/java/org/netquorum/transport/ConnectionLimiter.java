@@ -180,7 +180,8 @@ public final class ConnectionLimiter {
     if (exceedsSwitchLimit) {
       recordSwitchLimitReached();
     }
-    boolean isListenerFull = exceedsSwitchLimit || evictableCounts.count(listener) > getLimit(listener);
+    boolean isListenerFull =
+        exceedsSwitchLimit || evictableCounts.count(listener) > getLimit(listener);
     if (!isListenerFull && openCounts.size() <= totalLimit) {
       return null;
     }

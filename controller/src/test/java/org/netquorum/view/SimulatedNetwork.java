@@ -155,7 +155,8 @@ public final class SimulatedNetwork {
     public long getRoundTripNanos(int controllerId) {
       return controllerId == member.id()
           ? 0
-          : MILLISECOND * roundTripMillis.applyAsInt(getRegion(member.id()), getRegion(controllerId));
+          : MILLISECOND
+              * roundTripMillis.applyAsInt(getRegion(member.id()), getRegion(controllerId));
     }
 
     private void runBacklog() {

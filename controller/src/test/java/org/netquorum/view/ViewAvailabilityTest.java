@@ -169,7 +169,8 @@ class ViewAvailabilityTest {
     cluster = new SimulatedViews(1, regionCount, regionSize, 4);
     cluster.network.roundTripMillis = (first, second) -> first == second ? 1 : 140;
     cluster.network.repeatEvent(
-        120 * MILLISECOND, () -> IntStream.range(0, cluster.switchCount).forEach(cluster::sendEcho));
+        120 * MILLISECOND,
+        () -> IntStream.range(0, cluster.switchCount).forEach(cluster::sendEcho));
     cluster.network.runMillis(2000);
   }
 

@@ -118,7 +118,8 @@ final class NodeImporter {
   }
 
   private static void assignRegions(
-      Collection<ImportedNode> nodes, List<String> regions, ImportSummary summary) throws InvalidFileException {
+      Collection<ImportedNode> nodes, List<String> regions, ImportSummary summary)
+      throws InvalidFileException {
     record LocatedNode(Node.Builder node, double longitude) {}
     List<LocatedNode> westToEast = new ArrayList<>();
     for (ImportedNode imported : nodes) {

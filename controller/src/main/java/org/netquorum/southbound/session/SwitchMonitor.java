@@ -167,7 +167,10 @@ public final class SwitchMonitor {
     }
   }
 
-  /** Returns the time of the next probe, which is in the past while an echo is overdue. A distant switch needs every tick. */
+  /**
+   * Returns the time of the next probe, which is in the past while an echo is overdue. A distant
+   * switch needs every tick.
+   */
   long tick(long nowNanos, int elapsedTicks, int unansweredCommandCount, boolean mayProbe) {
     if (mayProbe && isProbeDue(nowNanos) && !isEchoOverdue(nowNanos)) {
       sendProbe(nowNanos);

@@ -23,8 +23,8 @@ import org.netquorum.view.wire.ViewMessage;
  * queued and a storm increases only the size of messages.
  *
  * <p>The feed of an unreachable owner takes an extra hop, which leaves no time to poll for it. A
- * controller subscribes to such a feed at each peer that has recently advanced its watermark. {@link
- * FeedRepair} finds the first of those.
+ * controller subscribes to such a feed at each peer that has recently advanced its watermark.
+ * {@link FeedRepair} finds the first of those.
  */
 public final class FeedExchange {
   private static final int SUBSCRIPTION_TICKS = 12;
@@ -74,8 +74,7 @@ public final class FeedExchange {
 
   /** Returns whether this controller forwards feeds other than its own. */
   public boolean isRelaying() {
-    return relaying
-        || routes.values().stream().anyMatch(Route::hasSubscriber);
+    return relaying || routes.values().stream().anyMatch(Route::hasSubscriber);
   }
 
   /** Applies the feed part of {@code message}. */
@@ -160,10 +159,7 @@ public final class FeedExchange {
         selector.clearSelection(region);
       }
     }
-    routes
-        .values()
-        .removeIf(
-            Route::isUnused);
+    routes.values().removeIf(Route::isUnused);
   }
 
   private void subscribeTo(int relayId, Subscription subscription) {
@@ -193,7 +189,10 @@ public final class FeedExchange {
   }
 
   private void sendFeeds(int peerId, Route route) {
-    ViewMessage.Builder message = ViewMessage.newBuilder().setSubscription(route.outgoing).addAllRequestedOwnerIds(route.advancedTicksByOwner.keySet());
+    ViewMessage.Builder message =
+        ViewMessage.newBuilder()
+            .setSubscription(route.outgoing)
+            .addAllRequestedOwnerIds(route.advancedTicksByOwner.keySet());
     if (!route.cursorsSent) {
       // Saves the round trip of a gap after a change of relay.
       store.addCursors(message);
