@@ -24,6 +24,9 @@ public final class ApiCall {
   /** The approximate size of the server library's objects for one call. */
   private static final int OVERHEAD_BYTES = 6 << 10;
 
+  /** The approximate size of the objects for one chunk of request data. */
+  private static final int MIN_CHUNK_BYTES = 64;
+
   final ServiceRequestContext context;
   final ApiConnection connection;
   private final CallMemoryLimiter.Account account;
@@ -132,8 +135,9 @@ public final class ApiCall {
 
   /** Runs on the event loop. */
   void onRequestData(HttpData data) {
-    requestBytes += data.length();
-    addBytes(data.length());
+    int chunkBytes = Math.max(MIN_CHUNK_BYTES, data.length());
+    requestBytes += chunkBytes;
+    addBytes(chunkBytes);
   }
 
   /** Returns the memory of the request data that a stream has consumed. Runs on the event loop. */

@@ -168,7 +168,7 @@ public final class ApiServer implements AutoCloseable {
       Authorizer authorizer,
       ApiLimits limits) {
     MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
-    boolean isCallStream = CallServiceGrpc.SERVICE_NAME.equals(descriptor.getServiceName());
+    boolean isCallStream = !descriptor.getType().clientSendsOneMessage();
     int maxBytes =
         descriptor.equals(InventoryServiceGrpc.getLoadTopologyMethod())
             ? limits.getMaxTopologyBytes()
@@ -196,7 +196,7 @@ public final class ApiServer implements AutoCloseable {
         // 0 lifts the limit on the total of a stream's messages.
         .maxRequestLength(isCallStream ? 0 : maxBytes)
         .path("/" + descriptor.getFullMethodName())
-        .build(service);
+        .build(new RequestStreamingService(service));
   }
 
   /** Answers a gRPC method that this version lacks with a reason, so that it is not retried. */
@@ -262,7 +262,7 @@ public final class ApiServer implements AutoCloseable {
             .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
             .build()
             .orElse((context, request) ->
-                HttpResponse.ofFailure(HttpErrors.createPathError(context.path()))));
+                HttpResponse.ofFailure(HttpErrors.createPathError(context.path()))).decorate(RequestStreamingService::new));
   }
 
   /** Starts listening, and returns when the port is bound. */

@@ -1,13 +1,11 @@
 package org.netquorum.server.api;
 
-import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.FilteredHttpRequest;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
@@ -55,16 +53,20 @@ final class CallAccounting extends SimpleDecoratingHttpService {
         .decorator(service -> new CallAccounting(service, largeReplies));
   }
 
-  /** The library would otherwise buffer a unary request before it is charged or authorized. */
-  @Override
-  public ExchangeType exchangeType(RoutingContext routingContext) {
-    return super.exchangeType(routingContext).isResponseStreaming()
-        ? ExchangeType.BIDI_STREAMING
-        : ExchangeType.REQUEST_STREAMING;
-  }
-
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
+    try {
+      return startCall(context, request);
+    } finally {
+      if (!request.isEmpty()) {
+        // Discards a body that no service reads, since a client can keep the reply from ending.
+        // A request accepts only its first subscriber.
+        request.subscribe(context.eventLoop());
+      }
+    }
+  }
+
+  private HttpResponse startCall(ServiceRequestContext context, HttpRequest request) throws Exception {
     ProtocolAccounting protocol =
         Objects.requireNonNull(context.log().partial().channel()).attr(ACCOUNT).get();
     CallMemoryLimiter.Account account = protocol.account;
@@ -93,9 +95,9 @@ final class CallAccounting extends SimpleDecoratingHttpService {
     return unwrap().serve(context, context.request()).peekData(call::onResponseData);
   }
 
-  /** {@code peekData} would see the data of an aggregated request only once it is complete. */
+  /** {@code peekData} would see the data of an aggregated request only once it is complete. The data is copied, since a pooled chunk retains the whole buffer of its read. */
   private static HttpRequest chargeRequestData(HttpRequest request, ApiCall call) {
-    return new FilteredHttpRequest(request, /* withPooledObjects= */ true) {
+    return new FilteredHttpRequest(request, /* withPooledObjects= */ false) {
       @Override
       protected HttpObject filter(HttpObject object) {
         if (object instanceof HttpData data) {

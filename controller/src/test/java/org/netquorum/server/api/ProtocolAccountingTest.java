@@ -128,7 +128,7 @@ class ProtocolAccountingTest {
     socket.getOutputStream().write(encodeFrame(SETTINGS, 0, 0, settings));
   }
 
-  private static byte[] encodeFrame(int type, int flags, int streamId, byte[] payload) {
+  static byte[] encodeFrame(int type, int flags, int streamId, byte[] payload) {
     return ByteBuffer.allocate(9 + payload.length)
         .putInt(payload.length << 8 | type)
         .put((byte) flags)
