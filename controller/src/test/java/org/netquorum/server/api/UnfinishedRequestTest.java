@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -109,15 +110,16 @@ class UnfinishedRequestTest {
   @ParameterizedTest
   @ValueSource(strings = {"/", "/healthz", "/v1/status"})
   void dataThatNoServiceReadsIsDiscarded(String path) throws Exception {
+    byte[] pingData = "lastping".getBytes(US_ASCII);
     var sender =
         CompletableFuture.runAsync(() -> assertDoesNotThrow(() -> {
           for (int streamId = 1; streamId < 400; streamId += 2) {
             sendHeaders(streamId, "GET", path, "wrong");
             sendData(streamId, 4, FRAME_BYTES);
           }
-          socket.getOutputStream().write(encodeFrame(Http2FrameTypes.PING, 0, 0, new byte[8]));
+          socket.getOutputStream().write(encodeFrame(Http2FrameTypes.PING, 0, 0, pingData));
         }));
-    readFrame(Http2FrameTypes.PING);
+    while (!Arrays.equals(pingData, readFrame(Http2FrameTypes.PING))) {}
     sender.join();
     waitForCharge(bytes -> bytes >= 200 * 6000);
   }
