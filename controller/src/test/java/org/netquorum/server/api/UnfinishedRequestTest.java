@@ -106,9 +106,9 @@ class UnfinishedRequestTest {
     waitForCharge(bytes -> bytes == 0);
   }
 
-  /** The library stops reading a connection that has 4 MiB of unconsumed data. */
+  /** The requests fit the flow control window of 4 MiB only if the server consumes their data. */
   @ParameterizedTest
-  @ValueSource(strings = {"/", "/healthz", "/v1/status"})
+  @ValueSource(strings = {"/", "/healthz", "/absent"})
   void dataThatNoServiceReadsIsDiscarded(String path) throws Exception {
     byte[] pingData = "lastping".getBytes(US_ASCII);
     var sender =

@@ -1,0 +1,21 @@
+# SECURITY-16: unfinished gRPC requests exhaust direct memory
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** A client without a token sent the data of unary calls and no half-close. After 267 calls of 1 MB, or one endless `GetFence` call, the controller had no direct memory and answered nothing.
+
+**Cause.** The server library buffered unary requests, and those for the web page, before any decorator ran. The override against that was in a decorator of the whole server, which the library does not ask.
+`GetFence` shared the unlimited request length of `MultiplexCalls`, since the limit was chosen by the service's name.
+
+**Fix.** Each chunk of request data is charged or discarded when it arrives.
+
+| Gap | Change |
+|---|---|
+| Buffered requests | `RequestStreamingService` starts them at their headers |
+| `GetFence` | The limit follows the method's type |
+| A body that no service reads, while the client blocks the reply: up to 4 MiB per connection | It is discarded |
+| Chunks of one byte, which retain their read buffer | They are copied, and count as 64 bytes |
+
+**Test.** `UnfinishedRequestTest`.
+
+**Cost.** One copy of all request data; not measured. A unary write without a fence is now fenced at the arrival of its headers, as an HTTP write is.
