@@ -53,7 +53,7 @@ final class HttpGateway implements HttpService {
    * A refusal can precede the end of the request body. An HTTP/2 client discards the refusal if the
    * stream is then reset at once.
    */
-  private static final ServiceOptions OPTIONS =
+  static final ServiceOptions OPTIONS =
       ServiceOptions.builder().closeHttp2StreamDelayMillis(2_000).build();
 
   private final Map<String, ServerMethodDefinition<?, ?>> methods;

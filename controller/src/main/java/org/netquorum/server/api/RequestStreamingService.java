@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 
@@ -16,6 +17,11 @@ import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 final class RequestStreamingService extends SimpleDecoratingHttpService {
   RequestStreamingService(HttpService service) {
     super(service);
+  }
+
+  @Override
+  public ServiceOptions options() {
+    return HttpGateway.OPTIONS;
   }
 
   @Override
