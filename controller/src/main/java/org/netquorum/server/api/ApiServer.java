@@ -262,7 +262,8 @@ public final class ApiServer implements AutoCloseable {
             .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
             .build()
             .orElse((context, request) ->
-                HttpResponse.ofFailure(HttpErrors.createPathError(context.path()))).decorate(RequestStreamingService::new));
+                HttpResponse.ofFailure(HttpErrors.createPathError(context.path())))
+            .decorate(RequestStreamingService::new));
   }
 
   /** Starts listening, and returns when the port is bound. */

@@ -66,7 +66,8 @@ final class CallAccounting extends SimpleDecoratingHttpService {
     }
   }
 
-  private HttpResponse startCall(ServiceRequestContext context, HttpRequest request) throws Exception {
+  private HttpResponse startCall(ServiceRequestContext context, HttpRequest request)
+      throws Exception {
     ProtocolAccounting protocol =
         Objects.requireNonNull(context.log().partial().channel()).attr(ACCOUNT).get();
     CallMemoryLimiter.Account account = protocol.account;
@@ -95,7 +96,10 @@ final class CallAccounting extends SimpleDecoratingHttpService {
     return unwrap().serve(context, context.request()).peekData(call::onResponseData);
   }
 
-  /** {@code peekData} would see the data of an aggregated request only once it is complete. The data is copied, since a pooled chunk retains the whole buffer of its read. */
+  /**
+   * {@code peekData} would see the data of an aggregated request only once it is complete. The data
+   * is copied, since a pooled chunk retains the whole buffer of its read.
+   */
   private static HttpRequest chargeRequestData(HttpRequest request, ApiCall call) {
     return new FilteredHttpRequest(request, /* withPooledObjects= */ false) {
       @Override

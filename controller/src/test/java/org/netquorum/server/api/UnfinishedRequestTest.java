@@ -23,7 +23,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,16 +56,25 @@ class UnfinishedRequestTest {
   void connect(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("tokens.json");
     TokenTable tokens =
-        TokenTable.readFile(Files.writeString(file, TokenFile.format(Map.of(Role.OPERATOR, "operator"))));
+        TokenTable.readFile(
+            Files.writeString(file, TokenFile.format(Map.of(Role.OPERATOR, "operator"))));
     server =
         new ApiServer(
-            "127.0.0.1", 0, null, _ -> tokens, new EchoServices().createServices(), registry, () -> true);
+            "127.0.0.1",
+            0,
+            null,
+            _ -> tokens,
+            new EchoServices().createServices(),
+            registry,
+            () -> true);
     server.start();
     socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
     socket.setSoTimeout(1000 * TIMEOUT_SECONDS);
     socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
     // INITIAL_WINDOW_SIZE is 0, so no reply with a body ends.
-    socket.getOutputStream().write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[] {0, 4, 0, 0, 0, 0}));
+    socket
+        .getOutputStream()
+        .write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[] {0, 4, 0, 0, 0, 0}));
   }
 
   @AfterEach
@@ -76,7 +84,12 @@ class UnfinishedRequestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"InventoryService/LoadTopology", "CallService/GetFence", "ReservationService/WatchReservations"})
+  @ValueSource(
+      strings = {
+        "InventoryService/LoadTopology",
+        "CallService/GetFence",
+        "ReservationService/WatchReservations"
+      })
   void unknownTokenIsRefusedBeforeTheBody(String method) throws Exception {
     sendHeaders(1, "POST", "/netquorum.v1." + method, "wrong");
     assertEquals(16, readHeaders().getInt("grpc-status")); // UNAUTHENTICATED
@@ -98,11 +111,14 @@ class UnfinishedRequestTest {
     "PUT, /v1/reservations/r1, 5000, 1, 300000"
   })
   void bufferedDataIsChargedUntilTheReset(
-      String verb, String path, int frameCount, int frameBytes, int minChargedBytes) throws Exception {
+      String verb, String path, int frameCount, int frameBytes, int minChargedBytes)
+      throws Exception {
     sendHeaders(1, verb, path, "operator");
     sendData(1, frameCount, frameBytes);
     waitForCharge(bytes -> bytes >= minChargedBytes);
-    socket.getOutputStream().write(encodeFrame(Http2FrameTypes.RST_STREAM, 0, 1, new byte[] {0, 0, 0, 8}));
+    socket
+        .getOutputStream()
+        .write(encodeFrame(Http2FrameTypes.RST_STREAM, 0, 1, new byte[] {0, 0, 0, 8}));
     waitForCharge(bytes -> bytes == 0);
   }
 
@@ -112,34 +128,41 @@ class UnfinishedRequestTest {
   void dataThatNoServiceReadsIsDiscarded(String path) throws Exception {
     byte[] pingData = "lastping".getBytes(US_ASCII);
     var sender =
-        CompletableFuture.runAsync(() -> assertDoesNotThrow(() -> {
-          for (int streamId = 1; streamId < 400; streamId += 2) {
-            sendHeaders(streamId, "GET", path, "wrong");
-            sendData(streamId, 4, FRAME_BYTES);
-          }
-          socket.getOutputStream().write(encodeFrame(Http2FrameTypes.PING, 0, 0, pingData));
-        }));
+        CompletableFuture.runAsync(() ->
+            assertDoesNotThrow(() -> {
+              for (int streamId = 1; streamId < 400; streamId += 2) {
+                sendHeaders(streamId, "GET", path, "wrong");
+                sendData(streamId, 4, FRAME_BYTES);
+              }
+              socket.getOutputStream().write(encodeFrame(Http2FrameTypes.PING, 0, 0, pingData));
+            }));
     while (!Arrays.equals(pingData, readFrame(Http2FrameTypes.PING))) {}
     sender.join();
     waitForCharge(bytes -> bytes >= 200 * 6000);
   }
 
   private void sendHeaders(int streamId, String verb, String path, String token) throws Exception {
-    Http2Headers headers = new DefaultHttp2Headers().method(verb).scheme("http").authority("c1").path(path);
+    Http2Headers headers =
+        new DefaultHttp2Headers().method(verb).scheme("http").authority("c1").path(path);
     headers.add("content-type", "application/grpc").add("authorization", "Bearer " + token);
     ByteBuf block = Unpooled.buffer();
     new DefaultHttp2HeadersEncoder().encodeHeaders(streamId, headers, block);
-    socket.getOutputStream().write(encodeFrame(Http2FrameTypes.HEADERS, 4, streamId, ByteBufUtil.getBytes(block)));
+    socket
+        .getOutputStream()
+        .write(encodeFrame(Http2FrameTypes.HEADERS, 4, streamId, ByteBufUtil.getBytes(block)));
   }
 
   private void sendData(int streamId, int frameCount, int frameBytes) throws IOException {
     for (int count = 0; count < frameCount; count++) {
-      socket.getOutputStream().write(encodeFrame(Http2FrameTypes.DATA, 0, streamId, new byte[frameBytes]));
+      socket
+          .getOutputStream()
+          .write(encodeFrame(Http2FrameTypes.DATA, 0, streamId, new byte[frameBytes]));
     }
   }
 
   private Http2Headers readHeaders() throws Exception {
-    return new DefaultHttp2HeadersDecoder().decodeHeaders(1, Unpooled.wrappedBuffer(readFrame(Http2FrameTypes.HEADERS)));
+    return new DefaultHttp2HeadersDecoder()
+        .decodeHeaders(1, Unpooled.wrappedBuffer(readFrame(Http2FrameTypes.HEADERS)));
   }
 
   private byte[] readFrame(byte expectedType) throws IOException {
