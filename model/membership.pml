@@ -22,7 +22,8 @@ inline find_membership(source_term, length) {
   (COUNT(counted_set & group) >= MAJORITY(group) && \
    (COUNT(confirmed_set & group) >= CONFIRMED_QUORUM(group) || \
     COUNT(counted_set & group) > MINORITY(group) + TOLERATED(group) && \
-    (COUNT(counted_set & group) > MAJORITY(group) || TOLERATED(group) == 0 || BARE_MAJORITY)))
+    (COUNT(counted_set & group) > MAJORITY(group) || (counted_set & group) == group || \
+     TOLERATED(group) == 0 || BARE_MAJORITY)))
 
 /* Both use membership_kind. */
 #define IS_QUORUM(counted_set, confirmed_set) \

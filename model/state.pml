@@ -58,7 +58,7 @@
 #endif
 #define LEASED_R (N - RAISED_W + 1)
 #ifndef S
-#define S (N - M) /* Controllers that may be rolled back and unconfirmed at the same time. */
+#define S (N / 2) /* Controllers that may be rolled back and unconfirmed at the same time. */
 #endif
 
 /* A _set variable has one bit per controller. */
@@ -74,7 +74,7 @@
 #define REMOVE(set, node_id) set = set & ~BIT(node_id)
 #define MAJORITY(group) (COUNT(group) / 2 + 1)
 #define MINORITY(group) ((COUNT(group) - 1) / 2)
-#define TOLERATED(group) (S < MINORITY(group) -> S : MINORITY(group))
+#define TOLERATED(group) (S < COUNT(group) / 2 -> S : COUNT(group) / 2)
 
 /* Entry kinds. Only WRITE touches the key that is read. CONFIRM + b names incarnation b. */
 #define WRITE 0

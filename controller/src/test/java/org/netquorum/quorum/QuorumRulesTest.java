@@ -32,11 +32,11 @@ class QuorumRulesTest {
     for (int memberCount = 1; memberCount <= 7; memberCount++) {
       for (int present = 0; present <= memberCount; present++) {
         for (int confirmed = 0; confirmed <= present; confirmed++) {
-          for (int tolerated = 0; 2 * tolerated < memberCount; tolerated++) {
+          for (int tolerated = 0; 2 * tolerated <= memberCount; tolerated++) {
             int singleProcessCount = Math.max(0, present - Math.min(tolerated, 1));
             boolean expected =
                 alwaysIntersect(memberCount, confirmed, confirmed)
-                    || (alwaysIntersect(memberCount, singleProcessCount, singleProcessCount)
+                    || ((present == memberCount || alwaysIntersect(memberCount, singleProcessCount, singleProcessCount))
                         && alwaysIntersect(
                             memberCount, Math.max(0, present - tolerated), memberCount / 2 + 1));
             assertEquals(
@@ -60,9 +60,10 @@ class QuorumRulesTest {
   }
 
   @Test
-  void fullRestartNeeds47Of48UnlessDisksAreTrusted() {
-    assertFalse(QuorumRules.isQuorum(48, 46, 0, 0, QuorumRules.ANY_MINORITY));
-    assertTrue(QuorumRules.isQuorum(48, 47, 0, 22, QuorumRules.ANY_MINORITY));
+  void fullRestartNeedsAllMembersUnlessDisksAreTrusted() {
+    assertFalse(QuorumRules.isQuorum(48, 47, 0, 0, QuorumRules.ANY_MINORITY));
+    assertFalse(QuorumRules.isQuorum(48, 46, 0, 0, 23));
+    assertTrue(QuorumRules.isQuorum(48, 47, 0, 22, 23));
     assertTrue(QuorumRules.isQuorum(48, 48, 0, 23, QuorumRules.ANY_MINORITY));
     assertFalse(QuorumRules.isQuorum(48, 48, 0, 24, QuorumRules.ANY_MINORITY));
     assertFalse(QuorumRules.isQuorum(48, 25, 0, 2, 0));

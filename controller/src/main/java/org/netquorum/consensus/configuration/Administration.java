@@ -200,6 +200,7 @@ public final class Administration {
         term,
         new AdminCall(
             request,
+            tokenValidator,
             reply -> replica.send(senderId, PeerMessage.newBuilder().setAdminReply(reply))));
   }
 
@@ -286,7 +287,7 @@ public final class Administration {
       // Separate tasks keep the caller's callbacks out of the leader's state changes.
       Scheduler scheduler = replica.scheduler();
       var localCall =
-          new AdminCall(call.request, reply -> scheduler.execute(() -> receiveReply(reply)));
+          new AdminCall(call.request, tokenValidator, reply -> scheduler.execute(() -> receiveReply(reply)));
       scheduler.execute(() -> dispatch(call.term, localCall));
     } else {
       replica.send(leaderId, replica.createMessage().setAdminRequest(call.request));
@@ -309,9 +310,7 @@ public final class Administration {
   private void dispatch(long term, AdminCall call) {
     if (term != replica.log().getCurrentTerm() || !(roles.getRole() instanceof LeaderRole leader)) {
       call.fail(Reason.NO_QUORUM, "the leader changed before it received the request");
-    } else if (!tokenValidator.test(call.request().getTokenId())) {
-      call.fail(Reason.OVERLOADED, "the leader cannot verify the bearer token");
-    } else {
+    } else if (call.checkToken()) {
       leader.administer(call);
     }
   }

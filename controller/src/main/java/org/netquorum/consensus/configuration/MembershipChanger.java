@@ -117,6 +117,10 @@ public final class MembershipChanger {
         || newest.index() > replica.commitTracker().getCommitIndex()) {
       return;
     }
+    // A revocation that follows the reset of the quorums commits after the joint entry is appended.
+    if (call != null && step.compareTo(Step.RESETTING_QUORUMS) < 0 && !call.checkToken()) {
+      call = null;
+    }
     ConfigurationRecord.Builder next = newest.stored().toBuilder();
     if (newest.isJoint()) {
       appender.accept(next.clearOutgoingMembers().setMembershipIndex(getNextIndex()));
@@ -149,7 +153,7 @@ public final class MembershipChanger {
             .addAllJoiningMembers(joining));
   }
 
-  /** This is the last step that can fail, so a refused change keeps the quorums. */
+  /** This precedes the reset of the quorums, so a change that times out keeps them. */
   private void checkCatchUp(AdminCall current, Configuration newest) {
     List<MemberRecord> members = current.request().getChangeMembers().getMembersList();
     List<Integer> missingIds =

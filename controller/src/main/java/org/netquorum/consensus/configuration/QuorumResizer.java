@@ -73,7 +73,9 @@ public final class QuorumResizer {
   public void advance() {
     for (int stateClass = 0; stateClass < StrongClasses.COUNT; stateClass++) {
       AdminCall call = pendingCalls.get(stateClass);
-      if (call != null && tryResize(call.request())) {
+      if (call != null && !call.checkToken()) {
+        pendingCalls.remove(stateClass);
+      } else if (call != null && tryResize(call.request())) {
         pendingCalls.remove(stateClass);
         call.complete(replica.log().getLastIndex());
       }

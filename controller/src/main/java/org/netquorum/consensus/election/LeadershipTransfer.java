@@ -86,7 +86,7 @@ public final class LeadershipTransfer {
               replica.log().getDurableIndex(),
               replica.commitTracker().getAppliedIndex());
           AdminRequest request = AdminRequest.newBuilder().setTransferTargetId(targetId).build();
-          start(new AdminCall(request, _ -> {}), readyReplica);
+          start(new AdminCall(request, _ -> true, _ -> {}), readyReplica);
         });
   }
 

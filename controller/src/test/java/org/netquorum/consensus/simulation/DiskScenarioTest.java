@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.wire.PeerMessage;
@@ -82,7 +84,7 @@ class DiskScenarioTest {
   /** Three confirmed and two unconfirmed members of six are a quorum. */
   @Test
   void voteOfAnIncarnationThatBootedDuringTheElectionIsNotCounted() {
-    Scenario scenario = new Scenario(6);
+    Scenario scenario = createClusterWithQuorumOfFive();
     scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
     List<PeerMessage> heldRequests = new ArrayList<>();
     scenario.network.setDropFilter((senderId, receiverId, message) -> {
@@ -118,7 +120,7 @@ class DiskScenarioTest {
 
   @Test
   void ackOfAnIncarnationThatBootedAfterTheEntryIsNotCounted() {
-    Scenario scenario = new Scenario(6);
+    Scenario scenario = createClusterWithQuorumOfFive();
     scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
     scenario.network.partition(List.of(1, 2, 3));
     var write = scenario.startWrite(1);
@@ -188,5 +190,32 @@ class DiskScenarioTest {
     scenario.runTraffic(1, 2, 1000);
     scenario.assertRecovers();
     assertEquals(1, scenario.getStatus(3).snapshotIndex());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 6, 8})
+  void oldDisksOnHalfOfTheHostsLoseNoWrite(int memberCount) {
+    Scenario scenario = new Scenario(memberCount);
+    int intactId = memberCount / 2 + 1;
+    List<Integer> laggingIds = SimulatedCluster.listIds(intactId + 1, memberCount);
+    scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
+    laggingIds.forEach(id -> scenario.getController(id).killProcess());
+    long version = scenario.write(1);
+
+    scenario.getController(intactId).killProcess();
+    scenario.restartControllers(SimulatedCluster.listIds(1, intactId - 1), host -> host.restoreHost(1));
+    laggingIds.forEach(id -> scenario.getController(id).start());
+    scenario.assertNoLeader(SimulatedCluster.listIds(1, memberCount));
+
+    scenario.getController(intactId).start();
+    scenario.waitUntil(scenario.cluster::areMembersReady);
+    assertEquals(version, scenario.read(1));
+  }
+
+  /** Returns six members, of which any five are a quorum even if they are unconfirmed. */
+  private static Scenario createClusterWithQuorumOfFive() {
+    return new Scenario(
+        ClusterSettings.create(6)
+            .withOptions(options -> ConsensusOptions.create(options.localId(), options.members(), 2).withLimits(options.limits())));
   }
 }

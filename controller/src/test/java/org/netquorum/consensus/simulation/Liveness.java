@@ -10,7 +10,10 @@ import java.util.stream.Collectors;
 import org.netquorum.consensus.ConsensusInspector;
 import org.netquorum.model.StateClass;
 
-/** Once faults end, every member becomes ready and serves reads and writes, without an operator. */
+/**
+ * Once faults end, every member becomes ready and serves reads and writes. That needs an operator
+ * only if exactly half of the members know that their disks have lost state.
+ */
 final class Liveness {
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 500;
@@ -21,6 +24,11 @@ final class Liveness {
     for (long elapsedMillis = 0; elapsedMillis < TIMEOUT_MILLIS; elapsedMillis += RETRY_MILLIS) {
       // A supervisor restarts a process that learns only now that it was replaced.
       cluster.getControllers().forEach(SimulatedController::start);
+      if (elapsedMillis >= TIMEOUT_MILLIS / 2 && isHalfDamaged(cluster)) {
+        for (SimulatedController controller : cluster.getControllers()) {
+          var _ = controller.getAdministration().acceptDisks();
+        }
+      }
       if (cluster.areMembersReady()) {
         List<SimulatedController> unfinished =
             cluster.getMembers().stream()
@@ -79,6 +87,11 @@ final class Liveness {
             .allMatch(log ->
                 log.getMembers().size() == members.size()
                     && log.getAppliedIndex() == ConsensusInspector.getStatus(log).lastIndex());
+  }
+
+  private static boolean isHalfDamaged(SimulatedCluster cluster) {
+    long damagedCount = cluster.getMembers().stream().filter(member -> member.getRecords().getRuntimeRecord().getStatus().getDamaged()).count();
+    return 2 * damagedCount == cluster.getMembers().size();
   }
 
   private static String describeControllers(SimulatedCluster cluster) {

@@ -76,7 +76,7 @@ final class RollbackBudget {
   }
 
   private int getToleratedCount(List<Integer> memberIds) {
-    return Math.min((memberIds.size() - 1) / 2, cluster.createOptions(1).toleratedRollbacks());
+    return Math.min(memberIds.size() / 2, cluster.createOptions(1).toleratedRollbacks());
   }
 
   private static long countIds(List<Integer> ids, IntPredicate condition) {
