@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
@@ -16,6 +17,7 @@ import org.netquorum.storage.FileLogStorage;
 /** The snapshot with which every founding member of a new cluster starts. */
 public final class InitialState {
 
+  private final String logSecret = UUID.randomUUID().toString();
   private final long index;
   private final List<Snapshot> states;
 
@@ -55,6 +57,6 @@ public final class InitialState {
         config.id(),
         (storage, onDurable) ->
             ClusterBootstrap.storeFirstSnapshot(
-                storage, config.members(), index, states, onDurable));
+                storage, config.members(), logSecret, index, states, onDurable));
   }
 }

@@ -42,8 +42,18 @@ final class MemberFilter {
    * Returns whether {@code id} may report a newer membership. A removed controller may have been
    * added again, but then any majority of the known members includes one that reports a change.
    */
-  boolean canReportMembers(int id) {
-    return isAdmitted(id) || isolated || !replica.floor().isRemoved(id);
+  boolean canReportMembers(int id, Announcement announcement) {
+    return isAdmitted(id) || mayHaveBeenAdded(id, announcement);
+  }
+
+  private boolean mayHaveBeenAdded(int id, Announcement announcement) {
+    return (isolated || !replica.floor().isRemoved(id)) && mayHaveHeldLog(id, announcement);
+  }
+
+  /** Returns false if {@code announcement} lacks the proof of a log secret that is known here. */
+  boolean mayHaveHeldLog(int id, Announcement announcement) {
+    MembershipFloor floor = replica.floor();
+    return !floor.hasSecret() || announcement.getSecretProof() == floor.computeSecretProof(id);
   }
 
   /** Returns the controllers that are admitted without the report of a peer. */
@@ -69,7 +79,7 @@ final class MemberFilter {
     BitSet ids = (BitSet) replicaIds.clone();
     ids.set(leaderId);
     announcementsById.forEach((id, announcement) -> {
-      if ((replicaIds.get(id) || isolated || !replica.floor().isRemoved(id))
+      if ((replicaIds.get(id) || mayHaveBeenAdded(id, announcement))
           && hasNewerLog(announcement)) {
         announcement.getReplicaIdsList().forEach(ids::set);
       }

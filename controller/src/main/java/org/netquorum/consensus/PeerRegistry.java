@@ -75,7 +75,7 @@ public final class PeerRegistry {
     Peer peer = peers[id];
     long incarnation = origin.getStatus().getIncarnation();
     boolean forked =
-        (incarnation != 0 && peer.forkedIncarnation == incarnation) || provesFork(message);
+        (incarnation != 0 && peer.forkedIncarnation == incarnation) || (provesFork(message) && (filter.isAdmitted(id) || filter.mayHaveHeldLog(id, message.getAnnouncement())));
     if (!forked
         && filter.isAdmitted(id)
         && replica.incarnations().isReplaced(id, origin.getStatus())) {
@@ -107,7 +107,7 @@ public final class PeerRegistry {
         && replica.log().containsEntry(origin.getCommitted())) {
       forkedIds.clear(id);
     }
-    return !forked && filter.canReportMembers(id);
+    return !forked && filter.canReportMembers(id, message.getAnnouncement());
   }
 
   /** Applies changes of the log, the vote floor and the announcements to the admitted members. */
@@ -180,7 +180,7 @@ public final class PeerRegistry {
   /** Returns the reachable peers with another history whose membership may be the newest. */
   public List<Integer> listConflictingIds() {
     return listForkedIds().stream()
-        .filter(id -> isReachable(id) && hasForkedProcess(id) && filter.canReportMembers(id))
+        .filter(id -> isReachable(id) && hasForkedProcess(id) && filter.canReportMembers(id, getAnnouncement(id)))
         .toList();
   }
 
@@ -262,6 +262,7 @@ public final class PeerRegistry {
                 hasSameFloor(peers[id])
                     ? membership.toBuilder().clearMembers().clearRemovedMembers().build()
                     : membership)
+            .setSecretProof(replica.floor().computeSecretProof(replica.getLocalId()))
             .setLacksMembership(!replica.containsFloor())
             .setForkedIncarnation(
                 replica.contradictsFloor()
@@ -277,6 +278,7 @@ public final class PeerRegistry {
           .addAllReplicaIds(filter.listReplicaIds());
       replica.send(id, PeerMessage.newBuilder().setAnnouncement(announcement));
     } else {
+      announcement.getMembershipBuilder().clearLogSecret();
       Origin.Builder origin =
           Origin.newBuilder()
               .setControllerId(replica.getLocalId())

@@ -21,7 +21,7 @@ import org.netquorum.model.Member;
 
 /** The runtime record in a locked file, and the membership record in a durable JSON file. */
 public final class FileHostRecords implements HostRecords {
-  /** Release 0.2.0 wrote neither {@code removedMembers} nor {@code checksum}. */
+  /** Release 0.2.0 wrote none of the nullable fields. */
   private record MembershipJson(
       String clusterId,
       long term,
@@ -29,6 +29,7 @@ public final class FileHostRecords implements HostRecords {
       Long termId,
       List<Member> members,
       @Nullable List<Member> removedMembers,
+      @Nullable String logSecret,
       @Nullable Long checksum) {
     MembershipJson {
       JsonFiles.requireField("cluster_id", clusterId);
@@ -138,6 +139,7 @@ public final class FileHostRecords implements HostRecords {
             .addAllRemovedMembers(
                 MemberCodec.encodeMembers(
                     Objects.requireNonNullElse(stored.removedMembers(), List.of())))
+            .setLogSecret(Objects.requireNonNullElse(stored.logSecret(), ""))
             .build();
     // The peers would adopt a damaged position as their vote floor, which no log reaches.
     if (stored.checksum() != null
@@ -167,6 +169,7 @@ public final class FileHostRecords implements HostRecords {
             position.getTermId(),
             MemberCodec.decodeMembers(membership.getMembersList()),
             MemberCodec.decodeMembers(membership.getRemovedMembersList()),
+            membership.getLogSecret(),
             computeChecksum(clusterId, membership)),
         file);
   }

@@ -183,6 +183,7 @@ public final class ControllerHost {
     ClusterBootstrap.storeFirstSnapshot(
         initializer.openLogStorage(initializer.apiThread),
         founders,
+        "secret",
         1,
         List.of(
             new ReservationStateMachine(id).captureSnapshot(),

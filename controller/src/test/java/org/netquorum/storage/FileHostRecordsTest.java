@@ -46,6 +46,7 @@ class FileHostRecordsTest {
   private static final CommittedMembership MEMBERSHIP =
       CommittedMembership.newBuilder()
           .setPosition(POSITION)
+          .setLogSecret("secret")
           .addMembers(
               MemberRecord.newBuilder()
                   .setId(7)

@@ -1,5 +1,6 @@
 package org.netquorum.consensus.configuration;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LocalLog;
@@ -52,6 +53,20 @@ public final class MembershipFloor {
     return !LogPositions.isAfter(getPosition(), lastEntry);
   }
 
+  public boolean hasSecret() {
+    return !membership.getLogSecret().isEmpty();
+  }
+
+  /**
+   * Returns the value with which {@code senderId} proves that it knows the log secret, or 0 without
+   * one. TLS authenticates the id, so no other controller can replay the value.
+   */
+  public long computeSecretProof(int senderId) {
+    return hasSecret()
+        ? Hashing.hmacSha256(membership.getLogSecretBytes().toByteArray()).hashInt(senderId).asLong()
+        : 0;
+  }
+
   public boolean isDurable() {
     return pendingWriteCount == 0;
   }
@@ -60,10 +75,15 @@ public final class MembershipFloor {
   public void raiseTo(CommittedMembership candidate) {
     if (candidate.getMembersCount() > 0
         && LogPositions.isAfter(candidate.getPosition(), getPosition())) {
-      membership = candidate;
-      pendingWriteCount++;
-      records.writeMembership(candidate, () -> pendingWriteCount--);
+      storeMembership(
+          hasSecret() ? candidate.toBuilder().setLogSecret(membership.getLogSecret()).build() : candidate);
     }
+  }
+
+  private void storeMembership(CommittedMembership newMembership) {
+    membership = newMembership;
+    pendingWriteCount++;
+    records.writeMembership(newMembership, () -> pendingWriteCount--);
   }
 
   /**
@@ -78,7 +98,12 @@ public final class MembershipFloor {
               .setPosition(log.getPosition(index))
               .addAllMembers(committed.getMembersList())
               .addAllRemovedMembers(committed.getRemovedMembersList())
+              .setLogSecret(committed.getLogSecret())
               .build());
+    }
+    // A controller learns the membership without the secret while it is not yet admitted.
+    if (!hasSecret() && !committed.getLogSecret().isEmpty()) {
+      storeMembership(membership.toBuilder().setLogSecret(committed.getLogSecret()).build());
     }
   }
 }

@@ -17,11 +17,13 @@ public final class ClusterBootstrap {
    * Stores a snapshot with the state of each strong class as of {@code index}, in a storage that
    * has not been recovered yet. The order of {@code members} is irrelevant.
    *
+   * @param logSecret unpredictable, and equal for all of {@code members}
    * @throws IllegalStateException if the storage holds any state
    */
   public static void storeFirstSnapshot(
       LogStorage storage,
       List<Member> members,
+      String logSecret,
       long index,
       List<StateMachine.Snapshot> states,
       Runnable onDurable) {
@@ -30,7 +32,7 @@ public final class ClusterBootstrap {
       throw new IllegalStateException("the data directory already holds a log");
     }
     SnapshotHeader header =
-        SnapshotHeader.newBuilder().setConfiguration(Configuration.createRecord(members)).build();
+        SnapshotHeader.newBuilder().setConfiguration(Configuration.createRecord(members).setLogSecret(logSecret)).build();
     storage.saveVote(new Vote(1, 0, 0));
     storage.writeSnapshot(
         index,

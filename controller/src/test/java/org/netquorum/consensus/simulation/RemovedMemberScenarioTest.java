@@ -10,7 +10,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.configuration.MembershipFloor;
 import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.consensus.wire.AdminRequest;
 import org.netquorum.consensus.wire.Announcement;
@@ -22,6 +25,7 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.Proposals;
 import org.netquorum.consensus.wire.ReadRequest;
 import org.netquorum.consensus.wire.ReplicaStatus;
+import org.netquorum.model.ExpectedFailures;
 
 /** Controllers that keep running, or return, after their removal. */
 class RemovedMemberScenarioTest {
@@ -48,7 +52,7 @@ class RemovedMemberScenarioTest {
             PeerMessage.newBuilder().setTerm(status.term() + 1),
             PeerMessage.newBuilder()
                 .setAnnouncement(Announcement.newBuilder().setReplacement(laterPosition)),
-            createAnnouncement(status.term() + 1, 1000))) {
+            createForgedMembership(scenario))) {
       deliverMessage(scenario, 4, message);
       scenario.runFor(200);
     }
@@ -57,9 +61,45 @@ class RemovedMemberScenarioTest {
     assertFalse(received.isEmpty());
     for (PeerMessage message : received) {
       assertTrue(message.getAnnouncement().hasMembership());
-      assertEquals(1, message.getAnnouncement().getAllFields().size());
+      assertEquals("", message.getAnnouncement().getMembership().getLogSecret());
+      assertEquals(1, message.getAnnouncement().toBuilder().clearSecretProof().getAllFields().size());
       assertFalse(message.getOrigin().hasCommitted());
     }
+  }
+
+  /** c4 has a certificate, but was never added. It replays the proof that c1 sends to it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllerThatNeverHeldTheLogCannotForgeAMembership(boolean isIsolated) {
+    Scenario scenario = new Scenario(ClusterSettings.create(3).withSpares(1));
+    PeerMessage.Builder forged = createForgedMembership(scenario);
+    scenario.network.setDropFilter((senderId, receiverId, message) -> {
+      if (senderId == 1 && receiverId == 4) {
+        assertEquals("", message.getAnnouncement().getMembership().getLogSecret());
+        forged.getAnnouncementBuilder().setSecretProof(message.getAnnouncement().getSecretProof());
+      }
+      return false;
+    });
+    if (isIsolated) {
+      List.of(2, 3).forEach(id -> scenario.getController(id).killProcess());
+    }
+    scenario.restartControllers(List.of(1), SimulatedController::crash);
+
+    assertMembershipIgnored(scenario, forged);
+    scenario.assertRecovers();
+  }
+
+  /** c1 gets the same announcement if it has missed a second addition of c4. */
+  @Test
+  void removedControllerCannotForgeAMembershipForAnIsolatedMember() {
+    Scenario scenario = new Scenario(4);
+    scenario.changeMembers(1, FOUNDER_IDS);
+    List.of(2, 3, 4).forEach(id -> scenario.getController(id).killProcess());
+
+    ExpectedFailures.expectFailure(
+        "SECURITY-9",
+        "c1 recorded the forged membership",
+        () -> assertMembershipIgnored(scenario, createForgedMembership(scenario)));
   }
 
   @Test
@@ -147,6 +187,24 @@ class RemovedMemberScenarioTest {
     FOUNDER_IDS.forEach(id -> scenario.getController(id).crash());
     scenario.runFor(3000);
     return scenario;
+  }
+
+  private static void assertMembershipIgnored(Scenario scenario, PeerMessage.Builder forged) {
+    var records = scenario.getController(1).getRecords();
+    CommittedMembership expected = records.getMembership();
+    for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis++) {
+      deliverMessage(scenario, 4, forged);
+      scenario.runFor(1);
+      assertEquals(expected, records.getMembership(), "c1 recorded the forged membership");
+    }
+  }
+
+  /** Names c4 as the only member, with whatever proof its own membership record allows. */
+  private static PeerMessage.Builder createForgedMembership(Scenario scenario) {
+    PeerMessage.Builder forged = createAnnouncement(scenario.getStatus(1).term() + 100, 1000);
+    forged.getAnnouncementBuilder()
+        .setSecretProof(new MembershipFloor(scenario.getController(4).getRecords()).computeSecretProof(4));
+    return forged;
   }
 
   private static PeerMessage.Builder createAnnouncement(long term, long index) {

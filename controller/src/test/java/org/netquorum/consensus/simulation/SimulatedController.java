@@ -260,6 +260,7 @@ public final class SimulatedController {
     ClusterBootstrap.storeFirstSnapshot(
         new SimulatedStorage(createStorageHost(), disk, cluster.getCopies()),
         members,
+        "secret",
         1,
         cluster.getWorkload().createInitialStates(),
         thread::kill);
