@@ -16,9 +16,17 @@ message's origin is its sender, except for relayed appends. The transport logs a
 
 **Cost.** New fields in configuration entries, announcements and `membership.json`. A controller that is not yet added gets no tokens, and answers `NO_QUORUM`.
 
-**What remains.** A lagging controller must learn of additions from somebody, and nothing signs a membership. So a well-formed lie is believed from a member, from a certified controller that is
-not recorded as removed, and from a removed one while no majority of the known members is reachable. Removals by 0.1.0 and 0.2.0 are not recorded. Such controllers are still ignored
-unless they forge an announcement, which the assumptions exclude.
+**Second fix.** That still believed a well-formed lie from any certified controller that was not recorded as removed. `init` now puts a random secret into the first snapshot, and the
+membership record keeps it. Each announcement has an HMAC of its sender's id under that secret. Without it, a controller that is not admitted can neither name members nor raise a fork alarm.
+`controllerThatNeverHeldTheLogCannotForgeAMembership` failed before. It costs about 50 bytes and one HMAC per announcement.
+
+**Failed attempt.** Believing every non-member only while no majority of the known members is reachable. Restored founders are such a majority, and hear of later members only from
+controllers that they do not know. Nine scenarios failed, one with two leaders in a term. For the same reason no leader creates a secret for an upgraded cluster: restored founders
+would create another one, and then never learn of their fork.
+
+**What remains.** A lagging controller must learn of additions from somebody, and nothing signs a membership. So a lie is believed from a removed controller while no majority of the known members
+is reachable, from one whose addition failed after it got the log, and by a member that has no secret. `removedControllerCannotForgeAMembershipForAnIsolatedMember` is an expected failure.
+The assumptions exclude such forgeries.
 
 A fix is possible in principle: each membership would be signed by a majority of the previous one, and a lagging controller would verify the chain. That needs a new log format and a
 place for the chain in snapshots, and was not attempted. Without signatures, a lie and a missed addition are the same bytes from the same certificate.

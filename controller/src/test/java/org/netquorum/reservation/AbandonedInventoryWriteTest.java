@@ -37,6 +37,29 @@ class AbandonedInventoryWriteTest {
     assertEquals(laterMbps, cluster.getState().getInventory().getCapacityMbps(0));
   }
 
+  /** The fence is from the leader, which has applied a write that the origin's read misses. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestThatFindsNothingToChangeIsComputedAgainAfterAWriteThatItsFenceCovers(boolean isRemoval) {
+    var fence = new WriteFence(oldFence.logIndex() + 1, oldFence.sequence() + 1, 0, true);
+    cluster.replicas.getLast().withholdsProposals = true;
+    if (isRemoval) {
+      loader.removeSwitch("c", false, fence, reply);
+    } else {
+      loader.loadTopology(createTopology("a b 1000 10"), fence, reply);
+    }
+    cluster.advanceMillis(10);
+    cluster.await(cluster.loadTopology(createTopology("a b 5000 10", "a c 1000 10")));
+    assertEquals(fence.sequence(), cluster.getState().getLastSequence());
+    cluster.replicas.getLast().withholdsProposals = false;
+    cluster.commit(cluster.withheldProposals.getFirst());
+
+    var inventory = cluster.await(reply).inventory();
+    assertEquals(cluster.getState().getInventory().getRevision(), inventory.getRevision());
+    assertEquals(isRemoval ? 1 : 2, inventory.getPresentLinkCount());
+    assertEquals(isRemoval ? 5000 : 1000, inventory.getCapacityMbps(0));
+  }
+
   @Test
   void linkRemovalDoesNotUndoALaterLoad() {
     cluster.await(cluster.loadTopology(createTopology("a b 400 10")));
