@@ -31,6 +31,8 @@ No run had an election. The original case, with 8 controllers and `bench` on 8 c
 **Cost.** A burst needs a few round trips to reach its full rate. The Java client's first refusals come after half of a call's timeout, so that a large burst still succeeds.
 
 **What remains.** In the last row, one follower fell over 5 s behind on the leader's saturated link, and lost its switches, which returned within 13 s.
+The presumed cause is an uneven division of that link, since admission follows the faster majority. `followerWithTheSmallerShareOfASaturatedUplinkStaysReady` is an expected failure with fixed shares.
+Admitting at the slowest follower's rate was rejected: the leader cannot tell a small share from a slow follower, so one such follower would throttle all writes.
 A client that opens unlimited plain calls can still saturate the API thread, since a refusal costs it as much as a start.
 
 **Wrong guess and failed attempt.** The suspect had been catch-up traffic, but the first row has that fixed. Shrinking the base by the measured latency oscillated, since that signal is seconds old.

@@ -161,7 +161,11 @@ public final class CallFences {
     });
   }
 
-  private FenceToken parseToken(String text) {
+  /**
+   * Limits the log index to the applied one. The entries beyond it may have been discarded by a
+   * recovery that this controller has yet to apply, and later writes then reuse their indexes.
+   */
+  FenceToken parseToken(String text) {
     FenceToken token;
     try {
       token = FenceToken.parseText(text);
@@ -171,12 +175,13 @@ public final class CallFences {
           "netquorum-fence must be a value from GET /v1/fence, but is "
               + JsonMessageReader.quoteText(text));
     }
+    long appliedIndex = source.getFenceAt(source.getNanos()).logIndex();
     if (token.clusterKey() != source.getHistoryKey()) {
       throw new ApiException(
           Reason.STALE_FENCE,
           "the fence is from another cluster, or from before accept-disks; repeat the request with a new fence");
     }
-    return token;
+    return new FenceToken(token.clusterKey(), Math.min(token.logIndex(), appliedIndex), token.sequence(), token.processKey(), token.nanos(), token.firstSequence(), token.callId());
   }
 
   private WriteFence convertToken(FenceToken token) {

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.model.ExpectedFailures;
 
 /** Links that are slower than the offered load, with the default limits. Controller 1 leads. */
 class BandwidthScenarioTest {
@@ -103,6 +104,20 @@ class BandwidthScenarioTest {
     assertTrue(scenario.measureWriteGapMillis(48) < 200);
     assertEquals(term, scenario.getStatus(1).term());
     assertEquals(List.of(), scenario.getAdministration(1).getStalledIds());
+  }
+
+  /** TCP need not divide a saturated uplink evenly, and admission follows the faster majority. */
+  @Test
+  void followerWithTheSmallerShareOfASaturatedUplinkStaysReady() {
+    Scenario scenario = createScenario(3);
+    scenario.network.limitDownlink(2, 4);
+    scenario.network.limitDownlink(3, 2);
+    assertTrue(runLoad(scenario, 5, 20_000) > 800, "the majority lost throughput");
+
+    ExpectedFailures.expectFailure(
+        "OUTAGE-1", "c3 fell behind", () -> assertTrue(scenario.getController(3).getLog().isReady(), "c3 fell behind"));
+    scenario.runFor(30_000);
+    assertEquals(scenario.write(1), scenario.read(3));
   }
 
   @Test
