@@ -36,7 +36,8 @@ class VerifyCommandTest {
         "west",
         1,
         (storage, onDurable) ->
-            ClusterBootstrap.storeFirstSnapshot(storage, members, "secret", 1, List.of(), onDurable));
+            ClusterBootstrap.storeFirstSnapshot(
+                storage, members, "secret", 1, List.of(), onDurable));
     assertResult(0, "CLEAN", "verify", directory.toString());
     assertResult(0, "\"last_index\"", "verify", "--json", directory.toString());
     Files.writeString(directory.resolve("manifest"), "damaged content");

@@ -79,8 +79,7 @@ final class MemberFilter {
     BitSet ids = (BitSet) replicaIds.clone();
     ids.set(leaderId);
     announcementsById.forEach((id, announcement) -> {
-      if ((replicaIds.get(id) || mayHaveBeenAdded(id, announcement))
-          && hasNewerLog(announcement)) {
+      if ((replicaIds.get(id) || mayHaveBeenAdded(id, announcement)) && hasNewerLog(announcement)) {
         announcement.getReplicaIdsList().forEach(ids::set);
       }
     });

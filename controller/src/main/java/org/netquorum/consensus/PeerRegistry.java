@@ -75,7 +75,9 @@ public final class PeerRegistry {
     Peer peer = peers[id];
     long incarnation = origin.getStatus().getIncarnation();
     boolean forked =
-        (incarnation != 0 && peer.forkedIncarnation == incarnation) || (provesFork(message) && (filter.isAdmitted(id) || filter.mayHaveHeldLog(id, message.getAnnouncement())));
+        (incarnation != 0 && peer.forkedIncarnation == incarnation)
+            || (provesFork(message)
+                && (filter.isAdmitted(id) || filter.mayHaveHeldLog(id, message.getAnnouncement())));
     if (!forked
         && filter.isAdmitted(id)
         && replica.incarnations().isReplaced(id, origin.getStatus())) {
@@ -180,7 +182,10 @@ public final class PeerRegistry {
   /** Returns the reachable peers with another history whose membership may be the newest. */
   public List<Integer> listConflictingIds() {
     return listForkedIds().stream()
-        .filter(id -> isReachable(id) && hasForkedProcess(id) && filter.canReportMembers(id, getAnnouncement(id)))
+        .filter(id ->
+            isReachable(id)
+                && hasForkedProcess(id)
+                && filter.canReportMembers(id, getAnnouncement(id)))
         .toList();
   }
 

@@ -5,7 +5,9 @@ import org.netquorum.model.QuorumSize;
 
 /** The sizes that make quorums of N members intersect. */
 public final class QuorumRules {
-  /** As a number of tolerated rollbacks: fewer than a majority, which includes half of an even N. */
+  /**
+   * As a number of tolerated rollbacks: fewer than a majority, which includes half of an even N.
+   */
   public static final int ANY_MINORITY = Integer.MAX_VALUE;
 
   /** As a number of tolerated rollbacks: every disk is trusted, even one known to be damaged. */
@@ -66,8 +68,8 @@ public final class QuorumRules {
    * process can be a second one of a member of the other half, which can do the same.
    *
    * <p>Any other quorum must share with every majority a member that has lost nothing and has one
-   * process. That takes N - M + 1 + s members if s may not, and more than M or all N unless s is 0. A disk
-   * that is known to be damaged never helps to reach M, whatever s is.
+   * process. That takes N - M + 1 + s members if s may not, and more than M or all N unless s is 0.
+   * A disk that is known to be damaged never helps to reach M, whatever s is.
    */
   public static boolean isQuorum(
       int memberCount,

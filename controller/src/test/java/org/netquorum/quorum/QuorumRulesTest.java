@@ -36,7 +36,8 @@ class QuorumRulesTest {
             int singleProcessCount = Math.max(0, present - Math.min(tolerated, 1));
             boolean expected =
                 alwaysIntersect(memberCount, confirmed, confirmed)
-                    || ((present == memberCount || alwaysIntersect(memberCount, singleProcessCount, singleProcessCount))
+                    || ((present == memberCount
+                            || alwaysIntersect(memberCount, singleProcessCount, singleProcessCount))
                         && alwaysIntersect(
                             memberCount, Math.max(0, present - tolerated), memberCount / 2 + 1));
             assertEquals(

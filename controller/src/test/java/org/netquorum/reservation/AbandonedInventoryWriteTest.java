@@ -40,7 +40,8 @@ class AbandonedInventoryWriteTest {
   /** The fence is from the leader, which has applied a write that the origin's read misses. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void requestThatFindsNothingToChangeIsComputedAgainAfterAWriteThatItsFenceCovers(boolean isRemoval) {
+  void requestThatFindsNothingToChangeIsComputedAgainAfterAWriteThatItsFenceCovers(
+      boolean isRemoval) {
     var fence = new WriteFence(oldFence.logIndex() + 1, oldFence.sequence() + 1, 0, true);
     cluster.replicas.getLast().withholdsProposals = true;
     if (isRemoval) {

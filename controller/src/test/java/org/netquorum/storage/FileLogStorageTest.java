@@ -35,7 +35,8 @@ class FileLogStorageTest {
         "cluster",
         1,
         (storage, onDurable) ->
-            ClusterBootstrap.storeFirstSnapshot(storage, MEMBERS, "secret", 1, List.of(), onDurable));
+            ClusterBootstrap.storeFirstSnapshot(
+                storage, MEMBERS, "secret", 1, List.of(), onDurable));
   }
 
   @Test

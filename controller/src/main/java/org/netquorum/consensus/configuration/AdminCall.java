@@ -7,7 +7,8 @@ import org.netquorum.consensus.wire.AdminReply;
 import org.netquorum.consensus.wire.AdminRequest;
 
 /** An administration request at the leader, with the means to answer it. */
-public record AdminCall(AdminRequest request, LongPredicate tokenValidator, Consumer<AdminReply> replyConsumer) {
+public record AdminCall(
+    AdminRequest request, LongPredicate tokenValidator, Consumer<AdminReply> replyConsumer) {
   /**
    * Returns false, and fails the call, if its token is revoked. That can happen during any wait, so
    * call it in the task that appends the call's entry.

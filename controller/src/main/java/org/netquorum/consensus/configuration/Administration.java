@@ -287,7 +287,8 @@ public final class Administration {
       // Separate tasks keep the caller's callbacks out of the leader's state changes.
       Scheduler scheduler = replica.scheduler();
       var localCall =
-          new AdminCall(call.request, tokenValidator, reply -> scheduler.execute(() -> receiveReply(reply)));
+          new AdminCall(
+              call.request, tokenValidator, reply -> scheduler.execute(() -> receiveReply(reply)));
       scheduler.execute(() -> dispatch(call.term, localCall));
     } else {
       replica.send(leaderId, replica.createMessage().setAdminRequest(call.request));

@@ -63,7 +63,9 @@ public final class MembershipFloor {
    */
   public long computeSecretProof(int senderId) {
     return hasSecret()
-        ? Hashing.hmacSha256(membership.getLogSecretBytes().toByteArray()).hashInt(senderId).asLong()
+        ? Hashing.hmacSha256(membership.getLogSecretBytes().toByteArray())
+            .hashInt(senderId)
+            .asLong()
         : 0;
   }
 
@@ -76,7 +78,9 @@ public final class MembershipFloor {
     if (candidate.getMembersCount() > 0
         && LogPositions.isAfter(candidate.getPosition(), getPosition())) {
       storeMembership(
-          hasSecret() ? candidate.toBuilder().setLogSecret(membership.getLogSecret()).build() : candidate);
+          hasSecret()
+              ? candidate.toBuilder().setLogSecret(membership.getLogSecret()).build()
+              : candidate);
     }
   }
 

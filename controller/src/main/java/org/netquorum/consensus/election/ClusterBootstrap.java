@@ -32,7 +32,9 @@ public final class ClusterBootstrap {
       throw new IllegalStateException("the data directory already holds a log");
     }
     SnapshotHeader header =
-        SnapshotHeader.newBuilder().setConfiguration(Configuration.createRecord(members).setLogSecret(logSecret)).build();
+        SnapshotHeader.newBuilder()
+            .setConfiguration(Configuration.createRecord(members).setLogSecret(logSecret))
+            .build();
     storage.saveVote(new Vote(1, 0, 0));
     storage.writeSnapshot(
         index,

@@ -181,7 +181,14 @@ public final class CallFences {
           Reason.STALE_FENCE,
           "the fence is from another cluster, or from before accept-disks; repeat the request with a new fence");
     }
-    return new FenceToken(token.clusterKey(), Math.min(token.logIndex(), appliedIndex), token.sequence(), token.processKey(), token.nanos(), token.firstSequence(), token.callId());
+    return new FenceToken(
+        token.clusterKey(),
+        Math.min(token.logIndex(), appliedIndex),
+        token.sequence(),
+        token.processKey(),
+        token.nanos(),
+        token.firstSequence(),
+        token.callId());
   }
 
   private WriteFence convertToken(FenceToken token) {

@@ -115,7 +115,9 @@ class BandwidthScenarioTest {
     assertTrue(runLoad(scenario, 5, 20_000) > 800, "the majority lost throughput");
 
     ExpectedFailures.expectFailure(
-        "OUTAGE-1", "c3 fell behind", () -> assertTrue(scenario.getController(3).getLog().isReady(), "c3 fell behind"));
+        "OUTAGE-1",
+        "c3 fell behind",
+        () -> assertTrue(scenario.getController(3).getLog().isReady(), "c3 fell behind"));
     scenario.runFor(30_000);
     assertEquals(scenario.write(1), scenario.read(3));
   }

@@ -203,7 +203,8 @@ class DiskScenarioTest {
     long version = scenario.write(1);
 
     scenario.getController(intactId).killProcess();
-    scenario.restartControllers(SimulatedCluster.listIds(1, intactId - 1), host -> host.restoreHost(1));
+    scenario.restartControllers(
+        SimulatedCluster.listIds(1, intactId - 1), host -> host.restoreHost(1));
     laggingIds.forEach(id -> scenario.getController(id).start());
     scenario.assertNoLeader(SimulatedCluster.listIds(1, memberCount));
 
@@ -216,6 +217,8 @@ class DiskScenarioTest {
   private static Scenario createClusterWithQuorumOfFive() {
     return new Scenario(
         ClusterSettings.create(6)
-            .withOptions(options -> ConsensusOptions.create(options.localId(), options.members(), 2).withLimits(options.limits())));
+            .withOptions(options ->
+                ConsensusOptions.create(options.localId(), options.members(), 2)
+                    .withLimits(options.limits())));
   }
 }

@@ -90,7 +90,10 @@ final class Liveness {
   }
 
   private static boolean isHalfDamaged(SimulatedCluster cluster) {
-    long damagedCount = cluster.getMembers().stream().filter(member -> member.getRecords().getRuntimeRecord().getStatus().getDamaged()).count();
+    long damagedCount =
+        cluster.getMembers().stream()
+            .filter(member -> member.getRecords().getRuntimeRecord().getStatus().getDamaged())
+            .count();
     return 2 * damagedCount == cluster.getMembers().size();
   }
 

@@ -62,7 +62,8 @@ class RemovedMemberScenarioTest {
     for (PeerMessage message : received) {
       assertTrue(message.getAnnouncement().hasMembership());
       assertEquals("", message.getAnnouncement().getMembership().getLogSecret());
-      assertEquals(1, message.getAnnouncement().toBuilder().clearSecretProof().getAllFields().size());
+      assertEquals(
+          1, message.getAnnouncement().toBuilder().clearSecretProof().getAllFields().size());
       assertFalse(message.getOrigin().hasCommitted());
     }
   }
@@ -202,8 +203,10 @@ class RemovedMemberScenarioTest {
   /** Names c4 as the only member, with whatever proof its own membership record allows. */
   private static PeerMessage.Builder createForgedMembership(Scenario scenario) {
     PeerMessage.Builder forged = createAnnouncement(scenario.getStatus(1).term() + 100, 1000);
-    forged.getAnnouncementBuilder()
-        .setSecretProof(new MembershipFloor(scenario.getController(4).getRecords()).computeSecretProof(4));
+    forged
+        .getAnnouncementBuilder()
+        .setSecretProof(
+            new MembershipFloor(scenario.getController(4).getRecords()).computeSecretProof(4));
     return forged;
   }
 

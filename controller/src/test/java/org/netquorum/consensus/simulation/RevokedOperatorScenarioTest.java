@@ -19,12 +19,19 @@ class RevokedOperatorScenarioTest {
 
   private final Scenario scenario = new Scenario(ClusterSettings.create(3).withSpares(1));
   private final LogAdministration operator =
-      scenario.getAdministration(2).withFence(new WriteFence(Long.MAX_VALUE, 0, 0, true).withRequest(TOKEN_ID, ConnectionOrder.NONE));
+      scenario
+          .getAdministration(2)
+          .withFence(
+              new WriteFence(Long.MAX_VALUE, 0, 0, true)
+                  .withRequest(TOKEN_ID, ConnectionOrder.NONE));
 
   private boolean isRevoked;
 
   RevokedOperatorScenarioTest() {
-    scenario.getController(1).getLog().setTokenValidator(tokenId -> tokenId != TOKEN_ID || !isRevoked);
+    scenario
+        .getController(1)
+        .getLog()
+        .setTokenValidator(tokenId -> tokenId != TOKEN_ID || !isRevoked);
     scenario.await(operator.pinQuorum(StateClass.RESERVATION, PINNED_SIZE, "scenario"));
     scenario.runFor(500);
   }
@@ -32,7 +39,8 @@ class RevokedOperatorScenarioTest {
   @Test
   void additionThatWaitsForItsControllerHasNoEffect() {
     scenario.getController(4).killProcess();
-    var addition = operator.changeMembers(scenario.cluster.getSettings().createMembers(listIds(1, 4)));
+    var addition =
+        operator.changeMembers(scenario.cluster.getSettings().createMembers(listIds(1, 4)));
     revokeToken();
     scenario.getController(4).start();
 
