@@ -135,7 +135,30 @@ class LocalClusterTest {
     LocalCluster.stop(directory);
     Files.writeString(
         file, content.formatted("{\"id\": \"c\"}, ", "{\"source\": \"a\", \"target\": \"c\"}, "));
-    try (NetquorumClient client = startSingleController(file)) {
+    assertEmulatesInventory(file);
+  }
+
+  @Test
+  void elementsDeletedOnlyFromTheFileStayEmulated() throws IOException {
+    Path file = directory.resolve("topology.json");
+    Files.writeString(
+        file,
+        """
+        {"nodes": [{"id": "a"}, {"id": "b"}, {"id": "c"}],
+         "links": [{"source": "a", "target": "b"}, {"source": "b", "target": "c"}]}
+        """);
+    startSingleController(file).close();
+    LocalCluster.stop(directory);
+    Files.writeString(
+        file,
+        """
+        {"nodes": [{"id": "a"}, {"id": "b"}], "links": []}
+        """);
+    assertEmulatesInventory(file);
+  }
+
+  private void assertEmulatesInventory(Path topologyFile) throws IOException {
+    try (NetquorumClient client = startSingleController(topologyFile)) {
       Topology emulated =
           TopologyFiles.read(directory.resolve("emulated-topology.json")).topology();
       assertEquals(client.getInventory().getNodesList(), emulated.getNodesList());

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
@@ -24,7 +26,7 @@ import org.netquorum.topologyfile.TopologyFiles;
  *
  * @param loadedFile the copy of the content that was loaded last, which releases before 0.3.0 did
  *     not keep
- * @param emulatedFile gets the loaded switches and links, with the ports and dpids of the inventory
+ * @param emulatedFile gets the loaded switches, and the links that the inventory has between them
  */
 record InitialInventory(
     Path topologyFile, ImportDefaults defaults, Path loadedFile, Path emulatedFile) {
@@ -51,14 +53,17 @@ record InitialInventory(
     return inventory;
   }
 
+  /** A load removes nothing, so an emulated switch stays as long as the inventory has it. */
   private void writeEmulatedFile(Topology loaded, Topology inventory) throws IOException {
-    Topology emulated =
-        Topology.newBuilder()
-            .addAllNodes(selectCommon(loaded.getNodesList(), inventory.getNodesList(), Node::getId))
-            .addAllLinks(
-                selectCommon(
-                    loaded.getLinksList(), inventory.getLinksList(), InitialInventory::getEnds))
-            .build();
+    List<Node> candidates = new ArrayList<>(loaded.getNodesList());
+    candidates.addAll(TopologyFiles.read(emulatedFile).topology().getNodesList());
+    List<Node> nodes = selectCommon(candidates, inventory.getNodesList(), Node::getId);
+    Set<String> ids = nodes.stream().map(Node::getId).collect(Collectors.toSet());
+    List<Link> links =
+        inventory.getLinksList().stream()
+            .filter(link -> ids.contains(link.getSource()) && ids.contains(link.getTarget()))
+            .toList();
+    Topology emulated = Topology.newBuilder().addAllNodes(nodes).addAllLinks(links).build();
     TopologyFiles.write(new TopologyFile(emulated, Map.of(), Map.of(), List.of()), emulatedFile);
   }
 

@@ -42,7 +42,8 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   /** Also matches names such as "Gi0/1", and counts such as "2 x", which are no rates. */
   private static final Pattern NUMBER_OR_NAME =
       Pattern.compile(
-          "\\p{L}[\\w-]*(?:[/.:][0-9]+)*|[0-9]+\\h*[x*\\u00d7]|(?<bare>%s)".formatted(NUMBER));
+          "[0-9]+\\h*[x*\\u00d7]|(?:\\bx|[*\\u00d7])\\h*[0-9]+"
+              + "|\\p{L}(?:[0-9]+|-[0-9]+/[0-9]+)(?:[/.:][0-9]+)*|(?<bare>%s)".formatted(NUMBER));
 
   private static final Map<String, String> LEVEL_MBPS =
       Map.of(
@@ -62,7 +63,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     List<MatchResult> rates =
         RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
     if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
-        || rates.stream().anyMatch(rate -> followsLowerNumber(rate, text))
+        || rates.stream().anyMatch(rate -> hasLowerReading(rate, text))
         || rates.stream()
             .anyMatch(
                 rate -> rate.group("grouped") != null || (isName && isAmbiguous(rate, text)))) {
@@ -94,14 +95,26 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
         && (isRange(rate) || (rate.group("prefix") != null && rate.group("unit") == null));
   }
 
-  /** Whatever joins them, an earlier number without a unit may share that of {@code rate}. */
-  private static boolean followsLowerNumber(MatchResult rate, String text) {
-    return rate.group("number") != null
-        && NUMBER_OR_NAME
-            .matcher(RATE.matcher(text.substring(0, rate.start())).replaceAll(";"))
-            .results()
-            .flatMap(token -> Stream.ofNullable(token.group("bare")))
-            .anyMatch(number -> new BigDecimal(number).compareTo(getLowestNumber(rate)) < 0);
+  /** Wherever it stands, a number without a unit may be in that of {@code rate}, or in Mbit/s. */
+  private static boolean hasLowerReading(MatchResult rate, String text) {
+    if (rate.group("number") == null) {
+      return false;
+    }
+    BigDecimal mbps = convertRate(rate);
+    BigDecimal limit = getLowestNumber(rate).max(mbps);
+    BigDecimal lastNumber = new BigDecimal(rate.group("number"));
+    return findBareNumbers(RATE.matcher(text).replaceAll(";"))
+            .anyMatch(number -> number.compareTo(limit) < 0)
+        || findBareNumbers(rate.group("earlier"))
+            .anyMatch(number -> number.compareTo(lastNumber) > 0 && number.compareTo(mbps) < 0);
+  }
+
+  private static Stream<BigDecimal> findBareNumbers(String text) {
+    return NUMBER_OR_NAME
+        .matcher(text)
+        .results()
+        .flatMap(token -> Stream.ofNullable(token.group("bare")))
+        .map(BigDecimal::new);
   }
 
   private static boolean isRange(MatchResult rate) {

@@ -50,7 +50,10 @@ class StatedValuesTest {
           LinkLabel | 10/100/1000 Mbps | 10
           label | 50/500 Mbps | 50
           LinkLabel | 2 x 10 Gbps | 10000
+          LinkLabel | 10 Gbps x 2 | 10000
+          label | 100/20 Mbps | 20
           label | Gi0/1, 100 Mbps | 100
+          label | xe-0/0/1.5, 100 Mbps | 100
           """)
   void rateIsRead(String key, String value, long expectedMbps) throws IOException {
     assertEquals(
@@ -75,6 +78,13 @@ class StatedValuesTest {
         "'LinkLabel': '2 up to 34 Mbit/s'",
         "'LinkLabel': '10, 100 Mbps'",
         "'LinkLabel': '100 down / 20 up Mbps'",
+        "'label': '100 Mbps down / 20 up'",
+        "'label': '100 Mbps / 20'",
+        "'label': 'up:20 down:100 Mbps'",
+        "'label': 'up-20 down-100 Mbps'",
+        "'label': 'CIR 20, port 1 Gbps'",
+        "'LinkLabel': '20-1G'",
+        "'LinkLabel': '100/1G'",
         "'source_port_id': 5"
       })
   void unreadableValueIsRefused(String field) {
