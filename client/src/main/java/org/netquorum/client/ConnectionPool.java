@@ -11,8 +11,7 @@ import io.grpc.stub.MetadataUtils;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,11 +56,7 @@ final class ConnectionPool {
       int threadCount,
       EndpointGroup.Resolver resolver) {
     ChannelCredentials tls = createTlsCredentials(authority);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("netquorum-client", true),
-            NioIoHandler.newFactory());
+    eventLoops = createEventLoops(threadCount);
     for (URI url : urls) {
       groups.computeIfAbsent(
           url,
@@ -80,6 +75,11 @@ final class ConnectionPool {
         HEALTH_CHECK_INTERVAL_MILLIS,
         HEALTH_CHECK_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  @SuppressWarnings("deprecation") // Its replacement does not exist in Netty 4.1.
+  private static EventLoopGroup createEventLoops(int threadCount) {
+    return new NioEventLoopGroup(threadCount, new DefaultThreadFactory("netquorum-client", true));
   }
 
   private static ChannelCredentials createTlsCredentials(@Nullable Path authority) {

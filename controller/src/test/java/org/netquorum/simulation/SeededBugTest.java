@@ -18,7 +18,7 @@ class SeededBugTest {
   private static final int MAX_SEED = 20;
 
   /** All but the generated protobuf classes. */
-  private static final Pattern RELOADED_CLASSES =
+  static final Pattern RELOADED_CLASSES =
       Pattern.compile("org\\.netquorum\\.(?!api\\.|.*\\.wire\\.).*");
 
   @ParameterizedTest(name = "{0}: {2}")
