@@ -122,6 +122,19 @@ class TableRepairTest {
   }
 
   @Test
+  void sharedCookiesDoNotDelayTheReportOfAForeignRule() {
+    reservePaths(1);
+    awaitConvergence();
+    source.replyDelayNanos = 60 * MILLISECOND;
+    for (int index = 0; index < 6000; index++) {
+      source.foreignRules.add(new ForeignRule(0, 100, 1 + index / 300, 0, List.of()));
+    }
+    source.foreignRules.add(new ForeignRule(0, 50_000, 0x77777, 0, List.of()));
+    fixture.events.runFor(10_000);
+    assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
+  }
+
+  @Test
   void lateReportOfOurOwnDeletionCausesNoListing() {
     source.removalDelayNanos = 70 * MILLISECOND;
     for (int round = 0; round < 50; round++) {

@@ -2,6 +2,8 @@ package org.netquorum.transport;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import org.netquorum.model.ManualScheduler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -18,6 +20,19 @@ class FrameWriterTest {
     try (var scheduler = new EventLoopScheduler("writer")) {
       CompletableFuture.runAsync(() -> fillQueue(scheduler), scheduler).join();
     }
+  }
+
+  @Test
+  void batchOfAClosedConnectionIsReleased() {
+    var allocator = new UnpooledByteBufAllocator(false);
+    var channel = new EmbeddedChannel();
+    channel.config().setAllocator(allocator);
+    var scheduler = new ManualScheduler();
+    new FrameWriter(channel, scheduler).write(1, new byte[100]);
+    assertEquals(1024, allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory());
+    channel.close();
+    scheduler.advanceMillis(1);
+    assertEquals(0, allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory());
   }
 
   private static void fillQueue(EventLoopScheduler scheduler) {

@@ -4,6 +4,7 @@ import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
 import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
 
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The rules of table 0 whose cookie equals {@code cookie} in the bits of {@code cookieMask}. */
 public record RulePage(long cookie, long cookieMask) {
@@ -26,15 +27,16 @@ public record RulePage(long cookie, long cookieMask) {
     return containsCookie(COOKIE_MARKER | rule.createdRevision());
   }
 
-  /** Returns whether the page has more than one cookie. */
-  public boolean isDivisible() {
-    return cookieMask != -1;
+  /** Returns the lowest bit of each byte that is not in {@code cookieMask}. */
+  public List<Long> listSplitBits() {
+    return LongStream.range(0, Long.BYTES)
+        .map(index -> Long.lowestOneBit(~cookieMask & (0xffL << (Byte.SIZE * index))))
+        .filter(bit -> bit != 0)
+        .boxed()
+        .toList();
   }
 
-  /** Returns the two halves of a divisible page. */
-  public List<RulePage> splitByNextBit() {
-    long bit = Long.lowestOneBit(~cookieMask);
-    return List.of(
-        new RulePage(cookie, cookieMask | bit), new RulePage(cookie | bit, cookieMask | bit));
+  public RulePage selectHalf(long bit, boolean isSet) {
+    return new RulePage(isSet ? cookie | bit : cookie, cookieMask | bit);
   }
 }

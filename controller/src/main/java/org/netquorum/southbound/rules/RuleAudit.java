@@ -3,10 +3,9 @@ package org.netquorum.southbound.rules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.ForeignRule;
@@ -39,7 +38,7 @@ public final class RuleAudit {
   private int requestXid = SwitchSession.NO_XID;
   private final ArrayDeque<RulePage> smallPages = new ArrayDeque<>(0);
   private final ArrayDeque<RulePage> largePages = new ArrayDeque<>(0);
-  private final Map<Integer, RulePage> pagesByCountXid = new HashMap<>();
+  private @Nullable PageSplitter splitter;
   private boolean includesForeignRules;
 
   /** The rules that were installed at the first request, and that no reply has listed yet. */
@@ -54,7 +53,7 @@ public final class RuleAudit {
   }
 
   public boolean isListing() {
-    return requestXid != SwitchSession.NO_XID || !pagesByCountXid.isEmpty();
+    return requestXid != SwitchSession.NO_XID || splitter != null;
   }
 
   public void tick(int elapsedTicks) {
@@ -101,29 +100,25 @@ public final class RuleAudit {
     if (!smallPages.isEmpty()) {
       requestXid = session.sendRequest(new ControllerMessage.ListRulePage(smallPages.remove()));
     } else if (!largePages.isEmpty()) {
-      for (RulePage half : largePages.pop().splitByNextBit()) {
-        pagesByCountXid.put(session.sendRequest(new ControllerMessage.CountRulePage(half)), half);
-      }
+      splitter = new PageSplitter(session, largePages.remove());
     }
   }
 
   /** Returns whether the count of a page completes the listing, and the listing lacks a rule. */
   public boolean findDifference(int xid, SwitchMessage.RuleCount reply) {
-    RulePage page = pagesByCountXid.remove(xid);
-    if (page == null) {
+    if (splitter == null || !splitter.addCount(xid, reply.count())) {
       return false;
     }
-    if (reply.count() > PAGE_RULE_COUNT && page.isDivisible()) {
-      largePages.push(page);
-    } else if (reply.count() > 0) {
-      smallPages.add(page);
+    if (!splitter.splitPage(PAGE_RULE_COUNT, (half, ruleCount) -> (ruleCount > PAGE_RULE_COUNT ? largePages : smallPages).add(half))) {
+      smallPages.add(splitter.page);
     }
-    return !isListing() && continueListing();
+    splitter = null;
+    return continueListing();
   }
 
   /** Abandons the listing if the switch refused one of its requests. */
   public void onError(int xid) {
-    if ((xid == requestXid && xid != SwitchSession.NO_XID) || pagesByCountXid.containsKey(xid)) {
+    if ((xid == requestXid && xid != SwitchSession.NO_XID) || (splitter != null && splitter.awaitsReply(xid))) {
       clearListing();
     }
   }
@@ -170,7 +165,7 @@ public final class RuleAudit {
 
   private void clearListing() {
     requestXid = SwitchSession.NO_XID;
-    pagesByCountXid.clear();
+    splitter = null;
     smallPages.clear();
     largePages.clear();
     foreignRules = new ArrayList<>();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
@@ -100,6 +101,20 @@ class FramingTest implements SwitchConnection.Handler {
     assertFalse(channel.isOpen());
     assertEquals(List.of(7), receivedXids);
     assertEquals(1, closeCount);
+  }
+
+  @Test
+  void closedConnectionReleasesItsPartialInputAndUnflushedOutput() throws Exception {
+    var allocator = new UnpooledByteBufAllocator(false);
+    EmbeddedChannel channel = openChannel();
+    channel.config().setAllocator(allocator);
+    OpenFlowChannel connection = channel.pipeline().get(OpenFlowChannel.class);
+    channel.writeInbound(allocator.buffer().writeBytes(HexFormat.of().parseHex(BARRIER_REPLY + "0415")));
+    connection.send(1, ControllerMessage.Request.ECHO);
+    channel.close();
+    connection.send(2, ControllerMessage.Request.ECHO);
+    assertEquals(List.of(7), receivedXids);
+    assertEquals(0, allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory());
   }
 
   @Test
