@@ -99,6 +99,16 @@ class MeterOwnershipTest {
   }
 
   @Test
+  void foreignMeterWithAnotherBurstIsKeptAfterOursWasDeleted() {
+    source.meterRates.put(500, source.meterRates.remove(101));
+    source.meterBursts.put(500, 9000L);
+    attachMeterToAllRules(500);
+    fixture.events.runFor(15_000);
+    assertEquals(Map.of(101, 600L, 500, 9000L), source.meterBursts);
+    assertEquals(101, source.listRules().getFirst().meterId());
+  }
+
+  @Test
   void meterWithTheBurstOfAnEarlierConfigurationIsConvertedInPlace() {
     source.meterBursts.put(101, 9000L);
     fixture.assignOwner(0, 2);
