@@ -76,9 +76,10 @@ final class MeterClassifier {
           && current.isBelowFirstId(meterId)
           && current.hasKnownSettings(meter);
     }
-    // Only the burst differs. An earlier configuration explains that, unless the meter that this
-    // one replaced is still there.
-    return meter.rateKbps() % 1000 == 0
+    // Only the burst differs. The configuration of an earlier owner explains that in this owner's
+    // first listing, unless the meter that this one replaced is still there.
+    return previous.getMeterCount() == 0
+        && meter.rateKbps() % 1000 == 0
         && usage.entry().hasHolder()
         && orphanCountsByRate.addTo(meter.rateKbps(), -1) <= 0;
   }
