@@ -17,3 +17,6 @@ meters of 7 kbit/s, which is this bug; its meters now have our format.
 **Cost.** A meter of ours stays on the switch for good if another writer changes its format in the 10 s before a takeover or its deletion.
 
 **Limit.** A foreign meter with an id in our range and exactly our format is taken for ours ([meter-ids.md](meter-ids.md)).
+
+**What remains.** An independent model tester of this fix also deleted the replaced meter, and its meter with another burst was taken. Another burst now counts only in an owner's first listing.
+For a new owner, that switch equals one whose previous owner had another `meter_burst_ms`; refusing it would leak every meter at each change of that setting. `known-issues/run LOSS-25` is an expected failure for this case.

@@ -8,8 +8,11 @@
 
 **Runs** on 781658d5. The bug showed in 2 of 2 runs, and 0 of 1 with `--control`. One added rule made the link stale for 1.4 and 1.5 s.
 
-**Fix.** Among more than 256 foreign rules, a page is listed only after the switch has counted at most 256 rules in it. A larger one is split by the next bit of the cookie, so it does not matter in which bits the cookies differ.
+**First attempt.** A page with more than 256 rules was split by the next bit of the cookie, one round trip per bit. An independent model tester of the fix showed that 20 cookies with 300 rules each
+then delayed the report of a foreign rule by 85 s, at a round trip of 60 ms.
 
-**Test.** `TableRepairTest.foreignRulesAreListedInShortReplies`. The original script passes.
+**Fix.** Among more than 256 foreign rules, the switch counts a page, and in the same round trip its halves for one bit of each cookie byte. The most even bit splits the page; if none does, it is listed at once (`PageSplitter`).
 
-**Cost.** Two counts and one round trip per split. More than 256 rules with one cookie take up to 64 splits, and are then still listed at once.
+**Test.** `TableRepairTest.foreignRulesAreListedInShortReplies` and `sharedCookiesDoNotDelayTheReportOfAForeignRule`. Both original scripts pass.
+
+**Cost.** Nine counts per split, and two round trips per page. The second script gets its report after 9 s, of which up to 5 s precede the count.

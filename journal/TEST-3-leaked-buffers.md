@@ -7,8 +7,10 @@
 **Cause.** Netty only logs leaks, and by default samples one buffer in 128.
 
 **Fix.** `BufferLeakCheck` tracks every buffer during the API server's test classes, and fails a class whose server leaked one. It first proves that detection works with a leak of its own,
-which appears in the test log. It found no leak. Peer and switch connections are not covered, and `OverloadTest` still accepts any number of `OUTCOME_UNKNOWN`.
+which appears in the test log. It found no leak.
 
 **Test.** Seven classes in `server/api`.
 
 **Cost.** Two or more garbage collections per class.
+
+**Switch and peer connections.** `FramingTest` and `FrameWriterTest` now compare an allocator's used memory with 0 after a close. Each failed with its release removed. The peer handshake and decoder remain uncovered.
