@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.reservation.request.ReservationReader;
-import org.netquorum.reservation.ReservationView;
 
 /** A read must not show a state that is applied locally, but that a later read could still miss. */
 class ReadVisibilityTest {

@@ -43,7 +43,8 @@ class SafetyRuleMutationTest {
       String expectedMessagePattern,
       @TempDir Path outputDirectory)
       throws IOException, ReflectiveOperationException {
-    new MutantLoader(SeededBugTest.RELOADED_CLASSES, className, original, replacement, outputDirectory)
+    new MutantLoader(
+            SeededBugTest.RELOADED_CLASSES, className, original, replacement, outputDirectory)
         .assertTestFails("org.netquorum." + testClassName, methodName, expectedMessagePattern);
   }
 }

@@ -3,7 +3,6 @@ package org.netquorum.transport;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
-import org.netquorum.model.ManualScheduler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.ManualScheduler;
 
 class FrameWriterTest {
   @Test

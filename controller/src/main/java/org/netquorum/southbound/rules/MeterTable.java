@@ -39,7 +39,8 @@ final class MeterTable {
 
   /**
    * Returns whether this controller could have written {@code meter}. Meters have no cookie, so the
-   * id, the format, the burst and a rate in whole Mbit/s are the only evidence. A meter without a burst, as release 0.1.0 wrote it, counts only if no id is left to other writers.
+   * id, the format, the burst and a rate in whole Mbit/s are the only evidence. A meter without a
+   * burst, as release 0.1.0 wrote it, counts only if no id is left to other writers.
    */
   boolean hasOwnFormat(SwitchMessage.Meter meter) {
     return isAllocatable(meter.meterId())

@@ -109,7 +109,9 @@ public final class RuleAudit {
     if (splitter == null || !splitter.addCount(xid, reply.count())) {
       return false;
     }
-    if (!splitter.splitPage(PAGE_RULE_COUNT, (half, ruleCount) -> (ruleCount > PAGE_RULE_COUNT ? largePages : smallPages).add(half))) {
+    if (!splitter.splitPage(
+        PAGE_RULE_COUNT,
+        (half, ruleCount) -> (ruleCount > PAGE_RULE_COUNT ? largePages : smallPages).add(half))) {
       smallPages.add(splitter.page);
     }
     splitter = null;
@@ -118,7 +120,8 @@ public final class RuleAudit {
 
   /** Abandons the listing if the switch refused one of its requests. */
   public void onError(int xid) {
-    if ((xid == requestXid && xid != SwitchSession.NO_XID) || (splitter != null && splitter.awaitsReply(xid))) {
+    if ((xid == requestXid && xid != SwitchSession.NO_XID)
+        || (splitter != null && splitter.awaitsReply(xid))) {
       clearListing();
     }
   }

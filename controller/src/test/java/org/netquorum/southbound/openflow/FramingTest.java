@@ -109,7 +109,8 @@ class FramingTest implements SwitchConnection.Handler {
     EmbeddedChannel channel = openChannel();
     channel.config().setAllocator(allocator);
     OpenFlowChannel connection = channel.pipeline().get(OpenFlowChannel.class);
-    channel.writeInbound(allocator.buffer().writeBytes(HexFormat.of().parseHex(BARRIER_REPLY + "0415")));
+    channel.writeInbound(
+        allocator.buffer().writeBytes(HexFormat.of().parseHex(BARRIER_REPLY + "0415")));
     connection.send(1, ControllerMessage.Request.ECHO);
     channel.close();
     connection.send(2, ControllerMessage.Request.ECHO);
