@@ -10,6 +10,11 @@ public interface ReservationTable {
   /** Callable from any thread. */
   Inventory getInventory();
 
+  /** Returns whether release 0.2.0 may have answered {@code INSTALLED} for an unconfirmed revision. */
+  default boolean mayHaveOpenNotices() {
+    return false;
+  }
+
   /** Decodes the record, so two calls return distinct objects and arrays. */
   @Nullable ReservationRecord getRecord(int slot);
 

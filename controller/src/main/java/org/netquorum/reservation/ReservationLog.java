@@ -8,6 +8,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.ProposalChannel;
@@ -164,8 +165,12 @@ public final class ReservationLog {
     heldReplies.runWhenVisible(index, reply, action);
   }
 
-  /** For removals, which decide which switch an ownership read finds for an id. */
-  public void runWhenVisibleInBothClasses(long index, CompletableFuture<?> reply, Runnable action) {
-    runWhenVisible(index, reply, () -> heldRemovals.runWhenVisible(index, reply, action));
+  /**
+   * For a reply that reveals {@code inventory}. Its removals decide which switch an ownership read
+   * finds for an id, so they must be visible in that class too.
+   */
+  public void runWhenVisibleInBothClasses(long index, Inventory inventory, CompletableFuture<?> reply, Runnable action) {
+    long removalIndex = inventory.getPresentSwitchCount() < inventory.getSwitchCount() ? inventory.getLogIndex() : 0;
+    runWhenVisible(index, reply, () -> heldRemovals.runWhenVisible(removalIndex, reply, action));
   }
 }

@@ -119,8 +119,8 @@ public final class ControllerAssembly {
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);
     QuorumProblems quorum = new QuorumProblems(log, health, this::areTokensCurrent);
-    readiness = new Readiness(log, quorum, stateThread);
     reservationState = new ReservationStateMachine(config.id());
+    readiness = new Readiness(log, quorum, reservationState, stateThread);
     view =
         new NetworkView(
             config.getLocalMember(),

@@ -63,6 +63,7 @@ final class ScriptedCluster {
   boolean leaderRepairs;
 
   long visibleLimit = Long.MAX_VALUE;
+  long ownershipVisibleLimit = Long.MAX_VALUE;
   long heapBytes = 8L << 30;
   final ManualScheduler scheduler = new ManualScheduler();
   final ScriptedLinks linkStates = new ScriptedLinks();
@@ -179,7 +180,8 @@ final class ScriptedCluster {
 
     @Override
     public long getVisibleIndex(StateClass stateClass) {
-      return Math.min(lastIndex, visibleLimit);
+      long index = Math.min(lastIndex, visibleLimit);
+      return stateClass == StateClass.OWNERSHIP ? Math.min(index, ownershipVisibleLimit) : index;
     }
 
     @Override

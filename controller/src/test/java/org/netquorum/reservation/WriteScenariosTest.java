@@ -143,6 +143,26 @@ class WriteScenariosTest {
   }
 
   @Test
+  void repliesThatRevealARemovalWaitForTheOwnershipQuorum() {
+    cluster.ownershipVisibleLimit = cluster.getState().getLastIndex();
+    var removal = cluster.removeSwitch("b");
+    cluster.advanceMillis(100);
+    assertTrue(removal.cancel(false));
+
+    var repetition = cluster.removeSwitch("b");
+    var write = cluster.reserve(2, "r", "a", "b", 100);
+    CompletableFuture<Integer> read = new CompletableFuture<>();
+    ReservationReader reader = cluster.replicas.getLast().manager.getReader();
+    reader.readBookings(bookings -> bookings.getInventory().findSwitch("b"), read);
+    cluster.advanceMillis(100);
+    assertEquals(List.of(false, false, false), List.of(repetition.isDone(), write.isDone(), read.isDone()));
+
+    cluster.ownershipVisibleLimit = Long.MAX_VALUE;
+    cluster.assertRefused(Reason.NOT_FOUND, repetition);
+    assertEquals(-1, cluster.await(read));
+  }
+
+  @Test
   void refusalsThatRevealARemovalWaitUntilItIsVisible() {
     cluster.visibleLimit = cluster.getState().getLastIndex();
     var removal = cluster.removeSwitch("b");

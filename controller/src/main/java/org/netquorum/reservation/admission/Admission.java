@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
+import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PendingProposal.Origin;
@@ -133,9 +134,13 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
         stateSource.applyEntry(state, entry.index(), entry.body());
       }
     }
-    decider =
-        new ProposalDecider(
-            new DecisionLog(blockLog, scheduler, clock, leadership, state), scheduler, routing);
+    var log = new DecisionLog(blockLog, scheduler, clock, leadership, state);
+    if (state.mayHaveOpenNotices()) {
+      log.addKey(ReplicatedLog.ALL_KEYS);
+      log.getWriter().addCloseNotices();
+      log.endDecision();
+    }
+    decider = new ProposalDecider(log, scheduler, routing);
     onWritable();
   }
 

@@ -55,7 +55,6 @@ public final class InventoryLoader implements DecisionListener {
     final Function<Inventory, InventoryChange> computeChange;
     final CompletableFuture<InventoryUpdate> reply;
     ByteString data = ByteString.EMPTY;
-    boolean isRemoval;
     boolean isDryRun;
     boolean isFenceOnly;
     long deadlineNanos;
@@ -233,20 +232,19 @@ public final class InventoryLoader implements DecisionListener {
                   return;
                 }
                 // A refusal reveals the inventory that it was computed on.
-                log.runWhenVisible(
+                replyWhenVisible(load, 
                     base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
-                    load.reply,
                     () -> load.fail(cause));
                 return;
               }
               load.base = base.resultNow();
               ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
               if (excess != null) {
-                log.runWhenVisible(log.getAppliedIndex(), load.reply, () -> load.fail(excess));
+                replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
                 return;
               }
-              load.isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
-              if (!load.isRemoval
+              boolean isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
+              if (!isRemoval
                   && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
                 if (load.isDryRun) {
                   complete(load, load.base);
@@ -357,9 +355,8 @@ public final class InventoryLoader implements DecisionListener {
       handleRefusal(load, refusal, state.getLastIndex());
     } else if (load.isFenceOnly) {
       ApiException absence = load.absence;
-      log.runWhenVisible(
+      replyWhenVisible(load, 
           state.getLastIndex(),
-          load.reply,
           () -> {
             if (absence == null) {
               complete(load, load.base);
@@ -384,7 +381,7 @@ public final class InventoryLoader implements DecisionListener {
           refusal instanceof InventoryRefusal.Superseded
               ? load.fence.createRefusal("a switch, link or reservation that the request affects")
               : InventoryErrors.createError(refusal, state);
-      log.runWhenVisible(index, load.reply, () -> load.fail(error));
+      replyWhenVisible(load, index, () -> load.fail(error));
     }
   }
 
@@ -407,11 +404,10 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   private void complete(Load load, Inventory inventory) {
-    Runnable reply = () -> load.reply.complete(new InventoryUpdate(load.base, inventory));
-    if (load.isRemoval) {
-      log.runWhenVisibleInBothClasses(inventory.getLogIndex(), load.reply, reply);
-    } else {
-      log.runWhenVisible(inventory.getLogIndex(), load.reply, reply);
-    }
+    replyWhenVisible(load, inventory.getLogIndex(), () -> load.reply.complete(new InventoryUpdate(load.base, inventory)));
+  }
+
+  private void replyWhenVisible(Load load, long index, Runnable action) {
+    log.runWhenVisibleInBothClasses(index, state.getInventory(), load.reply, action);
   }
 }

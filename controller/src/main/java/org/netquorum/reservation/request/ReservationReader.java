@@ -47,7 +47,17 @@ public final class ReservationReader {
   }
 
   public void getReservation(String id, CompletableFuture<ReservationView> reply) {
-    log.read(ReservationKeys.hashId(id), reply, () -> sendRecord(id, state.findRecord(id), reply));
+    readRecords(ReservationKeys.hashId(id), reply, () -> sendRecord(id, state.findRecord(id), reply));
+  }
+
+  private void readRecords(long key, CompletableFuture<?> reply, Runnable action) {
+    log.read(key, reply, () -> {
+      if (state.mayHaveOpenNotices()) {
+        reply.completeExceptionally(ReservationLog.createNoQuorumError());
+      } else {
+        action.run();
+      }
+    });
   }
 
   private void sendRecord(
@@ -72,10 +82,13 @@ public final class ReservationReader {
    * Lists in slot order, so a reservation that exists throughout a listing is on exactly one page.
    */
   public void listReservations(int firstSlot, int pageSize, CompletableFuture<Page> reply) {
-    log.read(
+    readRecords(
         ReplicatedLog.ALL_KEYS,
         reply,
-        () -> sendResult(_ -> capturePage(firstSlot, pageSize), reply));
+        () -> {
+          Page page = capturePage(firstSlot, pageSize);
+          log.runWhenVisible(log.getAppliedIndex(), reply, () -> reply.complete(page));
+        });
   }
 
   /** Returns the JSON size at which a page ends, even with fewer than {@code pageSize} elements. */
@@ -127,9 +140,9 @@ public final class ReservationReader {
   private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
     try {
       T result = query.apply(state.getBookings());
-      log.runWhenVisible(log.getAppliedIndex(), reply, () -> reply.complete(result));
+      log.runWhenVisibleInBothClasses(log.getAppliedIndex(), state.getInventory(), reply, () -> reply.complete(result));
     } catch (ApiException error) {
-      log.runWhenVisible(log.getAppliedIndex(), reply, () -> reply.completeExceptionally(error));
+      log.runWhenVisibleInBothClasses(log.getAppliedIndex(), state.getInventory(), reply, () -> reply.completeExceptionally(error));
     }
   }
 }

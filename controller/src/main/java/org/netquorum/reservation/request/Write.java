@@ -342,7 +342,7 @@ final class Write implements ProposalTracker.Proposer {
       sendErrorWhenVisible(log.getAppliedIndex(), WriteErrors.createReleasedError(request));
     } else {
       phase = Phase.WAITING;
-      log.runWhenVisible(state.getInventory().getLogIndex(), reply, () -> failWrite(error));
+      log.runWhenVisibleInBothClasses(state.getInventory().getLogIndex(), state.getInventory(), reply, () -> failWrite(error));
     }
   }
 

@@ -112,6 +112,7 @@ public final class BlockReader {
     Operation operation = OPERATIONS[tag - 1];
     switch (operation) {
       case CREATE, MOVE, RESIZE, RELEASE -> readRevision(operation);
+      case CLOSE_NOTICES -> {}
       case MARK_DOWN -> slot = readInt();
       case SUPERSEDE -> {
         slot = readInt();

@@ -105,6 +105,11 @@ public final class BlockWriter {
     writeInt(endSlot);
   }
 
+  /** Like {@link #addSupersede} for all slots, and clears {@link ReplicaState#mayHaveOpenNotices}. */
+  public void addCloseNotices() {
+    writeTag(Operation.CLOSE_NOTICES);
+  }
+
   /** Frees what the ingress can no longer use, given that it reflects {@code revision}. */
   public void addConfirm(int slot, long revision) {
     writeTag(Operation.CONFIRM);

@@ -61,6 +61,10 @@ final class DecisionApplier {
         case RELEASE -> deactivateRecord(reader.getSlot(), Phase.RELEASED, reader.isAwaited());
         case MARK_DOWN -> deactivateRecord(reader.getSlot(), Phase.DOWN, /* isAwaited= */ false);
         case SUPERSEDE -> supersedeRange(reader.getSlot(), reader.getEndSlot());
+        case CLOSE_NOTICES -> {
+          supersedeRange(0, store.getSlotLimit());
+          state.areNoticesClosed = true;
+        }
         case CONFIRM -> confirmRevision(reader.getSlot(), reader.getRevision());
         case LOWER_BOOKING -> lowerBooking(reader.getSlot(), reader.getBandwidthMbps());
         case HISTORY_ENTRY ->

@@ -20,5 +20,6 @@ public enum Operation {
   LOWER_BOOKING,
   LOST_LABELS,
   TRUNCATE_PATH,
-  RENEW_PATH
+  RENEW_PATH,
+  CLOSE_NOTICES
 }

@@ -56,6 +56,7 @@ public final class ReplicaState {
   private final AtomicLong lastSequence = new AtomicLong();
 
   private long watchPositionOffset;
+  boolean areNoticesClosed = true;
 
   ReplicaState(DecisionApplier.Observer observer) {
     this(
@@ -93,6 +94,7 @@ public final class ReplicaState {
             copyUploads(),
             new DecisionApplier.Observer() {});
     copy.inventoryFences.load(inventoryFences.capture());
+    copy.areNoticesClosed = areNoticesClosed;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
@@ -147,6 +149,11 @@ public final class ReplicaState {
             getInventory(), InventoryChange.getDefaultInstance(), floor, logIndex);
     store.setBookings(new LinkBookings(inventory, getBookings()));
     store.skipLostLabels(timeMicros);
+  }
+
+  /** Returns whether release 0.2.0 may have answered {@code INSTALLED} for an unconfirmed revision. */
+  public boolean mayHaveOpenNotices() {
+    return !areNoticesClosed;
   }
 
   long getWatchPositionOffset() {
@@ -383,6 +390,7 @@ public final class ReplicaState {
             .setLastSequence(getLastSequence())
             .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
             .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
+            .setNoticesClosed(areNoticesClosed)
             .setWatchPositionOffset(watchPositionOffset);
     ExcludedLabels lostLabels = new ExcludedLabels();
     lostLabels.copyFrom(store.lostLabels);
@@ -435,6 +443,7 @@ public final class ReplicaState {
     store.bindingLabels.setInitialCursor(header.getInitialBindingLabelCursor());
     store.lostLabels.readHeader(header);
     history.load(header.getHistory());
+    areNoticesClosed = header.getNoticesClosed();
     watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());

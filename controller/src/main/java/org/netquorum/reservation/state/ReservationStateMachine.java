@@ -146,6 +146,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.getLastSequence();
   }
 
+  @Override
+  public boolean mayHaveOpenNotices() {
+    return state.mayHaveOpenNotices();
+  }
+
   /** Callable from any thread. */
   public LinkBookings getBookings() {
     return state.store.getBookings();

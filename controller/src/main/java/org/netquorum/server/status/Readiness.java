@@ -3,6 +3,7 @@ package org.netquorum.server.status;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.Timing;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,11 +13,13 @@ public final class Readiness {
   private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
 
   private final Scheduler stateThread;
+  private final ReservationStateMachine reservations;
   private volatile long updateNanos;
   private volatile boolean ready;
   private volatile boolean caughtUp;
 
-  public Readiness(ConsensusModule log, QuorumProblems quorum, Scheduler stateThread) {
+  public Readiness(ConsensusModule log, QuorumProblems quorum, ReservationStateMachine reservations, Scheduler stateThread) {
+    this.reservations = reservations;
     this.stateThread = stateThread;
     updateNanos = stateThread.getNanos();
     stateThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
@@ -42,6 +45,9 @@ public final class Readiness {
 
   private void update(ConsensusModule log, boolean isReady) {
     updateNanos = stateThread.getNanos();
+    if (reservations.mayHaveOpenNotices()) {
+      return;
+    }
     if (!caughtUp && log.isReady()) {
       caughtUp = true;
     }

@@ -75,6 +75,11 @@ public abstract class ChangeFeed<T, M> {
   /** Returns a key that is equal for the changes that supersede each other. */
   abstract Object decodeKey(int[] encodedChange);
 
+  /** No stream starts while this is false. */
+  boolean isStateReadable() {
+    return true;
+  }
+
   /** Returns the memory that the result of {@link #captureState} holds per element. */
   int getCapturedElementBytes() {
     return Integer.BYTES;
@@ -252,7 +257,7 @@ public abstract class ChangeFeed<T, M> {
         stateClass,
         ReplicatedLog.ALL_KEYS,
         confirmed -> {
-          if (confirmed) {
+          if (confirmed && isStateReadable()) {
             action.run();
           } else {
             result.complete(new Unavailable<>());

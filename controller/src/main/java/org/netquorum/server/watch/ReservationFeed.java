@@ -133,6 +133,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   @Override
+  boolean isStateReadable() {
+    return !table.mayHaveOpenNotices();
+  }
+
+  @Override
   long getPositionOffset() {
     return table.getWatchPositionOffset();
   }

@@ -42,7 +42,8 @@ class BlockFormatTest {
       0d 07 0b
       0e 021801
       0f 07 01
-      10 07 01 00
+      10 07 01
+      11 00
       """;
 
   @Test
@@ -66,6 +67,7 @@ class BlockFormatTest {
     writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
     writer.addTruncatePath(7, 100);
     writer.addRenewPath(7, 100);
+    writer.addCloseNotices();
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision();
     // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.

@@ -1,0 +1,68 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reason;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.SnapshotHeader;
+
+/** Release 0.2.0 may have answered INSTALLED for an awaited revision that is not confirmed. */
+class OpenNoticeUpgradeTest {
+  private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10");
+
+  @Test
+  void onlyTheFirstLeaderAfterTheUpgradeSupersedesAwaitedRevisions() throws IOException {
+    cluster.confirmsIngress = false;
+    long oldRevision = startReserve("old");
+    for (ScriptedCluster.Replica replica : cluster.replicas) {
+      loadAsEarlierRelease(replica.state);
+    }
+    cluster.reloadSnapshots();
+    cluster.assertRefused(Reason.NO_QUORUM, startRead("old"));
+
+    changeLeader();
+    ReservationRecord superseded = cluster.await(startRead("old")).record();
+    assertTrue(superseded.revision() > oldRevision);
+    assertTrue(superseded.matchesRevision(oldRevision));
+
+    long newRevision = startReserve("new");
+    cluster.reloadSnapshots();
+    changeLeader();
+    assertEquals(newRevision, cluster.await(startRead("new")).record().revision());
+  }
+
+  private long startReserve(String id) {
+    var _ = cluster.reserve(1, id, "a", "b", 100);
+    cluster.advanceMillis(10);
+    return cluster.getState().findRecord(id).revision();
+  }
+
+  private CompletableFuture<ReservationView> startRead(String id) {
+    CompletableFuture<ReservationView> reply = new CompletableFuture<>();
+    cluster.replicas.getLast().manager.getReader().getReservation(id, reply);
+    return reply;
+  }
+
+  private void changeLeader() {
+    cluster.leader.endLeadership();
+    cluster.leader.startLeadership();
+    cluster.advanceMillis(10);
+  }
+
+  private static void loadAsEarlierRelease(ReservationStateMachine state) throws IOException {
+    ByteString.Output output = ByteString.newOutput();
+    state.captureSnapshot().writeTo(output);
+    InputStream input = output.toByteString().newInput();
+    output.reset();
+    SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearNoticesClosed().build().writeDelimitedTo(output);
+    input.transferTo(output);
+    state.readSnapshot(output.toByteString().newInput()).run();
+  }
+}
