@@ -10,6 +10,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,6 +73,10 @@ class LegacyReplayTest {
       int commandCount = input.readInt();
       var fromEmptyState = new ReservationStateMachine(1);
       var fromSnapshot = new ReservationStateMachine(2);
+      for (ReservationStateMachine machine : List.of(fromEmptyState, fromSnapshot)) {
+        // The release's first snapshot: a delimited header without fields.
+        machine.readSnapshot(new ByteArrayInputStream(new byte[1])).run();
+      }
       SetMultimap<Integer, Integer> labelsSinceEmptyState = HashMultimap.create();
       for (int snapshotIndex = 0; snapshotIndex < snapshotCount; snapshotIndex++) {
         var migrating = new MigratingStateMachine(fromSnapshot);
