@@ -36,7 +36,15 @@ import org.netquorum.runtime.WriteFence;
  * writes.
  */
 public final class InventoryLoader implements DecisionListener {
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MIN_CHUNK_BYTES = 32 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /**
+   * A chunk has the size that its predecessor's throughput commits in this time, which is below the
+   * timeouts of a chunk and of a slow leader.
+   */
+  private static final long TARGET_CHUNK_NANOS = 1_500_000_000L;
+
 
   private static final int MAX_ATTEMPTS = 4;
 
@@ -65,6 +73,8 @@ public final class InventoryLoader implements DecisionListener {
 
     Inventory base = Inventory.EMPTY;
     @Nullable InventoryChunk awaitedChunk;
+    int proposedBytes;
+    long chunkStartNanos;
     int attemptCount;
 
     /** Last chunks that the log accepted and the state machine has not applied. */
@@ -281,20 +291,22 @@ public final class InventoryLoader implements DecisionListener {
   private void proposeChange(Load load, InventoryChange change) {
     load.isFenceOnly = change.getFenceOnly();
     load.data = change.toBuilder().addAllWrittenKeys(load.writtenKeys).build().toByteString();
-    proposeChunk(load, random.nextLong(), 0);
+    proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0, MIN_CHUNK_BYTES);
   }
 
-  private void proposeChunk(Load load, long uploadId, int sequence) {
-    int end = Math.min(load.data.size(), (sequence + 1) * CHUNK_BYTES);
+  private void proposeChunk(Load load, long uploadId, int sequence, int offset, int sizeBytes) {
+    int end = Math.min(load.data.size(), offset + sizeBytes);
     InventoryChunk chunk =
         InventoryChunk.newBuilder()
             .setUploadId(uploadId)
             .setSequence(sequence)
             .setLast(end == load.data.size())
             .setFenceSequence(load.fence.sequence())
-            .setData(load.data.substring(sequence * CHUNK_BYTES, end))
+            .setData(load.data.substring(offset, end))
             .build();
     load.awaitedChunk = chunk;
+    load.proposedBytes = end;
+    load.chunkStartNanos = scheduler.getNanos();
     new ProposedChunk(load, chunk).sendChunk();
   }
 
@@ -367,7 +379,9 @@ public final class InventoryLoader implements DecisionListener {
     } else if (chunk.getLast()) {
       complete(load, state.getInventory());
     } else {
-      scheduler.execute(() -> proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1));
+      long elapsedNanos = Math.max(1, scheduler.getNanos() - load.chunkStartNanos);
+      int sizeBytes = Math.clamp(chunk.getData().size() * TARGET_CHUNK_NANOS / elapsedNanos, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+      scheduler.execute(() -> proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1, load.proposedBytes, sizeBytes));
     }
   }
 

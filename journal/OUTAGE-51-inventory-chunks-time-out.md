@@ -1,0 +1,13 @@
+# OUTAGE-51: inventory chunks time out on slow links
+
+**Found by** an independent model tester of the recent fixes.
+
+**How it showed.** Five controllers each sent at most 2 Mbit/s. A load of 800 kB failed after 13 to 24 s, and so did 95% of the concurrent reserves.
+
+**Cause.** A chunk of 256 KiB took 4.2 s to reach four followers. That replaced the leader after 2 s, and the origin sent a second copy after 4 s.
+
+**Fix.** The first chunk has 32 KiB. Each further one has the size that the throughput of its predecessor commits in 1.5 s, from 32 to 256 KiB.
+
+**Test.** `SlowInventoryUploadTest`.
+
+**Cost.** A large load takes one or two more commits. If every commit takes over 1.5 s for another reason, the chunks stay small, and a load of over 1 MB times out.
