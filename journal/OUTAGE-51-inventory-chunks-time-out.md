@@ -8,6 +8,6 @@
 
 **Fix.** The first chunk has 32 KiB. Each further one has the size that the throughput of its predecessor commits in 1.5 s, from 32 to 256 KiB.
 
-**Test.** `SlowInventoryUploadTest`.
+**Test.** `SlowInventoryUploadTest`. In the tester's script, the load took 27 s, and 25 of 270 reserves failed meanwhile.
 
 **Cost.** A large load takes one or two more commits. If every commit takes over 1.5 s for another reason, the chunks stay small, and a load of over 1 MB times out.
