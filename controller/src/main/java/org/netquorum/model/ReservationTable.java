@@ -10,7 +10,9 @@ public interface ReservationTable {
   /** Callable from any thread. */
   Inventory getInventory();
 
-  /** Returns whether release 0.2.0 may have answered {@code INSTALLED} for an unconfirmed revision. */
+  /**
+   * Returns whether release 0.2.0 may have answered {@code INSTALLED} for an unconfirmed revision.
+   */
   default boolean mayHaveOpenNotices() {
     return false;
   }

@@ -169,8 +169,12 @@ public final class ReservationLog {
    * For a reply that reveals {@code inventory}. Its removals decide which switch an ownership read
    * finds for an id, so they must be visible in that class too.
    */
-  public void runWhenVisibleInBothClasses(long index, Inventory inventory, CompletableFuture<?> reply, Runnable action) {
-    long removalIndex = inventory.getPresentSwitchCount() < inventory.getSwitchCount() ? inventory.getLogIndex() : 0;
+  public void runWhenVisibleInBothClasses(
+      long index, Inventory inventory, CompletableFuture<?> reply, Runnable action) {
+    long removalIndex =
+        inventory.getPresentSwitchCount() < inventory.getSwitchCount()
+            ? inventory.getLogIndex()
+            : 0;
     runWhenVisible(index, reply, () -> heldRemovals.runWhenVisible(removalIndex, reply, action));
   }
 }

@@ -61,7 +61,10 @@ class OpenNoticeUpgradeTest {
     state.captureSnapshot().writeTo(output);
     InputStream input = output.toByteString().newInput();
     output.reset();
-    SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearNoticesClosed().build().writeDelimitedTo(output);
+    SnapshotHeader.parseDelimitedFrom(input).toBuilder()
+        .clearNoticesClosed()
+        .build()
+        .writeDelimitedTo(output);
     input.transferTo(output);
     state.readSnapshot(output.toByteString().newInput()).run();
   }

@@ -17,7 +17,8 @@ class SlowInventoryUploadTest {
     cluster.replicas.getFirst().withholdsProposals = true;
     var reply =
         cluster.loadTopology(
-            createTopology(IntStream.range(0, 20_000).mapToObj(_ -> "c d 1000 10").toArray(String[]::new)));
+            createTopology(
+                IntStream.range(0, 20_000).mapToObj(_ -> "c d 1000 10").toArray(String[]::new)));
     cluster.advanceMillis(10);
     for (int chunkCount = 1; !reply.isDone(); chunkCount++) {
       assertTrue(chunkCount <= maxChunkCount, "chunkCount is " + chunkCount);

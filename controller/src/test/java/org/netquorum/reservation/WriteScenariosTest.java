@@ -155,7 +155,8 @@ class WriteScenariosTest {
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
     reader.readBookings(bookings -> bookings.getInventory().findSwitch("b"), read);
     cluster.advanceMillis(100);
-    assertEquals(List.of(false, false, false), List.of(repetition.isDone(), write.isDone(), read.isDone()));
+    assertEquals(
+        List.of(false, false, false), List.of(repetition.isDone(), write.isDone(), read.isDone()));
 
     cluster.ownershipVisibleLimit = Long.MAX_VALUE;
     cluster.assertRefused(Reason.NOT_FOUND, repetition);

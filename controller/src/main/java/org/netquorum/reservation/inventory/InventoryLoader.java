@@ -45,7 +45,6 @@ public final class InventoryLoader implements DecisionListener {
    */
   private static final long TARGET_CHUNK_NANOS = 1_500_000_000L;
 
-
   private static final int MAX_ATTEMPTS = 4;
 
   /** A chunk is large, and deciding the last one builds a whole inventory. */
@@ -242,7 +241,8 @@ public final class InventoryLoader implements DecisionListener {
                   return;
                 }
                 // A refusal reveals the inventory that it was computed on.
-                replyWhenVisible(load, 
+                replyWhenVisible(
+                    load,
                     base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
                     () -> load.fail(cause));
                 return;
@@ -253,7 +253,8 @@ public final class InventoryLoader implements DecisionListener {
                 replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
                 return;
               }
-              boolean isRemoval = change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
+              boolean isRemoval =
+                  change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
               if (!isRemoval
                   && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
                 if (load.isDryRun) {
@@ -367,7 +368,8 @@ public final class InventoryLoader implements DecisionListener {
       handleRefusal(load, refusal, state.getLastIndex());
     } else if (load.isFenceOnly) {
       ApiException absence = load.absence;
-      replyWhenVisible(load, 
+      replyWhenVisible(
+          load,
           state.getLastIndex(),
           () -> {
             if (absence == null) {
@@ -380,8 +382,14 @@ public final class InventoryLoader implements DecisionListener {
       complete(load, state.getInventory());
     } else {
       long elapsedNanos = Math.max(1, scheduler.getNanos() - load.chunkStartNanos);
-      int sizeBytes = Math.clamp(chunk.getData().size() * TARGET_CHUNK_NANOS / elapsedNanos, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-      scheduler.execute(() -> proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1, load.proposedBytes, sizeBytes));
+      int sizeBytes =
+          Math.clamp(
+              chunk.getData().size() * TARGET_CHUNK_NANOS / elapsedNanos,
+              MIN_CHUNK_BYTES,
+              MAX_CHUNK_BYTES);
+      scheduler.execute(() ->
+          proposeChunk(
+              load, chunk.getUploadId(), chunk.getSequence() + 1, load.proposedBytes, sizeBytes));
     }
   }
 
@@ -418,7 +426,10 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   private void complete(Load load, Inventory inventory) {
-    replyWhenVisible(load, inventory.getLogIndex(), () -> load.reply.complete(new InventoryUpdate(load.base, inventory)));
+    replyWhenVisible(
+        load,
+        inventory.getLogIndex(),
+        () -> load.reply.complete(new InventoryUpdate(load.base, inventory)));
   }
 
   private void replyWhenVisible(Load load, long index, Runnable action) {

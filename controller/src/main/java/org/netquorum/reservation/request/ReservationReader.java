@@ -47,17 +47,21 @@ public final class ReservationReader {
   }
 
   public void getReservation(String id, CompletableFuture<ReservationView> reply) {
-    readRecords(ReservationKeys.hashId(id), reply, () -> sendRecord(id, state.findRecord(id), reply));
+    readRecords(
+        ReservationKeys.hashId(id), reply, () -> sendRecord(id, state.findRecord(id), reply));
   }
 
   private void readRecords(long key, CompletableFuture<?> reply, Runnable action) {
-    log.read(key, reply, () -> {
-      if (state.mayHaveOpenNotices()) {
-        reply.completeExceptionally(ReservationLog.createNoQuorumError());
-      } else {
-        action.run();
-      }
-    });
+    log.read(
+        key,
+        reply,
+        () -> {
+          if (state.mayHaveOpenNotices()) {
+            reply.completeExceptionally(ReservationLog.createNoQuorumError());
+          } else {
+            action.run();
+          }
+        });
   }
 
   private void sendRecord(
@@ -140,9 +144,14 @@ public final class ReservationReader {
   private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
     try {
       T result = query.apply(state.getBookings());
-      log.runWhenVisibleInBothClasses(log.getAppliedIndex(), state.getInventory(), reply, () -> reply.complete(result));
+      log.runWhenVisibleInBothClasses(
+          log.getAppliedIndex(), state.getInventory(), reply, () -> reply.complete(result));
     } catch (ApiException error) {
-      log.runWhenVisibleInBothClasses(log.getAppliedIndex(), state.getInventory(), reply, () -> reply.completeExceptionally(error));
+      log.runWhenVisibleInBothClasses(
+          log.getAppliedIndex(),
+          state.getInventory(),
+          reply,
+          () -> reply.completeExceptionally(error));
     }
   }
 }

@@ -342,7 +342,8 @@ final class Write implements ProposalTracker.Proposer {
       sendErrorWhenVisible(log.getAppliedIndex(), WriteErrors.createReleasedError(request));
     } else {
       phase = Phase.WAITING;
-      log.runWhenVisibleInBothClasses(state.getInventory().getLogIndex(), state.getInventory(), reply, () -> failWrite(error));
+      log.runWhenVisibleInBothClasses(
+          state.getInventory().getLogIndex(), state.getInventory(), reply, () -> failWrite(error));
     }
   }
 

@@ -105,7 +105,9 @@ public final class BlockWriter {
     writeInt(endSlot);
   }
 
-  /** Like {@link #addSupersede} for all slots, and clears {@link ReplicaState#mayHaveOpenNotices}. */
+  /**
+   * Like {@link #addSupersede} for all slots, and clears {@link ReplicaState#mayHaveOpenNotices}.
+   */
   public void addCloseNotices() {
     writeTag(Operation.CLOSE_NOTICES);
   }

@@ -151,7 +151,9 @@ public final class ReplicaState {
     store.skipLostLabels(timeMicros);
   }
 
-  /** Returns whether release 0.2.0 may have answered {@code INSTALLED} for an unconfirmed revision. */
+  /**
+   * Returns whether release 0.2.0 may have answered {@code INSTALLED} for an unconfirmed revision.
+   */
   public boolean mayHaveOpenNotices() {
     return !areNoticesClosed;
   }

@@ -18,7 +18,11 @@ public final class Readiness {
   private volatile boolean ready;
   private volatile boolean caughtUp;
 
-  public Readiness(ConsensusModule log, QuorumProblems quorum, ReservationStateMachine reservations, Scheduler stateThread) {
+  public Readiness(
+      ConsensusModule log,
+      QuorumProblems quorum,
+      ReservationStateMachine reservations,
+      Scheduler stateThread) {
     this.reservations = reservations;
     this.stateThread = stateThread;
     updateNanos = stateThread.getNanos();
