@@ -49,6 +49,29 @@ class WatchTest extends ClusterUnderLoad {
   }
 
   @Test
+  void resumeIndexOfAnotherClusterGetsTheFullState(@TempDir Path otherDirectory) throws Exception {
+    long otherIndex;
+    long otherAppliedIndex;
+    try (TestCluster other = new TestCluster(otherDirectory)) {
+      otherIndex = readFirstEvents(other, 0).getResumeIndex();
+      otherAppliedIndex = other.client.getStatus().getAppliedIndex();
+    }
+    // The margin covers the lag between the controllers of each cluster.
+    for (int count = 0; cluster.client.getStatus().getAppliedIndex() < otherAppliedIndex + 10; count++) {
+      cluster.client.reserve(TestCluster.createRequest("filler" + count).build());
+    }
+    assertTrue(readFirstEvents(cluster, otherIndex).getReset());
+  }
+
+  private static ReservationEvents readFirstEvents(TestCluster source, long resumeIndex)
+      throws Exception {
+    CompletableFuture<ReservationEvents> firstEvents = new CompletableFuture<>();
+    try (Watch _ = source.client.watchReservations(resumeIndex, firstEvents::complete)) {
+      return firstEvents.get();
+    }
+  }
+
+  @Test
   void resumeIndexAheadOfTheLogGetsTheFullState() throws Exception {
     CompletableFuture<ReservationEvents> firstEvents = new CompletableFuture<>();
     try (Watch _ = cluster.client.watchReservations(1L << 40, firstEvents::complete)) {

@@ -120,6 +120,20 @@ class NetquorumClientTest {
   }
 
   @Test
+  void textWithAnUnpairedSurrogateIsRefusedUnsent() {
+    String id = "r" + Character.toString(0x1F600);
+    String truncatedId = id.substring(0, 2);
+    assertReason(
+        Reason.INVALID_ARGUMENT, () -> client.reserve(REQUEST.toBuilder().setId(truncatedId).build()));
+    assertEquals(List.of(), first.requests);
+    assertEquals(RESERVATION, client.reserve(REQUEST.toBuilder().setId(id).build()));
+
+    Topology.Builder topology = Topology.newBuilder();
+    topology.addNodesBuilder().setId(truncatedId);
+    assertEquals("id", RequestText.findMalformedField(topology.build()));
+  }
+
+  @Test
   void finalRefusalIsNotRetried() {
     first.setHandler(RESERVE, (request, observer) -> sendError(observer, Reason.NO_CAPACITY));
     assertReason(Reason.NO_CAPACITY, () -> client.reserve(REQUEST));
