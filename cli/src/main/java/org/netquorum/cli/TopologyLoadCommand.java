@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import org.netquorum.api.ChangedValue;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.LoadTopologyResponse;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.topologyfile.TopologyFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +21,8 @@ import picocli.CommandLine.Parameters;
     description = "Add the switches and links of a file to a cluster, or change them.")
 @SuppressWarnings("NullAway.Init")
 final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   @Parameters(index = "0", paramLabel = "FILE", description = "Node-link JSON, GraphML or GML.")
   private Path path;
 
@@ -35,10 +40,24 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
               .distinct()
               .toList();
     }
-    TopologyFile file = importOptions.readTopology(path, client.getInventory());
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return loadFile(client);
+      } catch (NetquorumException failure) {
+        // Another client has added an element after the read, so that element needs no defaults.
+        if (failure.getReason() != Reason.ALREADY_EXISTS || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private LoadTopologyResponse loadFile(NetquorumClient client) throws IOException {
+    Topology stored = client.getInventory();
+    TopologyFile file = importOptions.readTopology(path, stored);
     PrintWriter progress = command.commandLine().getErr();
     file.summary().forEach(line -> progress.println(Table.escapeText(line)));
-    return client.loadTopology(file.topology().toBuilder().setDryRun(dryRun).build());
+    return client.loadTopology(file.createLoadRequest(stored).toBuilder().setDryRun(dryRun).build());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.netquorum.operations;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.http.HttpClient;
@@ -13,10 +14,43 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.client.NetquorumException;
+import org.netquorum.topologyfile.ImportDefaults;
+import org.netquorum.topologyfile.TopologyFiles;
 
 /** Changes parts of a real cluster's inventory, through HTTP and the CLI. */
 class InventoryLoadTest {
+  @Test
+  void defaultsReplaceNoValueThatWasStoredAfterTheRead(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      String link = "{'links': [{'source': 'a', 'source_port': 9, 'target': 'b', 'target_port': 9%s}]}";
+      assertLoadKeepsConcurrentValues(cluster, link, ", 'capacity_mbps': 100, 'delay_us': 1");
+      assertLoadKeepsConcurrentValues(
+          cluster, "{'nodes': [{'id': 'f', 'dpid': 6%s}], 'links': []}", ", 'region': 'west'");
+    }
+  }
+
+  /** {@code template} is a topology, into which the concurrent write inserts {@code values}. */
+  private static void assertLoadKeepsConcurrentValues(
+      TestCluster cluster, String template, String values) throws Exception {
+    Path file =
+        Files.writeString(
+            cluster.directory.resolve("addition.json"), template.formatted("").replace('\'', '"'));
+    Topology stored = cluster.client.getInventory();
+    Topology request =
+        TopologyFiles.read(file, ImportDefaults.STANDARD, stored).createLoadRequest(stored);
+    assertContains("added_link_count", putInventory(cluster, "", template.formatted(values)));
+    Topology expected = cluster.client.getInventory();
+
+    assertEquals(
+        Reason.ALREADY_EXISTS,
+        assertThrows(NetquorumException.class, () -> cluster.client.loadTopology(request)).getReason());
+    cluster.runCommand("topology", "load", file).assertSuccess();
+    assertEquals(expected, cluster.client.getInventory());
+  }
+
   @Test
   void omittedValuesAreKeptAndChangesAreShown(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory)) {

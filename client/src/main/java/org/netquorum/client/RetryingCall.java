@@ -108,7 +108,15 @@ final class RetryingCall<Q, R> {
         started.cancel("the caller has abandoned the call");
       }
     });
-    startAttempt(null);
+    String malformedField = RequestText.findMalformedField((Message) request);
+    if (malformedField == null) {
+      startAttempt(null);
+    } else {
+      result.completeExceptionally(
+          new NetquorumException(
+              Reason.INVALID_ARGUMENT,
+              malformedField + " has an unpaired surrogate, which UTF-8 cannot encode"));
+    }
     return converted;
   }
 

@@ -1,7 +1,13 @@
 package org.netquorum.topologyfile;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 
 /**
@@ -16,6 +22,27 @@ public record TopologyFile(
     Map<String, String> roles,
     Map<String, String> labels,
     List<String> summary) {
+
+  /**
+   * Sets {@code expect_new} on the elements that are not in {@code stored}, the inventory that the
+   * import used. Their defaults then replace no value that another client stores meanwhile.
+   */
+  public Topology createLoadRequest(Topology stored) {
+    Set<String> storedIds = stored.getNodesList().stream().map(Node::getId).collect(toSet());
+    Set<Port> storedPorts = new HashSet<>();
+    for (Link link : stored.getLinksList()) {
+      storedPorts.add(new Port(link.getSource(), link.getSourcePort()));
+      storedPorts.add(new Port(link.getTarget(), link.getTargetPort()));
+    }
+    Topology.Builder request = topology.toBuilder();
+    request.getNodesBuilderList().stream()
+        .filter(node -> !storedIds.contains(node.getId()))
+        .forEach(node -> node.setExpectNew(true));
+    request.getLinksBuilderList().stream()
+        .filter(link -> !storedPorts.contains(new Port(link.getSource(), link.getSourcePort())))
+        .forEach(link -> link.setExpectNew(true));
+    return request.build();
+  }
 
   static String describeSize(Topology topology) {
     return "switches: %d, links: %d, regions: %d"

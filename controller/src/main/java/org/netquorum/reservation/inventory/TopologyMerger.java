@@ -7,7 +7,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.api.ApiException;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.inventory.RegionNames;
 import org.netquorum.reservation.Arguments;
@@ -37,7 +39,7 @@ public final class TopologyMerger {
 
   /**
    * Throws {@code INVALID_ARGUMENT}, naming the element and value, if the topology does not fit
-   * {@code base}.
+   * {@code base}, and {@code ALREADY_EXISTS} if it would change an element with {@code expect_new}.
    */
   public static InventoryChange computeChange(
       Inventory base, Topology topology, List<String> memberRegions) {
@@ -87,11 +89,19 @@ public final class TopologyMerger {
       return listed;
     }
     Inventory.Switch stored = base.getSwitch(index);
-    return Node.newBuilder()
-        .setDpid(stored.dpid())
-        .setRegion(stored.region())
-        .mergeFrom(listed)
-        .build();
+    Node node =
+        Node.newBuilder().setDpid(stored.dpid()).setRegion(stored.region()).mergeFrom(listed).build();
+    if (listed.getExpectNew()
+        && (node.getDpid() != stored.dpid() || !node.getRegion().equals(stored.region()))) {
+      throw createConflictError(prefix, "switch \"" + stored.id() + "\"");
+    }
+    return node;
+  }
+
+  private static ApiException createConflictError(String prefix, String element) {
+    return new ApiException(
+        Reason.ALREADY_EXISTS,
+        prefix + "expect_new is set, but the " + element + " is stored with other values");
   }
 
   /** {@code known} is a direction of the stored link, or -1 for a new link. */
@@ -198,7 +208,14 @@ public final class TopologyMerger {
               + describeLink(base, forward >= 0 ? forward : reverse)
               + "; remove that link first");
     }
-    Link values = completeLink(prefix, link, findKnownLink(source, link.getSourcePort()));
+    int storedLink = findKnownLink(source, link.getSourcePort());
+    Link values = completeLink(prefix, link, storedLink);
+    if (link.getExpectNew()
+        && storedLink >= 0
+        && (values.getCapacityMbps() != base.getCapacityMbps(storedLink)
+            || values.getDelayUs() != base.getDelayMicros(storedLink))) {
+      throw createConflictError(prefix, "link " + describeLink(base, storedLink));
+    }
     change.addCapacitiesMbps(values.getCapacityMbps()).addDelaysMicros((int) values.getDelayUs());
   }
 
