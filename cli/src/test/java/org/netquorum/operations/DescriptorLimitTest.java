@@ -37,7 +37,7 @@ class DescriptorLimitTest {
       waitUntil(
           cluster.connect("c1")::getStatus,
           status ->
-              status.getCaughtUp()
+              status.getServing()
                   && !status.getReady()
                   && status.getProblemsList().toString().contains(PROBLEM));
 

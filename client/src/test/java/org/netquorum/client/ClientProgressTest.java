@@ -290,6 +290,23 @@ class ClientProgressTest {
   }
 
   @Test
+  void controllerThatServesWithoutBeingReadyReturnsToUse() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    first.ready = false;
+    first.serving = true;
+    first.setHandler(
+        ViewServiceGrpc.getGetLoadMethod(), (_, observer) -> sendError(observer, Reason.NO_QUORUM));
+    NetquorumClient client =
+        createClient(first.url, second.url).withPreferredControllers(List.of(first.url));
+    assertThrows(NetquorumException.class, () -> client.withSingleAttempt().getLoad(SCOPE));
+    while (!client.listReservations(LISTING).getNextPageToken().equals(first.url.toString())) {
+      assertTrue(first.probes.availablePermits() < 8, "the controller is still suspended");
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void expiredTimeoutKeepsItsControllerInUse() throws Exception {
     FakeController first = startController();
     FakeController second = startController();

@@ -35,6 +35,7 @@ final class FakeController implements AutoCloseable {
   final URI url;
   final Semaphore probes = new Semaphore(0);
   volatile boolean ready = true;
+  volatile boolean serving;
   volatile boolean paused;
   volatile boolean issuesFences = true;
 
@@ -55,7 +56,7 @@ final class FakeController implements AutoCloseable {
           public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
             probes.release();
             if (!paused) {
-              sendResponse(observer, ClusterStatus.newBuilder().setReady(ready).build());
+              sendResponse(observer, ClusterStatus.newBuilder().setReady(ready).setServing(serving).build());
             }
           }
         });

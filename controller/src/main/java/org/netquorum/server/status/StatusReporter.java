@@ -77,12 +77,13 @@ public final class StatusReporter {
       ownedCounts[owners.getOwner(index).controllerId()] +=
           inventory.isSwitchRemoved(index) ? 0 : 1;
     }
+    boolean isServing = quorum.isReady();
     Optional<String> descriptorProblem = ConnectionLimiter.PROCESS.findProblem();
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setClusterId(config.clusterId())
             .setController(Member.formatId(config.id()))
-            .setReady(quorum.isReady() && descriptorProblem.isEmpty())
+            .setServing(isServing).setReady(isServing && descriptorProblem.isEmpty())
             .setCaughtUp(hasCaughtUp())
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
