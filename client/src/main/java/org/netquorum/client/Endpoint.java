@@ -187,13 +187,15 @@ final class Endpoint {
           public void onNext(ClusterStatus status) {
             recordActivity();
             isUnresponsive = false;
-            unreadyProbeCount = status.getReady() ? 0 : unreadyProbeCount + 1;
+            // Releases before 0.3.0 report only ready.
+            boolean isServing = status.getReady() || status.getServing();
+            unreadyProbeCount = isServing ? 0 : unreadyProbeCount + 1;
             if (unreadyProbeCount == UNREADY_PROBES_PER_CONNECTION) {
               unreadyProbeCount = 0;
               replaceConnection();
             }
-            setSuspended(!status.getReady());
-            if (status.getReady()) {
+            setSuspended(!isServing);
+            if (isServing) {
               activeCalls.forEach(call -> call.onConnectionReady(getConnectionNumber()));
             }
           }
