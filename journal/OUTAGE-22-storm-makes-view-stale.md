@@ -6,10 +6,13 @@
 
 **Cause,** as reported; no patch has confirmed it. Not traced. `benchmarks/failure-scenario storm --seed 2701` refused 90 reads for their age, and 28% of its requests failed. 28 of 22,189 reservations were not restored; whether they had a path is unknown.
 
-**Fix.** The storm is open. It has no test, since it needs 48 controllers on an otherwise idle machine.
+**Fix.** The storm is open. `known-issues/run OUTAGE-22` is an expected failure, with the whole cluster on one core.
 
 **Attempt.** `storm --controllers 3 --switches 3000 --rate 300 --seed 2701`, on 4 cores of a machine with a load average near 80, refused 21 reads. The client's retries hid them, and the history had no violation. 8 of 6,239 reservations were not restored.
 Ages stayed above 400 ms only in the first 12 s. The run cannot separate the storm from the lack of CPU, so nothing was changed for it.
+
+**Second attempt.** 3 controllers, 3,000 switches, 300 requests/s and the full 40,000 events/s ran on 4 otherwise idle cores. With the client's retries, none of 9,020 requests failed for its age; one controller's log shows two stale periods of 1 to 2 s.
+The cores were saturated, and each switch thread got a third of one. A profile of 167 samples of that thread showed no queue or repeated work to remove: the time was spread over decoding, publishing and applying reports. Nothing was changed.
 
 ## Bursts of reads
 

@@ -10,6 +10,8 @@
 the controller is not ready, and names the limit and the remedy in its log and its status. It keeps answering calls, and keeps its connected switches.
 Devices outside the inventory cannot cause this unless inventory switches hold seven eighths of the limit.
 
-**Test.** `DescriptorLimitTest`. The small case above, which reset 5 of 5 requests, now answers each with the problem or 503. The case with 30,000 switches was not repeated; it needs a higher limit.
+**Regression.** An independent model tester of this fix found that the Java client suspended all such controllers, and so stopped failing over. The status now has `serving`, which the client follows.
 
-**Cost.** A controller holds up to 512 fewer switches under a given limit. A load balancer removes one that is out of descriptors, even if all are.
+**Test.** `DescriptorLimitTest`, and `ClientProgressTest.controllerThatServesWithoutBeingReadyReturnsToUse`. The small case above, which reset 5 of 5 requests, now answers each with the problem or 503. The case with 30,000 switches was not repeated; it needs a higher limit.
+
+**Cost.** A controller holds up to 512 fewer switches under a given limit. A load balancer, or a Java client of 0.2.0, avoids one that is out of descriptors, even if all are.
