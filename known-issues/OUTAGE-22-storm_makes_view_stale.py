@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""Topology reads are refused while a storm of port events saturates the CPU.
+"""Switches are stale while a storm of port events saturates the CPU.
 
 Three controllers and 600 emulated switches share one core. --control omits the storm.
 """
@@ -33,10 +33,11 @@ async def run_scenario(directory, is_control):
             raise harness.SetupError(f"StartFlapStorm gave {outcome}")
     outcomes, deadline = collections.Counter(), time.monotonic() + DURATION_SECONDS
     while time.monotonic() < deadline:
-        outcomes[(await client.call_http(1, "GET", "/v1/topology?switch=s0"))[0]] += 1
+        outcome, reply = await client.call_http(1, "GET", "/v1/topology?switch=s0&partial=true")
+        outcomes["STALE" if outcome == "OK" and reply["stale_switches"] else outcome] += 1
         await asyncio.sleep(0.1)
-    print(f"expected every topology read OK; got {dict(outcomes)}")
-    return int(outcomes["STALE_VIEW"] > 0)
+    print(f"expected no read with a stale switch; got {dict(outcomes)}")
+    return int(outcomes["STALE"] > 0)
 
 
 harness.run_reproducer(run_scenario)
