@@ -57,7 +57,8 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
     TopologyFile file = importOptions.readTopology(path, stored);
     PrintWriter progress = command.commandLine().getErr();
     file.summary().forEach(line -> progress.println(Table.escapeText(line)));
-    return client.loadTopology(file.createLoadRequest(stored).toBuilder().setDryRun(dryRun).build());
+    return client.loadTopology(
+        file.createLoadRequest(stored).toBuilder().setDryRun(dryRun).build());
   }
 
   @Override

@@ -25,7 +25,8 @@ class InventoryLoadTest {
   @Test
   void defaultsReplaceNoValueThatWasStoredAfterTheRead(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory)) {
-      String link = "{'links': [{'source': 'a', 'source_port': 9, 'target': 'b', 'target_port': 9%s}]}";
+      String link =
+          "{'links': [{'source': 'a', 'source_port': 9, 'target': 'b', 'target_port': 9%s}]}";
       assertLoadKeepsConcurrentValues(cluster, link, ", 'capacity_mbps': 100, 'delay_us': 1");
       assertLoadKeepsConcurrentValues(
           cluster, "{'nodes': [{'id': 'f', 'dpid': 6%s}], 'links': []}", ", 'region': 'west'");
@@ -46,7 +47,8 @@ class InventoryLoadTest {
 
     assertEquals(
         Reason.ALREADY_EXISTS,
-        assertThrows(NetquorumException.class, () -> cluster.client.loadTopology(request)).getReason());
+        assertThrows(NetquorumException.class, () -> cluster.client.loadTopology(request))
+            .getReason());
     cluster.runCommand("topology", "load", file).assertSuccess();
     assertEquals(expected, cluster.client.getInventory());
   }

@@ -56,7 +56,8 @@ final class FakeController implements AutoCloseable {
           public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
             probes.release();
             if (!paused) {
-              sendResponse(observer, ClusterStatus.newBuilder().setReady(ready).setServing(serving).build());
+              sendResponse(
+                  observer, ClusterStatus.newBuilder().setReady(ready).setServing(serving).build());
             }
           }
         });

@@ -124,7 +124,8 @@ class NetquorumClientTest {
     String id = "r" + Character.toString(0x1F600);
     String truncatedId = id.substring(0, 2);
     assertReason(
-        Reason.INVALID_ARGUMENT, () -> client.reserve(REQUEST.toBuilder().setId(truncatedId).build()));
+        Reason.INVALID_ARGUMENT,
+        () -> client.reserve(REQUEST.toBuilder().setId(truncatedId).build()));
     assertEquals(List.of(), first.requests);
     assertEquals(RESERVATION, client.reserve(REQUEST.toBuilder().setId(id).build()));
 

@@ -42,7 +42,8 @@ record InitialInventory(
     if (stored.getNodesCount() > 0 && Files.mismatch(topologyFile, loadedFile) < 0) {
       return stored;
     }
-    Topology topology = TopologyFiles.read(topologyFile, defaults, stored).createLoadRequest(stored);
+    Topology topology =
+        TopologyFiles.read(topologyFile, defaults, stored).createLoadRequest(stored);
     progress.accept(
         "loading %d switches and %d links"
             .formatted(topology.getNodesCount(), topology.getLinksCount()));

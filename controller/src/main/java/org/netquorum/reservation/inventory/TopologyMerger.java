@@ -5,11 +5,11 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
-import org.netquorum.api.ApiException;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.inventory.RegionNames;
 import org.netquorum.reservation.Arguments;
@@ -90,7 +90,11 @@ public final class TopologyMerger {
     }
     Inventory.Switch stored = base.getSwitch(index);
     Node node =
-        Node.newBuilder().setDpid(stored.dpid()).setRegion(stored.region()).mergeFrom(listed).build();
+        Node.newBuilder()
+            .setDpid(stored.dpid())
+            .setRegion(stored.region())
+            .mergeFrom(listed)
+            .build();
     if (listed.getExpectNew()
         && (node.getDpid() != stored.dpid() || !node.getRegion().equals(stored.region()))) {
       throw createConflictError(prefix, "switch \"" + stored.id() + "\"");
