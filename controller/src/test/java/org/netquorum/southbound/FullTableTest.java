@@ -100,6 +100,30 @@ class FullTableTest {
     assertRestartKeepsConfirmedRules(1);
   }
 
+  @Test
+  void dropRulesThatAConfirmedRuleAwaitsAreWrittenTogether() {
+    int slot = fixture.reserve(createMatch(9, 0), 1, 0, 1);
+    for (int vlan = 1; vlan <= 300; vlan++) {
+      fixture.deactivate(fixture.reserve(createMatch(9, vlan), 1, 0, 1), ReservationRecord.Phase.DOWN);
+    }
+    awaitConvergence();
+    restartSwitch(source);
+    assertEquals(Set.of(fixture.records.get(slot).createdRevision()), collectForwardingCookies(source));
+  }
+
+  /** Asserts the symptom of the known issue MINOR-19. */
+  @Test
+  void renewedPathLosesItsPriorityAtTheNextReconciliation() {
+    fixture.reserve(null, 1, 0, 1);
+    awaitConvergence();
+    limitTable(source, 0);
+    int lateSlot = fixture.reserve(null, 1, 1, 0);
+    restartSwitch(source);
+    limitTable(source, 1);
+    restartSwitch(source);
+    assertEquals(Set.of(fixture.records.get(lateSlot).createdRevision()), collectSettledCookies(), "MINOR-19 is fixed");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void pathsThatASmallerTableRefusesAreUnconfirmedUntilItAcceptsThem(int switchIndex) {

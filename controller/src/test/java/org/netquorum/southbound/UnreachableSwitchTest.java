@@ -73,4 +73,15 @@ class UnreachableSwitchTest {
     fixture.events.runFor(5000);
     assertTrue(fixture.records.get(slot).isSettled());
   }
+
+  /** Asserts the symptom of the known issue MINOR-20. */
+  @Test
+  void releasedPathOfOneLinkIsNotStoppedWhileItsSourceIsUnreachable() {
+    int slot = fixture.reserve(null, 1, 3, 4);
+    fixture.events.runFor(1000);
+    fixture.getSwitch(3).setSilent(true);
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(10_000);
+    assertEquals(1, fixture.getSwitch(4).rules.size(), "MINOR-20 is fixed; expect 0");
+  }
 }

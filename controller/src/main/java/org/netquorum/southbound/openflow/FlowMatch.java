@@ -68,6 +68,20 @@ public record FlowMatch(
             == 0;
   }
 
+  /** Returns this match without the fields and prefix bits that are wildcards in {@code other}. */
+  public FlowMatch applyWildcardsOf(FlowMatch other) {
+    int sourceLength = Math.min(sourcePrefixLength, other.sourcePrefixLength);
+    int destinationLength = Math.min(destinationPrefixLength, other.destinationPrefixLength);
+    return new FlowMatch(
+        other.inPort == 0 ? 0 : inPort,
+        label,
+        other.vlan == 0 ? 0 : vlan,
+        sourceAddress & getPrefixMask(sourceLength),
+        sourceLength,
+        destinationAddress & getPrefixMask(destinationLength),
+        destinationLength);
+  }
+
   static int getPrefixMask(int prefixLength) {
     return (int) (-1L << (32 - prefixLength));
   }

@@ -1,5 +1,9 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,12 +24,22 @@ final class IngressOrder {
   /**
    * After a restart all matches are uncovered, and comparing each pair would take quadratic time.
    * Beyond this count an uncovered match is assumed to overlap. The replacement of a drop rule is
-   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered. An urgent
-   * entry assumes it only of urgent ones, since the others would take its table entry.
+   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered. An urgent entry assumes it only of urgent ones, and looks up the others in an index.
    */
   private static final int MAX_COMPARISON_COUNT = 256;
 
   private record Uncovered(IngressEntry entry, long sequence, Set<IngressEntry> waiters) {}
+
+  /** Two matches overlap if they are equal under the wildcards of both, which gives their key. */
+  private static final class OverlapIndex {
+    /** Includes the matches that have been covered since. */
+    final Map<FlowMatch, List<Long>> sequencesByKey = new HashMap<>();
+
+    long endSequence;
+  }
+
+  /** By the priority of the uncovered matches, and then by that of their keys. */
+  private final Map<Integer, Map<Integer, OverlapIndex>> indexes = new HashMap<>();
 
   private final Map<IngressEntry, Uncovered> uncoveredByEntry = new HashMap<>();
 
@@ -82,6 +96,9 @@ final class IngressOrder {
             entries.remove(removed.sequence());
             return entries.isEmpty() ? null : entries;
           });
+      if (!uncovered.containsKey(entry.getMatch().getPriority())) {
+        indexes.remove(entry.getMatch().getPriority());
+      }
       removed.waiters().forEach(IngressEntry::resumeUpdate);
     }
   }
@@ -92,25 +109,62 @@ final class IngressOrder {
    * @param sequenceLimit the result of {@link #getNextSequence} when the wait began
    */
   boolean awaitNarrowerRules(IngressEntry entry, long sequenceLimit, boolean replacesDropRule) {
+    Uncovered narrower = findAwaited(entry, sequenceLimit, replacesDropRule);
+    if (narrower != null && entry.isUrgent() && !narrower.entry().isUrgent()) {
+      narrower = promoteOverlapping(entry.getMatch(), sequenceLimit);
+    }
+    if (narrower == null) {
+      return true;
+    }
+    if (narrower.waiters().isEmpty()) {
+      // It may have omitted its drop rule for lack of a wider match.
+      narrower.entry().resumeUpdate();
+    }
+    narrower.waiters().add(entry);
+    return false;
+  }
+
+  private @Nullable Uncovered findAwaited(IngressEntry entry, long sequenceLimit, boolean replacesDropRule) {
     int comparisonCount = 0;
-    boolean isUrgent = entry.isUrgent();
     // The entries that will be covered last come first, which keeps the number of wake-ups low.
     for (var entries : uncovered.tailMap(entry.getMatch().getPriority(), false).values()) {
       for (Uncovered narrower : entries.headMap(sequenceLimit).reversed().values()) {
-        if ((!replacesDropRule
-                && (!isUrgent || narrower.entry().isUrgent())
-                && ++comparisonCount > MAX_COMPARISON_COUNT)
+        if ((!replacesDropRule && ++comparisonCount > MAX_COMPARISON_COUNT)
             || narrower.entry().getMatch().overlaps(entry.getMatch())) {
-          boolean becomesUrgent = isUrgent && urgentlyAwaited.add(narrower.entry());
-          if (becomesUrgent || narrower.waiters().isEmpty()) {
-            // It may have omitted its drop rule for lack of a wider match.
-            narrower.entry().resumeUpdate();
-          }
-          narrower.waiters().add(entry);
-          return false;
+          return narrower;
         }
       }
     }
-    return true;
+    return null;
+  }
+
+  /** Makes exactly the narrower matches that overlap {@code match} urgent. Returns one, or null. */
+  private @Nullable Uncovered promoteOverlapping(FlowMatch match, long sequenceLimit) {
+    Uncovered last = null;
+    for (var group : uncovered.tailMap(match.getPriority(), false).entrySet()) {
+      TreeMap<Long, Uncovered> entries = group.getValue();
+      FlowMatch key = match.applyWildcardsOf(entries.firstEntry().getValue().entry().getMatch());
+      OverlapIndex index =
+          indexes
+              .computeIfAbsent(group.getKey(), _ -> new HashMap<>())
+              .computeIfAbsent(key.getPriority(), _ -> new OverlapIndex());
+      for (Uncovered added : entries.tailMap(index.endSequence).values()) {
+        index
+            .sequencesByKey
+            .computeIfAbsent(added.entry().getMatch().applyWildcardsOf(key), _ -> new ArrayList<>(1))
+            .add(added.sequence());
+      }
+      index.endSequence = nextSequence;
+      for (Long sequence : index.sequencesByKey.getOrDefault(key, List.of())) {
+        Uncovered narrower = entries.get(sequence);
+        if (narrower != null && sequence < sequenceLimit) {
+          last = narrower;
+          if (urgentlyAwaited.add(narrower.entry())) {
+            narrower.entry().resumeUpdate();
+          }
+        }
+      }
+    }
+    return last;
   }
 }
