@@ -104,11 +104,13 @@ class FullTableTest {
   void dropRulesThatAConfirmedRuleAwaitsAreWrittenTogether() {
     int slot = fixture.reserve(createMatch(9, 0), 1, 0, 1);
     for (int vlan = 1; vlan <= 300; vlan++) {
-      fixture.deactivate(fixture.reserve(createMatch(9, vlan), 1, 0, 1), ReservationRecord.Phase.DOWN);
+      fixture.deactivate(
+          fixture.reserve(createMatch(9, vlan), 1, 0, 1), ReservationRecord.Phase.DOWN);
     }
     awaitConvergence();
     restartSwitch(source);
-    assertEquals(Set.of(fixture.records.get(slot).createdRevision()), collectForwardingCookies(source));
+    assertEquals(
+        Set.of(fixture.records.get(slot).createdRevision()), collectForwardingCookies(source));
   }
 
   /** Asserts the symptom of the known issue MINOR-19. */
@@ -121,7 +123,10 @@ class FullTableTest {
     restartSwitch(source);
     limitTable(source, 1);
     restartSwitch(source);
-    assertEquals(Set.of(fixture.records.get(lateSlot).createdRevision()), collectSettledCookies(), "MINOR-19 is fixed");
+    assertEquals(
+        Set.of(fixture.records.get(lateSlot).createdRevision()),
+        collectSettledCookies(),
+        "MINOR-19 is fixed");
   }
 
   @ParameterizedTest

@@ -1,15 +1,15 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.openflow.FlowMatch;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.FlowMatch;
 
 /**
  * Holds back an IPv4 ingress rule until each overlapping match of a higher priority has a rule, so
@@ -24,7 +24,8 @@ final class IngressOrder {
   /**
    * After a restart all matches are uncovered, and comparing each pair would take quadratic time.
    * Beyond this count an uncovered match is assumed to overlap. The replacement of a drop rule is
-   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered. An urgent entry assumes it only of urgent ones, and looks up the others in an index.
+   * exempt, because it succeeds in a full table, where unconverted rules stay uncovered. An urgent
+   * entry assumes it only of urgent ones, and looks up the others in an index.
    */
   private static final int MAX_COMPARISON_COUNT = 256;
 
@@ -124,7 +125,8 @@ final class IngressOrder {
     return false;
   }
 
-  private @Nullable Uncovered findAwaited(IngressEntry entry, long sequenceLimit, boolean replacesDropRule) {
+  private @Nullable Uncovered findAwaited(
+      IngressEntry entry, long sequenceLimit, boolean replacesDropRule) {
     int comparisonCount = 0;
     // The entries that will be covered last come first, which keeps the number of wake-ups low.
     for (var entries : uncovered.tailMap(entry.getMatch().getPriority(), false).values()) {
@@ -151,7 +153,8 @@ final class IngressOrder {
       for (Uncovered added : entries.tailMap(index.endSequence).values()) {
         index
             .sequencesByKey
-            .computeIfAbsent(added.entry().getMatch().applyWildcardsOf(key), _ -> new ArrayList<>(1))
+            .computeIfAbsent(
+                added.entry().getMatch().applyWildcardsOf(key), _ -> new ArrayList<>(1))
             .add(added.sequence());
       }
       index.endSequence = nextSequence;
