@@ -15,3 +15,6 @@ The latency of a write alone cannot tell one slow switch from an overloaded clus
 `SwitchConditionTest` required that a slow switch has no condition; it now permits this one.
 
 **Cost.** Past an eighth of the base window, reserves through that switch get `OVERLOADED` at once instead of after a wait. Detection takes 1 s, during which a burst of six base windows still delays others.
+
+**Open**, found by an independent model tester of this fix in 2 of 2 runs. All resizes of one reservation share one queued entry, but each holds a slot of the window.
+With fewer than 64 reservations the condition is never raised. A fix was not reached; `known-issues/run OUTAGE-40` is an expected failure.
