@@ -7,6 +7,8 @@
 **Fix.** A number without a unit, anywhere in the text, makes it ambiguous if it is lower in the rate's unit or in Mbit/s. A name has a digit directly after a letter, or a slash as in "xe-0/0".
 A bare number is never read as kbit/s, since that would refuse every circuit number.
 
-**Test.** Seven cases of `StatedValuesTest.unreadableValueIsRefused` failed before the fix.
+**First attempt.** It left out named rates, so another tester got 1,000 from "GigE, CIR 20". One digit directly beside such a rate is a count.
+
+**Test.** Nine cases of `StatedValuesTest.unreadableValueIsRefused` failed before the fix.
 
 **Cost.** A new link with a label such as "1 Gbps, port 12" needs a stated capacity.

@@ -31,7 +31,8 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
               + "(?<earlier>(?:%1$s%2$s){0,8})(?<number>%1$s)) ?".formatted(NUMBER, SEPARATOR)
               + "(?:(?<prefix>[kKmMgGtT])(?<unit>%1$sE?|E|igE)?|bps|bits?/s)\\b".formatted(BIT_UNIT)
               + "|\\b(?<ethernet>GigE|Gige|GbE|GE|FE)\\b"
-              + "|\\b(?<optical>OC|STM)[- ]?(?<multiple>[0-9]{1,4})|\\b(?<level>(?:T|DS|E)-?[13])\\b");
+              + "|\\b(?<optical>OC|STM)[- ]?(?<multiple>[0-9]{1,4}(?:/[0-9]{1,4}\\b(?! ?[kKmMgG])){0,4})"
+              + "|\\b(?<level>(?:T|DS|E)-?[13])\\b");
 
   /** Also matches the rates that {@link #RATE} cannot read, such as "2,5 Gbit/s". */
   private static final Pattern RATE_MENTION =
@@ -44,6 +45,10 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
       Pattern.compile(
           "[0-9]+\\h*[x*\\u00d7]|(?:\\bx|[*\\u00d7])\\h*[0-9]+"
               + "|\\p{L}(?:[0-9]+|-[0-9]+/[0-9]+)(?:[/.:][0-9]+)*|(?<bare>%s)".formatted(NUMBER));
+
+  /** As in "2 OC-48" or "DS-3 (2)", after the rate was replaced by U+0000. */
+  private static final Pattern COUNTED_RATE =
+      Pattern.compile("(?:\\b[0-9]\\h)?\\x00(?:\\h?\\([0-9]\\))?");
 
   private static final Map<String, String> LEVEL_MBPS =
       Map.of(
@@ -63,10 +68,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     List<MatchResult> rates =
         RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
     if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
-        || rates.stream().anyMatch(rate -> hasLowerReading(rate, text))
-        || rates.stream()
-            .anyMatch(
-                rate -> rate.group("grouped") != null || (isName && isAmbiguous(rate, text)))) {
+        || rates.stream().anyMatch(rate -> rate.group("grouped") != null || hasLowerReading(rate, text) || (isName && isAmbiguous(rate, text)))) {
       return new LabelRates(edge, field, null);
     }
     if (rates.isEmpty()) {
@@ -97,13 +99,15 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
 
   /** Wherever it stands, a number without a unit may be in that of {@code rate}, or in Mbit/s. */
   private static boolean hasLowerReading(MatchResult rate, String text) {
-    if (rate.group("number") == null) {
-      return false;
-    }
     BigDecimal mbps = convertRate(rate);
+    String remainder = RATE.matcher(text).replaceAll("\0");
+    if (rate.group("number") == null) {
+      return findBareNumbers(COUNTED_RATE.matcher(remainder).replaceAll(";"))
+          .anyMatch(number -> number.compareTo(mbps) < 0);
+    }
     BigDecimal limit = getLowestNumber(rate).max(mbps);
     BigDecimal lastNumber = new BigDecimal(rate.group("number"));
-    return findBareNumbers(RATE.matcher(text).replaceAll(";"))
+    return findBareNumbers(remainder)
             .anyMatch(number -> number.compareTo(limit) < 0)
         || findBareNumbers(rate.group("earlier"))
             .anyMatch(number -> number.compareTo(lastNumber) > 0 && number.compareTo(mbps) < 0);
@@ -123,7 +127,11 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
   }
 
   private static BigDecimal getLowestNumber(MatchResult rate) {
-    return Stream.of((rate.group("earlier") + rate.group("number")).split(SEPARATOR))
+    return parseLowestNumber(rate.group("earlier") + rate.group("number"));
+  }
+
+  private static BigDecimal parseLowestNumber(String numbers) {
+    return Stream.of(numbers.split(SEPARATOR))
         .map(BigDecimal::new)
         .min(BigDecimal::compareTo)
         .orElseThrow();
@@ -141,7 +149,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     }
     return rate.group("optical") != null
         ? new BigDecimal(LEVEL_MBPS.get(rate.group("optical")))
-            .multiply(new BigDecimal(rate.group("multiple")))
+            .multiply(parseLowestNumber(rate.group("multiple")))
         : new BigDecimal(LEVEL_MBPS.get(rate.group("level").replace("-", "")));
   }
 }

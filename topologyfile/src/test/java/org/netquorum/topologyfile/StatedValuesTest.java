@@ -52,6 +52,9 @@ class StatedValuesTest {
           LinkLabel | 2 x 10 Gbps | 10000
           LinkLabel | 10 Gbps x 2 | 10000
           label | 100/20 Mbps | 20
+          LinkLabel | 2 OC-48 | 2488
+          LinkLabel | OC-3/12 | 155
+          LinkLabel | DS-3 (2) | 44
           label | Gi0/1, 100 Mbps | 100
           label | xe-0/0/1.5, 100 Mbps | 100
           """)
@@ -85,6 +88,8 @@ class StatedValuesTest {
         "'label': 'CIR 20, port 1 Gbps'",
         "'LinkLabel': '20-1G'",
         "'LinkLabel': '100/1G'",
+        "'LinkLabel': 'GigE, CIR 20'",
+        "'LinkLabel': 'STM-1, 34 usable'",
         "'source_port_id': 5"
       })
   void unreadableValueIsRefused(String field) {
