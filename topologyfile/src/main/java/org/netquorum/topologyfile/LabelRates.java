@@ -68,7 +68,11 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     List<MatchResult> rates =
         RATE.matcher(text).results().filter(rate -> !isName || isRateInName(rate)).toList();
     if (RATE_MENTION.matcher(RATE.matcher(text).replaceAll(";")).find()
-        || rates.stream().anyMatch(rate -> rate.group("grouped") != null || hasLowerReading(rate, text) || (isName && isAmbiguous(rate, text)))) {
+        || rates.stream()
+            .anyMatch(rate ->
+                rate.group("grouped") != null
+                    || hasLowerReading(rate, text)
+                    || (isName && isAmbiguous(rate, text)))) {
       return new LabelRates(edge, field, null);
     }
     if (rates.isEmpty()) {
@@ -107,8 +111,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
     }
     BigDecimal limit = getLowestNumber(rate).max(mbps);
     BigDecimal lastNumber = new BigDecimal(rate.group("number"));
-    return findBareNumbers(remainder)
-            .anyMatch(number -> number.compareTo(limit) < 0)
+    return findBareNumbers(remainder).anyMatch(number -> number.compareTo(limit) < 0)
         || findBareNumbers(rate.group("earlier"))
             .anyMatch(number -> number.compareTo(lastNumber) > 0 && number.compareTo(mbps) < 0);
   }
