@@ -7,7 +7,7 @@
 **Cause.** The server library buffered unary requests, and those for the web page, before any decorator ran. The override against that was in a decorator of the whole server, which the library does not ask.
 `GetFence` shared the unlimited request length of `MultiplexCalls`, since the limit was chosen by the service's name.
 
-**Fix.** Each chunk of request data is charged or discarded when it arrives.
+**Fix.** Request data is authorized, and then charged or discarded, as it arrives.
 
 | Gap | Change |
 |---|---|
@@ -15,6 +15,10 @@
 | `GetFence` | The limit follows the method's type |
 | A body that no service reads, while the client blocks the reply: up to 4 MiB per connection | It is discarded |
 | Chunks of one byte, which retain their read buffer | They are copied, and count as 64 bytes |
+| An early refusal, followed by a reset, reached Python clients as `CANCELLED` | The reset waits 2 s, as for HTTP |
+| Frames of one byte that wait for a paused `MultiplexCalls` stream; an independent model tester of the first fix exhausted the heap with them | `QueuedFrameAccounting` copies them, and charges 128 bytes each |
+
+**Not changed.** The payload that waits for a stream with too many running calls, up to 4 MiB per connection, is not charged. It needs a token, and was not reproduced.
 
 **Test.** `UnfinishedRequestTest`.
 

@@ -70,11 +70,15 @@ final class ProtocolAccounting extends ChannelInboundHandlerAdapter {
         pipeline.remove(http1Counter);
       }
       pipeline.addBefore(http2Codec.name(), null, new MessageCounter());
-      http2 = ((Http2ConnectionHandler) http2Codec.handler()).connection();
+      Http2ConnectionHandler handler = (Http2ConnectionHandler) http2Codec.handler();
+      http2 = handler.connection();
+      var queuedFrames = new QueuedFrameAccounting(handler.decoder().frameListener(), http2, account);
+      handler.decoder().frameListener(queuedFrames);
       http2.addListener(
           new Http2ConnectionAdapter() {
             @Override
             public void onStreamClosed(Http2Stream stream) {
+              queuedFrames.releaseStream(stream.id());
               updateCharge();
             }
           });

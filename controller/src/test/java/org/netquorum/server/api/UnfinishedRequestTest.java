@@ -141,6 +141,17 @@ class UnfinishedRequestTest {
     waitForCharge(bytes -> bytes >= 200 * 6000);
   }
 
+  @Test
+  void framesThatWaitForACallStreamAreChargedUntilTheReset() throws Exception {
+    sendHeaders(1, "POST", "/netquorum.v1.CallService/MultiplexCalls", "operator");
+    readHeaders();
+    // Five zero bytes are an empty batch. Its unread result pauses the stream.
+    sendData(1, 20_000, 1);
+    waitForCharge(bytes -> bytes >= 2_400_000);
+    socket.getOutputStream().write(encodeFrame(Http2FrameTypes.RST_STREAM, 0, 1, new byte[] {0, 0, 0, 8}));
+    waitForCharge(bytes -> bytes == 0);
+  }
+
   private void sendHeaders(int streamId, String verb, String path, String token) throws Exception {
     Http2Headers headers =
         new DefaultHttp2Headers().method(verb).scheme("http").authority("c1").path(path);
