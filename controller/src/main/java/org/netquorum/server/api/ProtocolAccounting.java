@@ -72,7 +72,8 @@ final class ProtocolAccounting extends ChannelInboundHandlerAdapter {
       pipeline.addBefore(http2Codec.name(), null, new MessageCounter());
       Http2ConnectionHandler handler = (Http2ConnectionHandler) http2Codec.handler();
       http2 = handler.connection();
-      var queuedFrames = new QueuedFrameAccounting(handler.decoder().frameListener(), http2, account);
+      var queuedFrames =
+          new QueuedFrameAccounting(handler.decoder().frameListener(), http2, account);
       handler.decoder().frameListener(queuedFrames);
       http2.addListener(
           new Http2ConnectionAdapter() {

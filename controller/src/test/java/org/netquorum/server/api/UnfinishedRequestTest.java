@@ -148,7 +148,9 @@ class UnfinishedRequestTest {
     // Five zero bytes are an empty batch. Its unread result pauses the stream.
     sendData(1, 20_000, 1);
     waitForCharge(bytes -> bytes >= 2_400_000);
-    socket.getOutputStream().write(encodeFrame(Http2FrameTypes.RST_STREAM, 0, 1, new byte[] {0, 0, 0, 8}));
+    socket
+        .getOutputStream()
+        .write(encodeFrame(Http2FrameTypes.RST_STREAM, 0, 1, new byte[] {0, 0, 0, 8}));
     waitForCharge(bytes -> bytes == 0);
   }
 
