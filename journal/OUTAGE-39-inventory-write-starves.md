@@ -12,6 +12,9 @@ That lost acknowledged writes ([LOSS-23](LOSS-23-inventory-write-restores-old-va
 **Fix.** A change still applies only to its base revision. After a conflict or a stale fence, the leader's `InventoryRetryQueue` defers the last chunks of other origins until that origin's next one is decided.
 The deferred ones follow in their order, each with one awaited retry. A deferral is a delay that the network could also cause, and the token and fence are checked after it, so no safety rule depends on the queue.
 
+**Regression, fixed.** At first each stale fence also started a wait of 2 s. An independent model tester of the fix showed that callers who retry at another controller made these add up to 20 s.
+That wait is now 0.5 s, and a deferred change starts none.
+
 **Test.** `InventoryContentionTest`. The tester's script passes.
 
 **Cost.** Under contention, each inventory change takes a second attempt. An origin that does not retry, as after an abandoned write, delays the inventory changes of the others by 2 s.

@@ -12,6 +12,7 @@ It keeps the fence of its arrival, since its caller may give up while it waits. 
 That alone left a remainder: the write before it raised the fence of the id, so a write behind a slow one got `OVERLOADED`. Now each request without a fence of its caller has a `ConnectionOrder`.
 Where fences are compared, `ConnectionFences` remembers for each object the fence from before the connection's own latest writes, and applies that to later requests of the connection.
 Any other write ends the exemption, and an earlier request is never exempt from a later one. This covers reservations, the inventory, tokens and pins, which are all the writes that HTTP offers.
+An independent model tester of the fix found that it had omitted the ids that a switch removal releases.
 
 The exemption would have opened a hole: a load that found nothing to change could pass after a timed-out load of its connection had changed the value. Such a load now needs its base revision, as every other does.
 

@@ -45,6 +45,21 @@ class InventoryContentionTest {
   }
 
   @Test
+  void staleFencesWithoutRetriesDelayOtherChangesByHalfASecondInAll() {
+    distant.withholdsProposals = false;
+    var staleFence = cluster.takeFence();
+    cluster.await(cluster.loadTopology(createTopology("a b 400 10")));
+    for (ScriptedCluster.Replica origin : cluster.replicas.subList(1, 3)) {
+      origin.manager.getInventoryLoader().removeLink("a", 1, staleFence, new CompletableFuture<>());
+      cluster.advanceMillis(10);
+    }
+    var deferred = cluster.loadTopology(createTopology("a b 500 10"));
+    cluster.advanceMillis(500);
+
+    assertEquals(500, deferred.resultNow().inventory().getCapacityMbps(0));
+  }
+
+  @Test
   void retryThatNeverArrivesDelaysOtherChangesByTwoSeconds() {
     var _ = startRemoval("c", 2);
     commitChunkAfterChange();

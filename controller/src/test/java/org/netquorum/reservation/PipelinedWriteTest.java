@@ -33,6 +33,8 @@ class PipelinedWriteTest {
     CompletableFuture<InventoryUpdate> removal = new CompletableFuture<>();
     loader.removeSwitch("a", true, createNextFence(), removal);
     assertEquals(0, cluster.await(removal).inventory().getPresentLinkCount());
+    cluster.await(startLoad(600));
+    cluster.await(startReserve());
   }
 
   @Test

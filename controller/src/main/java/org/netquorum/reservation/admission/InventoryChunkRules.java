@@ -1,6 +1,8 @@
 package org.netquorum.reservation.admission;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -42,13 +44,15 @@ final class InventoryChunkRules {
     }
     MemoryBudget budget = pending.getMemoryBudget();
     ConnectionOrder order = pending.getConnectionOrder();
+    // The fence of each reservation that the change releases, which the release raises.
+    Map<Long, Long> fencesByIdKey = new HashMap<>();
     // After a conflict the origin computes the change again, and reports a lack of memory itself.
     InventoryRefusal refusal =
         state.findRefusal(
             chunk,
             change -> budget.canChangeInventory(state, change),
             sequence -> writeFences.getFence(sequence, sequence, order) < sequence,
-            idKey -> idFences.getFence(idKey, state.getFenceSequence(idKey), order));
+            idKey -> idFences.getFence(idKey, fencesByIdKey.computeIfAbsent(idKey, state::getFenceSequence), order));
     if (refusal instanceof InventoryRefusal.Superseded(List<Integer> busySwitches)) {
       busySwitches.forEach(removalHolds::holdSwitch);
     } else if (chunk.getLast() && order.connectionId() != 0) {
@@ -64,11 +68,11 @@ final class InventoryChunkRules {
     }
     log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
     log.endDecision();
+    if (isAccepted) {
+      fencesByIdKey.forEach((idKey, previous) -> idFences.recordWrite(idKey, previous, state.getFenceSequence(idKey), order));
+    }
     if (chunk.getLast()) {
-      retries.recordDecision(
-          originId,
-          refusal instanceof InventoryRefusal.Conflict
-              || refusal instanceof InventoryRefusal.Superseded);
+      retries.recordDecision(originId, refusal);
     } else if (isAccepted) {
       retries.recordUpload(originId);
     }

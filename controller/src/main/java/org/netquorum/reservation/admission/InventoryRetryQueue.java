@@ -2,6 +2,8 @@ package org.netquorum.reservation.admission;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.runtime.Scheduler;
 
 /**
@@ -25,6 +27,7 @@ final class InventoryRetryQueue {
   private int retryingOriginId;
 
   private long timerId;
+  private boolean isResuming;
 
   InventoryRetryQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -42,24 +45,30 @@ final class InventoryRetryQueue {
   /** Records an accepted chunk that is not the last of its change. */
   void recordUpload(int originId) {
     if (originId == retryingOriginId) {
-      restartTimer();
+      restartTimer(RETRY_TIMEOUT_NANOS);
     }
   }
 
-  /** Records the decision of a last chunk. One retry is awaited, whatever its outcome. */
-  void recordDecision(int originId, boolean needsRetry) {
+  /**
+   * Records the decision of a last chunk. One retry is awaited, whatever its outcome. After a stale
+   * fence the caller may retry elsewhere, so that wait is short, and never follows another.
+   */
+  void recordDecision(int originId, @Nullable InventoryRefusal refusal) {
     if (originId == retryingOriginId) {
       resumeTasks();
-    } else if (needsRetry) {
+    } else if (refusal instanceof InventoryRefusal.Conflict) {
       retryingOriginId = originId;
-      restartTimer();
+      restartTimer(RETRY_TIMEOUT_NANOS);
+    } else if (refusal instanceof InventoryRefusal.Superseded && !isResuming) {
+      retryingOriginId = originId;
+      restartTimer(SupersededRetries.NEXT_ATTEMPT_TIMEOUT_NANOS);
     }
   }
 
-  private void restartTimer() {
+  private void restartTimer(long timeoutNanos) {
     long startedTimerId = ++timerId;
     scheduler.schedule(
-        RETRY_TIMEOUT_NANOS,
+        timeoutNanos,
         () -> {
           if (timerId == startedTimerId) {
             resumeTasks();
@@ -69,8 +78,10 @@ final class InventoryRetryQueue {
 
   private void resumeTasks() {
     retryingOriginId = 0;
+    isResuming = true;
     while (retryingOriginId == 0 && !deferredTasksByOriginId.isEmpty()) {
       deferredTasksByOriginId.pollFirstEntry().getValue().run();
     }
+    isResuming = false;
   }
 }
