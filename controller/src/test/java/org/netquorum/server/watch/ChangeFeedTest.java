@@ -202,6 +202,7 @@ class ChangeFeedTest {
               case "getWatchPositionOffset" -> 0L;
               case "getSlotLimit" -> 1;
               case "usesAny" -> true;
+              case "mayHaveOpenNotices" -> false;
               case "getRecord" -> record;
               case "addListener" -> {
                 listener = (ReservationTable.Listener) arguments[0];
