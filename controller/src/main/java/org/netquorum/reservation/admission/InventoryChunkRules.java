@@ -52,7 +52,9 @@ final class InventoryChunkRules {
             chunk,
             change -> budget.canChangeInventory(state, change),
             sequence -> writeFences.getFence(sequence, sequence, order) < sequence,
-            idKey -> idFences.getFence(idKey, fencesByIdKey.computeIfAbsent(idKey, state::getFenceSequence), order));
+            idKey ->
+                idFences.getFence(
+                    idKey, fencesByIdKey.computeIfAbsent(idKey, state::getFenceSequence), order));
     if (refusal instanceof InventoryRefusal.Superseded(List<Integer> busySwitches)) {
       busySwitches.forEach(removalHolds::holdSwitch);
     } else if (chunk.getLast() && order.connectionId() != 0) {
@@ -69,7 +71,8 @@ final class InventoryChunkRules {
     log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
     log.endDecision();
     if (isAccepted) {
-      fencesByIdKey.forEach((idKey, previous) -> idFences.recordWrite(idKey, previous, state.getFenceSequence(idKey), order));
+      fencesByIdKey.forEach((idKey, previous) ->
+          idFences.recordWrite(idKey, previous, state.getFenceSequence(idKey), order));
     }
     if (chunk.getLast()) {
       retries.recordDecision(originId, refusal);
