@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.api.LinkStatus;
@@ -45,6 +47,29 @@ class WatchTest extends ClusterUnderLoad {
       load.waitForWrites();
       assertRecovered(survivor);
       replica.waitUntilEqual(cluster.connect(survivor));
+    }
+  }
+
+  @Test
+  void resumeIndexOfAnotherClusterGetsTheFullState(@TempDir Path otherDirectory) throws Exception {
+    long otherIndex;
+    long otherAppliedIndex;
+    try (TestCluster other = new TestCluster(otherDirectory)) {
+      otherIndex = readFirstEvents(other, 0).getResumeIndex();
+      otherAppliedIndex = other.client.getStatus().getAppliedIndex();
+    }
+    // The margin covers the lag between the controllers of each cluster.
+    for (int count = 0; cluster.client.getStatus().getAppliedIndex() < otherAppliedIndex + 10; count++) {
+      cluster.client.reserve(TestCluster.createRequest("filler" + count).build());
+    }
+    assertTrue(readFirstEvents(cluster, otherIndex).getReset());
+  }
+
+  private static ReservationEvents readFirstEvents(TestCluster source, long resumeIndex)
+      throws Exception {
+    CompletableFuture<ReservationEvents> firstEvents = new CompletableFuture<>();
+    try (Watch _ = source.client.watchReservations(resumeIndex, firstEvents::complete)) {
+      return firstEvents.get();
     }
   }
 

@@ -46,7 +46,9 @@ import org.netquorum.server.status.QuorumProblems;
 import org.netquorum.server.status.Readiness;
 import org.netquorum.server.status.StatusReporter;
 import org.netquorum.server.watch.OwnerFeed;
+import java.util.function.LongSupplier;
 import org.netquorum.server.watch.ReservationFeed;
+import org.netquorum.server.watch.WatchPositions;
 import org.netquorum.southbound.Southbound;
 import org.netquorum.southbound.session.IsolationDetector;
 import org.netquorum.token.TokenSource;
@@ -266,7 +268,7 @@ public final class ControllerAssembly {
             reservationState::getWatchPositionOffset,
             network.openChannel(stateThread, FENCE_TOPIC),
             health);
-    services = createServices();
+    services = createServices(config.clusterId());
 
     log.addListener(
         new ReplicatedLog.Listener() {
@@ -297,15 +299,16 @@ public final class ControllerAssembly {
     }
   }
 
-  private List<BindableService> createServices() {
+  private List<BindableService> createServices(String clusterId) {
     ReservationEncoder encoder =
         new ReservationEncoder(
             reservationState::getBookings,
             view.getLinkStates(),
             view.getSwitchStates(),
             readiness::isReady);
+    LongSupplier positionOffset = WatchPositions.createOffsetSupplier(clusterId, reservationState);
     ReservationFeed reservationFeed =
-        new ReservationFeed(stateThread, log, reservationState, encoder::encodeReservation);
+        new ReservationFeed(stateThread, log, reservationState, positionOffset, encoder::encodeReservation);
 
     DrainAnnouncer drains =
         new DrainAnnouncer(
@@ -331,7 +334,7 @@ public final class ControllerAssembly {
             countingLog,
             ownershipState,
             reservationState,
-            new OwnerFeed(stateThread, log, ownershipState, reservationState)),
+            new OwnerFeed(stateThread, log, ownershipState, reservationState, positionOffset)),
         new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, stateThread::getNanos),
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),

@@ -2,6 +2,7 @@ package org.netquorum.server.watch;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
@@ -38,11 +39,13 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
 
   private final OwnerTable owners;
   private final ReservationTable reservations;
+  private final LongSupplier positionOffset;
 
   public OwnerFeed(
-      Scheduler stateThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations) {
+      Scheduler stateThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations, LongSupplier positionOffset) {
     super(stateThread, log, StateClass.OWNERSHIP, Change::decode);
     this.owners = owners;
+    this.positionOffset = positionOffset;
     this.reservations = reservations;
     owners.addListener(switchIndexes -> {
       Inventory inventory = reservations.getInventory();
@@ -83,7 +86,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
 
   @Override
   long getPositionOffset() {
-    return reservations.getWatchPositionOffset();
+    return positionOffset.getAsLong();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
@@ -50,6 +51,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   private static final int HOPS_PER_WEIGHT = 8;
 
   private final ReservationTable table;
+  private final LongSupplier positionOffset;
   private final Function<ReservationView, Reservation> encoder;
   private Inventory lastInventory;
 
@@ -57,9 +59,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       Scheduler stateThread,
       ReplicatedLog log,
       ReservationTable table,
+      LongSupplier positionOffset,
       Function<ReservationView, Reservation> encoder) {
     super(stateThread, log, StateClass.RESERVATION, Change::decode);
     this.table = table;
+    this.positionOffset = positionOffset;
     this.encoder = encoder;
     lastInventory = table.getInventory();
     table.addListener(
@@ -139,7 +143,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
 
   @Override
   long getPositionOffset() {
-    return table.getWatchPositionOffset();
+    return positionOffset.getAsLong();
   }
 
   @Override

@@ -148,6 +148,7 @@ class ChangeFeedTest {
             scheduler,
             log,
             createTable(),
+            () -> 0,
             view -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
     for (int step = 0; step < 2; step++) {
       inventory = createInventory(20 + 10 * step, ENTRY_INDEX + step);
@@ -199,7 +200,6 @@ class ChangeFeedTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getInventory" -> inventory;
-              case "getWatchPositionOffset" -> 0L;
               case "getSlotLimit" -> 1;
               case "usesAny" -> true;
               case "mayHaveOpenNotices" -> false;
