@@ -163,6 +163,7 @@ class LauncherTest {
     assertEquals(0, result.exitCode(), result.toString());
     assertTrue(result.output().contains("-XX:+UseParallelGC"), result.toString());
 
+    launcher.environment().put(variable, "\"-XX:+UseParallelGC\" -XX:+PrintCommandLineFlags");
     launcher.environment().put("NETQUORUM_JAVA_OPTIONS", "-XX:+UseG1GC");
     result = runLauncher(launcher);
     assertEquals(0, result.exitCode(), result.toString());

@@ -200,6 +200,7 @@ class ChangeFeedTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getInventory" -> inventory;
+              case "mayHaveOpenNotices" -> false;
               case "getSlotLimit" -> 1;
               case "usesAny" -> true;
               case "mayHaveOpenNotices" -> false;
