@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +59,9 @@ class WatchTest extends ClusterUnderLoad {
       otherAppliedIndex = other.client.getStatus().getAppliedIndex();
     }
     // The margin covers the lag between the controllers of each cluster.
-    for (int count = 0; cluster.client.getStatus().getAppliedIndex() < otherAppliedIndex + 10; count++) {
+    for (int count = 0;
+        cluster.client.getStatus().getAppliedIndex() < otherAppliedIndex + 10;
+        count++) {
       cluster.client.reserve(TestCluster.createRequest("filler" + count).build());
     }
     assertTrue(readFirstEvents(cluster, otherIndex).getReset());

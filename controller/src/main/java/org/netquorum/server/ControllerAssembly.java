@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusModule;
@@ -46,7 +47,6 @@ import org.netquorum.server.status.QuorumProblems;
 import org.netquorum.server.status.Readiness;
 import org.netquorum.server.status.StatusReporter;
 import org.netquorum.server.watch.OwnerFeed;
-import java.util.function.LongSupplier;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.server.watch.WatchPositions;
 import org.netquorum.southbound.Southbound;
@@ -308,7 +308,8 @@ public final class ControllerAssembly {
             readiness::isReady);
     LongSupplier positionOffset = WatchPositions.createOffsetSupplier(clusterId, reservationState);
     ReservationFeed reservationFeed =
-        new ReservationFeed(stateThread, log, reservationState, positionOffset, encoder::encodeReservation);
+        new ReservationFeed(
+            stateThread, log, reservationState, positionOffset, encoder::encodeReservation);
 
     DrainAnnouncer drains =
         new DrainAnnouncer(

@@ -1,8 +1,8 @@
 package org.netquorum.server.watch;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
@@ -42,7 +42,11 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   private final LongSupplier positionOffset;
 
   public OwnerFeed(
-      Scheduler stateThread, ReplicatedLog log, OwnerTable owners, ReservationTable reservations, LongSupplier positionOffset) {
+      Scheduler stateThread,
+      ReplicatedLog log,
+      OwnerTable owners,
+      ReservationTable reservations,
+      LongSupplier positionOffset) {
     super(stateThread, log, StateClass.OWNERSHIP, Change::decode);
     this.owners = owners;
     this.positionOffset = positionOffset;

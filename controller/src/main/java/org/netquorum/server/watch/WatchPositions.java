@@ -11,7 +11,9 @@ public final class WatchPositions {
   /** Exceeds the log indexes, which releases before 0.3.0 used as positions. */
   private static final long MIN_OFFSET = 1L << 44;
 
-  /** Below the offset after a restore or {@code accept-disks}, which is the time in microseconds. */
+  /**
+   * Below the offset after a restore or {@code accept-disks}, which is the time in microseconds.
+   */
   private static final long MAX_OFFSET = 1L << 50;
 
   private WatchPositions() {}

@@ -43,7 +43,8 @@ class OwnerFeedTest {
             new ManualScheduler(),
             Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> 0L),
             owners,
-            Reflection.newProxy(ReservationTable.class, (_, _, _) -> inventory), () -> 0);
+            Reflection.newProxy(ReservationTable.class, (_, _, _) -> inventory),
+            () -> 0);
     assertEquals(List.of(new OwnerFeed.Change(0, 2, 1000)), feed.captureState().toList());
   }
 }
