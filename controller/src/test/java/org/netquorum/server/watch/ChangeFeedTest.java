@@ -203,7 +203,6 @@ class ChangeFeedTest {
               case "mayHaveOpenNotices" -> false;
               case "getSlotLimit" -> 1;
               case "usesAny" -> true;
-              case "mayHaveOpenNotices" -> false;
               case "getRecord" -> record;
               case "addListener" -> {
                 listener = (ReservationTable.Listener) arguments[0];
