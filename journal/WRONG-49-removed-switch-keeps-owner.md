@@ -6,10 +6,14 @@
 
 **Cause.** Only the reply to the removal itself waited for the write quorum of the ownership class.
 
-**Fix.** So does every reply to an inventory write, every read of the inventory or the links, and the refusal of a reserve's endpoints, if the inventory has a removed switch.
+**Fix.** So does every reply to an inventory write, every read of the inventory or the links, and the refusal of a reserve's endpoints, for the last switch removal that the controller has applied since it became ready.
+
+**Regression, fixed.** The first version waited for the last inventory change of any kind, also after a restart. An independent model tester of the fix showed that an unmet ownership pin then blocked those reads and backups.
+
+**What remains,** by reading. A controller that replays the removal during its boot does not wait for it.
 
 **Rejected.** A reservation read in every owner read, which would make a small R of the ownership class useless.
 
 **Test.** `WriteScenariosTest.repliesThatRevealARemovalWaitForTheOwnershipQuorum`.
 
-**Cost.** After an inventory change, those replies and backups wait for the larger of the two write quorums.
+**Cost.** After a switch removal, those replies and backups wait for the larger of the two write quorums.

@@ -40,6 +40,9 @@ public final class ReservationLog {
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private final HeldReplies heldReplies;
   private final HeldReplies heldRemovals;
+  private Inventory lastInventory = Inventory.EMPTY;
+  private long lastRemovalIndex;
+  private boolean hasBeenReady;
   private long lastReadyNanos;
   private int heldReplyCount;
 
@@ -67,6 +70,7 @@ public final class ReservationLog {
     scheduler.repeat(
         100_000_000L,
         () -> {
+          hasBeenReady |= log.isReady();
           expectsLeader();
           expireReads();
         });
@@ -166,15 +170,25 @@ public final class ReservationLog {
   }
 
   /**
-   * For a reply that reveals {@code inventory}. Its removals decide which switch an ownership read
-   * finds for an id, so they must be visible in that class too.
+   * Records the removal of a switch. Those that a boot replays are skipped, or an unmet ownership
+   * quorum would block replies for a removal that has long been visible.
    */
-  public void runWhenVisibleInBothClasses(
-      long index, Inventory inventory, CompletableFuture<?> reply, Runnable action) {
-    long removalIndex =
-        inventory.getPresentSwitchCount() < inventory.getSwitchCount()
-            ? inventory.getLogIndex()
-            : 0;
+  void recordInventory(Inventory inventory) {
+    hasBeenReady |= log.isReady();
+    for (int index = 0; hasBeenReady && index < lastInventory.getSwitchCount(); index++) {
+      if (inventory.isSwitchRemoved(index) && !lastInventory.isSwitchRemoved(index)) {
+        lastRemovalIndex = inventory.getLogIndex();
+      }
+    }
+    lastInventory = inventory;
+  }
+
+  /**
+   * For a reply that reveals the inventory. Its removals decide which switch an ownership read finds
+   * for an id, so they must be visible in that class too.
+   */
+  public void runWhenVisibleInBothClasses(long index, CompletableFuture<?> reply, Runnable action) {
+    long removalIndex = lastRemovalIndex;
     runWhenVisible(index, reply, () -> heldRemovals.runWhenVisible(removalIndex, reply, action));
   }
 }

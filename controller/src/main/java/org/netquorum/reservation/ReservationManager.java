@@ -16,6 +16,7 @@ import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MissingRuleListener;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PathSearch;
@@ -101,6 +102,13 @@ public final class ReservationManager {
       Executor backgroundPool,
       RandomGenerator random) {
     ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler, smallestHeap);
+    state.addListener(
+        new ReservationTable.Listener() {
+          @Override
+          public void onInventoryChanged(Inventory inventory) {
+            log.recordInventory(inventory);
+          }
+        });
     this.scheduler = scheduler;
     searches =
         new WorkScheduler<>(

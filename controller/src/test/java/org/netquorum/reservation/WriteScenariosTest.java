@@ -161,6 +161,10 @@ class WriteScenariosTest {
     cluster.ownershipVisibleLimit = Long.MAX_VALUE;
     cluster.assertRefused(Reason.NOT_FOUND, repetition);
     assertEquals(-1, cluster.await(read));
+
+    // A later change that removes nothing does not wait.
+    cluster.ownershipVisibleLimit = cluster.getState().getLastIndex();
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("x y 1000 10")));
   }
 
   @Test

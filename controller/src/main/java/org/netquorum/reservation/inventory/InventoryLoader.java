@@ -433,6 +433,6 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   private void replyWhenVisible(Load load, long index, Runnable action) {
-    log.runWhenVisibleInBothClasses(index, state.getInventory(), load.reply, action);
+    log.runWhenVisibleInBothClasses(index, load.reply, action);
   }
 }

@@ -145,11 +145,10 @@ public final class ReservationReader {
     try {
       T result = query.apply(state.getBookings());
       log.runWhenVisibleInBothClasses(
-          log.getAppliedIndex(), state.getInventory(), reply, () -> reply.complete(result));
+          log.getAppliedIndex(), reply, () -> reply.complete(result));
     } catch (ApiException error) {
       log.runWhenVisibleInBothClasses(
           log.getAppliedIndex(),
-          state.getInventory(),
           reply,
           () -> reply.completeExceptionally(error));
     }

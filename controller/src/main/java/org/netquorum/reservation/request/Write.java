@@ -343,7 +343,7 @@ final class Write implements ProposalTracker.Proposer {
     } else {
       phase = Phase.WAITING;
       log.runWhenVisibleInBothClasses(
-          state.getInventory().getLogIndex(), state.getInventory(), reply, () -> failWrite(error));
+          state.getInventory().getLogIndex(), reply, () -> failWrite(error));
     }
   }
 
