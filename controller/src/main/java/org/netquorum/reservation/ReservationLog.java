@@ -184,8 +184,8 @@ public final class ReservationLog {
   }
 
   /**
-   * For a reply that reveals the inventory. Its removals decide which switch an ownership read finds
-   * for an id, so they must be visible in that class too.
+   * For a reply that reveals the inventory. Its removals decide which switch an ownership read
+   * finds for an id, so they must be visible in that class too.
    */
   public void runWhenVisibleInBothClasses(long index, CompletableFuture<?> reply, Runnable action) {
     long removalIndex = lastRemovalIndex;

@@ -144,13 +144,10 @@ public final class ReservationReader {
   private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
     try {
       T result = query.apply(state.getBookings());
-      log.runWhenVisibleInBothClasses(
-          log.getAppliedIndex(), reply, () -> reply.complete(result));
+      log.runWhenVisibleInBothClasses(log.getAppliedIndex(), reply, () -> reply.complete(result));
     } catch (ApiException error) {
       log.runWhenVisibleInBothClasses(
-          log.getAppliedIndex(),
-          reply,
-          () -> reply.completeExceptionally(error));
+          log.getAppliedIndex(), reply, () -> reply.completeExceptionally(error));
     }
   }
 }
