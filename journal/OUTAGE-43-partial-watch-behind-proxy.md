@@ -8,4 +8,7 @@
 
 **Test.** `ClientProgressTest.partialWatchBehindAProxyMovesOnceAnotherConnectionIsReady` fails without the fix. The original script passes.
 
+**Remainder.** An independent model tester of this fix found that an HTTP/2 proxy sends the probes to a ready controller, so no connection is replaced.
+A ready probe now also resumes a watch whose `inventory_age_ms` exceeds 5 s: `ClientProgressTest.partialWatchWithAnOldInventoryResumesIfItsUrlIsReady`.
+
 **Cost.** The client cannot tell a proxy from a controller, so a watch also resumes once if its only controller recovers after 2 s or more.

@@ -9,4 +9,7 @@ More probes were rejected in OUTAGE-21, because they could sustain an overload. 
 
 **Test.** `MonitoringTest.distantSwitchGetsExtraProbesWhileTheObserverPermitsThem` fails without the fix.
 
+**Open.** An independent model tester of this fix raised the round trip from 100 to 220 ms on open connections. The shortest one stays, so 60% of the messages of partial watches had a stale link; `known-issues/run OUTAGE-49` is an expected failure.
+With 220 ms from the start, 12% still had one on a loaded host, and no read failed. Letting the shortest round trip rise was not tried, since a long overload would then cause extra probes.
+
 **Cost.** Up to 2,000 echoes per second and controller. They cover about 100 such switches; an owner of more has the earlier ages.

@@ -13,6 +13,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import org.netquorum.api.ViewServiceGrpc;
  */
 public final class Watch implements AutoCloseable {
   private static final long RECONNECT_DELAY_MILLIS = 200;
+
+  /** Exceeds the period in which a controller with a quorum verifies its inventory. */
+  private static final double MAX_INVENTORY_AGE_MILLIS = 5_000;
 
   private final RetryingCall.Settings settings;
   private final Context.CancellableContext context = Context.ROOT.withCancellation();
@@ -170,7 +174,8 @@ public final class Watch implements AutoCloseable {
         continue;
       }
       Context.CancellableContext attempt = context.withCancellation();
-      Endpoint.ActiveCall activeCall = createActiveCall(endpoint, attempt);
+      AtomicBoolean hasOldInventory = new AtomicBoolean();
+      Endpoint.ActiveCall activeCall = createActiveCall(endpoint, attempt, hasOldInventory);
       endpoint.addCall(activeCall);
       Context outer = attempt.attach();
       try {
@@ -187,6 +192,8 @@ public final class Watch implements AutoCloseable {
                   if (firstRequest instanceof ViewRequest scope && scope.getPartial()) {
                     // A controller without a quorum ends every other watch.
                     endpoint.requestProbe();
+                    hasOldInventory.set(
+                        ((TopologyView) message).getInventoryAgeMs() > MAX_INVENTORY_AGE_MILLIS);
                   }
                   consumer.accept(message);
                   request.updateAndGet(current -> resume.apply(current, message));
@@ -205,7 +212,7 @@ public final class Watch implements AutoCloseable {
 
   /** An unready controller still serves a partial watch, so it moves only to a ready connection. */
   private Endpoint.ActiveCall createActiveCall(
-      Endpoint endpoint, Context.CancellableContext attempt) {
+      Endpoint endpoint, Context.CancellableContext attempt, AtomicBoolean hasOldInventory) {
     int attemptConnectionNumber = endpoint.getConnectionNumber();
     return new Endpoint.ActiveCall() {
       @Override
@@ -217,7 +224,8 @@ public final class Watch implements AutoCloseable {
 
       @Override
       public void onConnectionReady(int connectionNumber) {
-        if (connectionNumber > attemptConnectionNumber) {
+        // An HTTP/2 proxy can send the probe and the watch to different controllers.
+        if (connectionNumber > attemptConnectionNumber || hasOldInventory.get()) {
           attempt.cancel(null);
         }
       }

@@ -307,6 +307,21 @@ class ClientProgressTest {
   }
 
   @Test
+  void partialWatchWithAnOldInventoryResumesIfItsUrlIsReady() throws Exception {
+    FakeController controller = startController();
+    Semaphore starts = new Semaphore(0);
+    controller.setHandler(
+        ViewServiceGrpc.getWatchTopologyMethod(),
+        (_, observer) -> {
+          starts.release();
+          observer.onNext(TopologyView.newBuilder().setInventoryAgeMs(6_000).build());
+        });
+    addResource(
+        createClient(controller.url).watchTopology(SCOPE.toBuilder().setPartial(true).build(), _ -> {}));
+    assertTrue(starts.tryAcquire(2, 15, TimeUnit.SECONDS));
+  }
+
+  @Test
   void expiredTimeoutKeepsItsControllerInUse() throws Exception {
     FakeController first = startController();
     FakeController second = startController();
