@@ -317,7 +317,8 @@ class ClientProgressTest {
           observer.onNext(TopologyView.newBuilder().setInventoryAgeMs(6_000).build());
         });
     addResource(
-        createClient(controller.url).watchTopology(SCOPE.toBuilder().setPartial(true).build(), _ -> {}));
+        createClient(controller.url)
+            .watchTopology(SCOPE.toBuilder().setPartial(true).build(), _ -> {}));
     assertTrue(starts.tryAcquire(2, 15, TimeUnit.SECONDS));
   }
 
