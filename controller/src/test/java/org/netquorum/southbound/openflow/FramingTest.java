@@ -8,8 +8,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -116,6 +119,30 @@ class FramingTest implements SwitchConnection.Handler {
     connection.send(2, ControllerMessage.Request.ECHO);
     assertEquals(List.of(7), receivedXids);
     assertEquals(0, allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory());
+  }
+
+  @Test
+  void closedTlsConnectionDiscardsItsBacklogWithoutWaitingForTheSwitch() throws Exception {
+    EmbeddedChannel channel = openChannel();
+    var fullSocket =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {}
+        };
+    channel
+        .pipeline()
+        .addFirst(fullSocket)
+        .addAfter(
+            channel.pipeline().firstContext().name(),
+            "tls",
+            SslContextBuilder.forClient().build().newHandler(channel.alloc()));
+    OpenFlowChannel connection = channel.pipeline().get(OpenFlowChannel.class);
+    assertTrue(connection.getUnsentBytes() > 0);
+
+    connection.close();
+
+    assertFalse(channel.isOpen());
+    assertEquals(1, closeCount);
   }
 
   @Test
