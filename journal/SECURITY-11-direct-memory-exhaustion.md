@@ -9,3 +9,8 @@
 **Test.** `UnsentBytesLimiterTest`. The half about streams has only its reproduction.
 
 **Cost.** A switch that does not read can be disconnected sooner.
+
+**The first fix was incomplete.** A rerun of the reproduction exhausted direct memory after 75 TLS connections.
+The limiter counted a closed connection as empty, but `SslHandler` kept its backlog for up to 3 s while `close_notify` waited behind it.
+`OpenFlowChannel.close` now also closes the socket below that handler. A switch whose socket is full gets no `close_notify`.
+The test is `FramingTest.closedTlsConnectionDiscardsItsBacklogWithoutWaitingForTheSwitch`.
