@@ -38,6 +38,11 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
   }
 
   @Override
+  public boolean areLinksUp(int[] links) {
+    return planner.areLinksUp(links);
+  }
+
+  @Override
   public void recordSkippedSearch() {
     counters.increment(Counter.REPAIR_SKIPPED);
   }

@@ -71,6 +71,14 @@ public final class PathPlanner {
     return switchStates;
   }
 
+  /** Returns whether fresh reports show each of the directed {@code links} as up. */
+  boolean areLinksUp(int[] links) {
+    return linkStates.isCurrent()
+        && Arrays.stream(links)
+            .mapToObj(linkStates::getState)
+            .allMatch(state -> state == LinkState.UP || state == LinkState.DAMPED);
+  }
+
   /**
    * Searches for the minimum-delay path. If concurrent proposals may fill one of its links first,
    * it adds the best path without such links, which saves the round trip of a conflict.

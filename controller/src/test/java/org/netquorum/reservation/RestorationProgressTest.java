@@ -215,6 +215,27 @@ class RestorationProgressTest {
     assertEquals(List.of(1L, 0L), List.of(cluster.getBookedMbps(1), cluster.getBookedMbps(3)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"UP, false", "DAMPED, false", "STALE, true", "UNREACHABLE, true", "DOWN, true"})
+  void delayedProposalMarksAPathDownUnlessItsLinkIsRepaired(
+      LinkState linkState, boolean expectsChange) {
+    ScriptedCluster cluster = new ScriptedCluster("a m 10 1", "m b 10 1");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    long revision = getRecord(cluster, "r").revision();
+    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(300);
+    cluster.setLinkState(1, linkState);
+    cluster.advanceMillis(10_000);
+
+    cluster.commit(cluster.withheldProposals.getFirst());
+    cluster.advanceMillis(100);
+
+    ReservationRecord record = getRecord(cluster, "r");
+    assertEquals(expectsChange ? Phase.DOWN : Phase.ACTIVE, record.phase());
+    assertEquals(expectsChange, record.revision() != revision);
+  }
+
   /** Asserts the symptom of the known issue MINOR-17. */
   @Test
   void delayedTeardownStillAppliesAfterTheIngressWasUnblocked() {

@@ -239,6 +239,11 @@ final class ScriptedCluster {
     }
 
     @Override
+    public boolean areLinksUp(int[] links) {
+      return search.areLinksUp(links);
+    }
+
+    @Override
     public void recordSkippedSearch() {
       search.recordSkippedSearch();
     }

@@ -17,6 +17,9 @@ public interface PathSearch {
   /** Returns an empty list if there is no path. */
   List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record);
 
+  /** Returns whether fresh reports show each of the directed {@code links} as up. */
+  boolean areLinksUp(int[] links);
+
   /** Counts a proposal that is left to its origin because the leader's searches are too slow. */
   void recordSkippedSearch();
 }

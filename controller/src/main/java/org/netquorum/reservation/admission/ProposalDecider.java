@@ -41,7 +41,7 @@ final class ProposalDecider {
             new RefusalDeferrals(state, scheduler),
             unconfirmedResizes,
             routing.switchStates());
-    restorationRules = new RestorationRules(log, searches);
+    restorationRules = new RestorationRules(log, searches, routing.pathSearch());
     chunkRules =
         new InventoryChunkRules(log, new InventoryRetryQueue(scheduler), idFences, removalHolds);
   }

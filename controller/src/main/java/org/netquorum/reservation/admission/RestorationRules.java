@@ -17,10 +17,12 @@ final class RestorationRules {
   private final ReplicaState state;
   private final PathRules pathRules;
   private final PathSearchQueue searches;
+  private final PathSearch pathSearch;
 
-  RestorationRules(DecisionLog log, PathSearchQueue searches) {
+  RestorationRules(DecisionLog log, PathSearchQueue searches, PathSearch pathSearch) {
     this.log = log;
     this.searches = searches;
+    this.pathSearch = pathSearch;
     state = log.getState();
     pathRules = new PathRules(log);
   }
@@ -66,6 +68,11 @@ final class RestorationRules {
             != state.getInventory().getRevision()) {
       // The newer inventory may have a path.
       outcome = Outcome.CONFLICT;
+    } else if (candidates.isEmpty()
+        && !change.getRequiresUnconfirmedPath()
+        && hasWorkingPath(record)) {
+      // The failure has ended, or the leader has not learned of it yet. The origin checks again.
+      outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()) {
       outcome = Outcome.APPLIED;
       if (record.phase() == Phase.ACTIVE) {
@@ -90,6 +97,13 @@ final class RestorationRules {
         .addRestorationResult(
             pending.origin.id(), change.getSlot(), change.getExpectedRevision(), outcome);
     log.endDecision();
+  }
+
+  private boolean hasWorkingPath(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return path != null
+        && pathSearch.areLinksUp(path.links())
+        && pathRules.isValidPath(path.links(), record.demand());
   }
 
   private boolean trySearch(
