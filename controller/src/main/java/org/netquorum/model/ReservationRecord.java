@@ -98,6 +98,11 @@ public record ReservationRecord(
             .anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
   }
 
+  /** Returns whether the first hop of that path deletes its rule if the ingress does not confirm. */
+  public boolean canStopPath(long pathRevision) {
+    return phase == Phase.RELEASED || canTruncatePath(pathRevision);
+  }
+
   /** Returns the path with {@code pathRevision} if it can carry this active record, or null. */
   public @Nullable PathVersion findRenewablePath(long pathRevision) {
     for (PathVersion path : paths) {

@@ -74,14 +74,24 @@ class UnreachableSwitchTest {
     assertTrue(fixture.records.get(slot).isSettled());
   }
 
-  /** Asserts the symptom of the known issue MINOR-20. */
   @Test
-  void releasedPathOfOneLinkIsNotStoppedWhileItsSourceIsUnreachable() {
-    int slot = fixture.reserve(null, 1, 3, 4);
-    fixture.events.runFor(1000);
-    fixture.getSwitch(3).setSilent(true);
+  void destinationStopsAVisibleReleaseOfOneLinkAndNoLaterOwnerUndoesThat() {
+    int slot = fixture.reserve(null, 1, 0, 1);
+    fixture.events.runFor(2000);
+    fixture.getSwitch(0).setSilent(true);
+    fixture.visibleLimit = fixture.log.size();
     fixture.deactivate(slot, Phase.RELEASED);
-    fixture.events.runFor(10_000);
-    assertEquals(1, fixture.getSwitch(4).rules.size(), "MINOR-20 is fixed; expect 0");
+    fixture.events.runFor(6000);
+    assertEquals(1, fixture.getSwitch(1).listRules().size());
+
+    fixture.visibleLimit = Long.MAX_VALUE;
+    fixture.events.runFor(3000);
+    assertEquals(List.of(), fixture.getSwitch(1).listRules());
+    assertEquals(Set.of(), fixture.getController(2).stoppedPaths);
+
+    int commandCount = fixture.getSwitch(1).executed.size();
+    fixture.assignOwner(1, 3);
+    fixture.events.runFor(5000);
+    assertEquals(commandCount, fixture.getSwitch(1).executed.size());
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
@@ -33,7 +34,8 @@ final class FirstHopStopper {
   private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int SLOTS_PER_CHECK = 1024;
 
-  private record FirstHop(int switchIndex, long key, StoppedPath path) {}
+  /** {@code path} is null if it has no later link to free. */
+  private record FirstHop(int switchIndex, long key, @Nullable StoppedPath path) {}
 
   private final Scheduler scheduler;
   private final ReplicatedLog log;
@@ -74,7 +76,8 @@ final class FirstHopStopper {
       for (int path = record.getFirstPath();
           path < record.getLength();
           path = record.getNextPath(path)) {
-        if (record.getHopCount(path) > 1 && owned.incomingLinks.get(record.getLink(path, 0))) {
+        if ((record.getHopCount(path) > 1 || record.getPhase() == Phase.RELEASED)
+            && owned.incomingLinks.get(record.getLink(path, 0))) {
           addSlot(change.getSlot());
           return;
         }
@@ -101,6 +104,9 @@ final class FirstHopStopper {
           startNanosBySlot.remove(slot);
         } else if (record.modifiedIndex() <= log.getVisibleIndex(StateClass.RESERVATION)) {
           hops.addAll(recordHops);
+          if (recordHops.stream().allMatch(hop -> hop.path() == null)) {
+            startNanosBySlot.remove(slot);
+          }
         }
       }
     }
@@ -113,12 +119,14 @@ final class FirstHopStopper {
     Inventory inventory = reservations.getInventory();
     List<FirstHop> hops = new ArrayList<>();
     for (PathVersion path : record.paths()) {
-      if (record.canTruncatePath(path.revision()) && owned.incomingLinks.get(path.links()[0])) {
+      if (record.canStopPath(path.revision()) && owned.incomingLinks.get(path.links()[0])) {
         hops.add(
             new FirstHop(
                 inventory.getTarget(path.links()[0]),
                 RuleLayout.getHopKey(inventory, path.links()[0], path.labels()[0]),
-                new StoppedPath(record.slot(), record.revision(), path.revision())));
+                record.canTruncatePath(path.revision())
+                    ? new StoppedPath(record.slot(), record.revision(), path.revision())
+                    : null));
       }
     }
     return hops;
@@ -129,7 +137,7 @@ final class FirstHopStopper {
     for (FirstHop hop : hops) {
       RuleTable table = switches.getRules(hop.switchIndex());
       table.removeHop(hop.key());
-      if (table.isHopAbsent(hop.key())) {
+      if (hop.path() != null && table.isHopAbsent(hop.key())) {
         stopped.add(hop.path());
       }
     }

@@ -261,7 +261,7 @@ public final class RuleFeed implements ReservationTable.Listener {
         if (!selection.incomingLinks.get(path.links()[hop])) {
           continue;
         }
-        if (hop == 0 && after.canTruncatePath(path.revision())) {
+        if (hop == 0 && after.canStopPath(path.revision())) {
           // The previous owner may have reported this rule as deleted.
           firstHops.addSlot(after.slot());
         } else {
