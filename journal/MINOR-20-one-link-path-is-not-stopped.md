@@ -2,8 +2,15 @@
 
 **Found by** a model, by reading. Only a test in virtual time has shown it.
 
-**Cause.** The first hop deletes its rule only if that frees later links (`ReservationRecord.canTruncatePath`).
+**How it showed.** The destination kept its rule, and delivered, until the unreachable source returned.
 
-**Open**, not reached. A record cannot mark a path of one link as truncated.
+**Cause.** The first hop deleted its rule only if that freed later links (`ReservationRecord.canTruncatePath`).
 
-**Test.** `UnreachableSwitchTest.releasedPathOfOneLinkIsNotStoppedWhileItsSourceIsUnreachable` asserts the symptom.
+**Fix.** It deletes the rule of every released path (`canStopPath`). A path of one link frees nothing and a release is final, so that needs no log entry.
+A `DOWN` path of one link keeps its rule, and its booking.
+
+**Wrong guess.** The record was thought to need a mark for such a path.
+
+**Test.** `UnreachableSwitchTest.destinationStopsAVisibleReleaseOfOneLinkAndNoLaterOwnerUndoesThat`.
+
+**Cost.** One map entry per release of such a path, until it is confirmed or stopped.
