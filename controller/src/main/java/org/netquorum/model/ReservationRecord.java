@@ -113,6 +113,14 @@ public record ReservationRecord(
     return null;
   }
 
+  /**
+   * Returns whether the ingress has confirmed that it uses no path. A restore discards the
+   * confirmation of a {@code DOWN} record, which may have had a path since the backup.
+   */
+  public boolean hasRetiredAllPaths() {
+    return paths.isEmpty() && retiredRevision != 0;
+  }
+
   public boolean isSettled() {
     return retiredRevision == revision;
   }

@@ -1,6 +1,8 @@
 package org.netquorum.reservation;
 
+import java.util.List;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 
@@ -16,17 +18,37 @@ public record ReservationView(
     this(record, inventory, installed, computeDelayMicros(record, inventory));
   }
 
+  /**
+   * Returns the unconfirmed view of a release whose record was deleted with its source switch. Only
+   * {@code id} and {@code revision} are still known.
+   */
+  public static ReservationView createAbandonedRelease(String id, long revision) {
+    ReservationRecord record =
+        new ReservationRecord(
+            id,
+            /* slot= */ -1,
+            /* createdRevision= */ 0,
+            new Demand(/* source= */ -1, /* destination= */ -1, /* maxDelayMicros= */ 0, null),
+            /* bindingLabel= */ 0,
+            ReservationRecord.Phase.RELEASED,
+            /* bandwidthMbps= */ 0,
+            revision,
+            /* retiredRevision= */ 0,
+            /* modifiedIndex= */ 0,
+            List.of(),
+            /* awaitedRevision= */ 0,
+            /* supersededRevision= */ 0,
+            /* lastHopCount= */ 0);
+    return new ReservationView(record, Inventory.EMPTY, /* installed= */ false);
+  }
+
   public static long computeDelayMicros(ReservationRecord record, Inventory inventory) {
     PathVersion path = record.getCurrentPath();
     return path == null ? 0 : inventory.getPathDelayMicros(path.links());
   }
 
-  /**
-   * Returns whether the ingress of a released record is known to forward none of its traffic. A
-   * restore discards the confirmation of a {@code DOWN} record, which may have had a path since the
-   * backup.
-   */
+  /** Returns whether the ingress of a released record is known to forward none of its traffic. */
   public boolean isTrafficStopped() {
-    return installed || (record.paths().isEmpty() && record.retiredRevision() != 0);
+    return installed || record.hasRetiredAllPaths();
   }
 }

@@ -2,6 +2,7 @@ package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -84,6 +85,61 @@ class RemovalScenariosTest {
     assertEquals(0, cluster.getState().getSlotLimit());
     cluster.assertRefused(Reason.INVALID_ARGUMENT, cluster.reserve(1, "r", "c", "b", 1));
     cluster.assertRefused(Reason.NOT_FOUND, removeSwitch("c", false));
+  }
+
+  @Test
+  void removalOfTheSourceDoesNotConfirmAWaitingRelease() {
+    reservePath("c", "b");
+    cluster.confirmsIngress = false;
+    var reply = submitRelease();
+    cluster.advanceMillis(100);
+    assertFalse(reply.isDone());
+    cluster.await(removeSwitch("c", false));
+    assertFalse(cluster.await(reply));
+  }
+
+  @Test
+  void removalOfTheSourceDoesNotConfirmARetriedRelease() throws IOException {
+    reservePath("c", "b");
+    cluster.confirmsIngress = false;
+    assertFalse(cluster.await(submitRelease()));
+    cluster.await(removeSwitch("c", false));
+    assertFalse(cluster.await(submitRelease()));
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology(LINKS)));
+    cluster.advanceMillis(100);
+    cluster.reloadSnapshots();
+    assertFalse(cluster.await(submitRelease()));
+    cluster.await(removeSwitch("a", false));
+    assertFalse(cluster.await(submitRelease()));
+  }
+
+  @Test
+  void sourceConfirmsAWaitingReleaseAfterTheRemovalOfTheDestination() {
+    reservePath("c", "b");
+    cluster.confirmsIngress = false;
+    var reply = submitRelease();
+    cluster.advanceMillis(100);
+    cluster.await(removeSwitch("b", false));
+    cluster.confirmsIngress = true;
+    assertTrue(cluster.await(reply));
+  }
+
+  @Test
+  void retriedReleaseStaysConfirmedAfterTheRemovalOfItsSource() {
+    reservePath("c", "b");
+    assertTrue(cluster.await(submitRelease()));
+    cluster.await(cluster.reserve(1, "other", "c", "b", 100));
+    cluster.confirmsIngress = false;
+    cluster.await(cluster.release("other"));
+    cluster.await(removeSwitch("c", false));
+    assertTrue(cluster.await(submitRelease()));
+  }
+
+  /** Releases "r" with a constant request id, and returns the reply's {@code confirmed}. */
+  private CompletableFuture<Boolean> submitRelease() {
+    return cluster
+        .submit(2, Request.Kind.RELEASE, "r", 7, 0, null)
+        .thenApply(view -> view.map(ReservationView::isTrafficStopped).orElse(true));
   }
 
   @Test

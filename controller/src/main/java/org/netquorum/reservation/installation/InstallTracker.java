@@ -104,8 +104,9 @@ public final class InstallTracker implements ReservationTable.Listener {
   private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after) {
     waiter.dependencyIndex = Math.max(waiter.dependencyIndex, state.getLastIndex());
     if (waiter.record.phase() == Phase.RELEASED) {
-      // The confirmation of a release removes the record.
-      return after == null && completeWaiter(waiter, true);
+      // The confirmation of a release removes the record, as does the removal of its source.
+      return after == null
+          && completeWaiter(waiter, !state.isReleaseAbandoned(waiter.record.revision()));
     }
     if (after == null || after.phase() == Phase.RELEASED) {
       return completeWaiter(waiter, false);

@@ -609,6 +609,11 @@ final class Write implements ProposalTracker.Proposer {
     }
     // In a retry, the outcome is that of an earlier decision.
     long outcomeSequence = state.getOutcomeSequence(historyKey, idKey);
+    if (request.kind() == Request.Kind.RELEASE && state.isReleaseAbandoned(outcomeSequence)) {
+      sendViewWhenVisible(
+          ReservationView.createAbandonedRelease(request.id(), outcomeSequence), index);
+      return;
+    }
     ReservationRecord record =
         request.kind() == Request.Kind.RELEASE
             ? state.findReleasedRecord(outcomeSequence)

@@ -283,6 +283,10 @@ final class DecisionApplier {
     observer.onInventoryChanged(inventory);
     if (inventoryChange.getRemovedSwitchesCount() > 0) {
       store.excludeIngressLabels(inventoryChange.getRemovedSwitchesList());
+      state.abandonedReleases =
+          state.abandonedReleases.withRecords(
+              store.findRecords(inventory::isSwitchRemoved, _ -> false),
+              state.history.getMinSequence());
       for (int slot = 0; slot < store.getSlotLimit(); slot++) {
         releaseIfEndpointRemoved(inventory, slot);
       }

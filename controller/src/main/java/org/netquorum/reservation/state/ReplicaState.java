@@ -19,6 +19,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
@@ -57,6 +58,7 @@ public final class ReplicaState {
 
   private long watchPositionOffset;
   boolean areNoticesClosed = true;
+  AbandonedReleases abandonedReleases = new AbandonedReleases(LongStream.empty());
 
   ReplicaState(DecisionApplier.Observer observer) {
     this(
@@ -95,6 +97,7 @@ public final class ReplicaState {
             new DecisionApplier.Observer() {});
     copy.inventoryFences.load(inventoryFences.capture());
     copy.areNoticesClosed = areNoticesClosed;
+    copy.abandonedReleases = abandonedReleases;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
@@ -393,6 +396,7 @@ public final class ReplicaState {
             .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
             .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
             .setNoticesClosed(areNoticesClosed)
+            .addAllAbandonedReleases(abandonedReleases.copySequences())
             .setWatchPositionOffset(watchPositionOffset);
     ExcludedLabels lostLabels = new ExcludedLabels();
     lostLabels.copyFrom(store.lostLabels);
@@ -446,6 +450,9 @@ public final class ReplicaState {
     store.lostLabels.readHeader(header);
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
+    abandonedReleases =
+        new AbandonedReleases(
+            header.getAbandonedReleasesList().stream().mapToLong(Long::longValue));
     watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());
     uploads.load(header.getUploadsList());

@@ -88,6 +88,11 @@ final class RequestHistory {
     return addedCount == 0 ? 0 : getSequence(ENTRY_LENGTH * (int) ((addedCount - 1) % CAPACITY));
   }
 
+  /** Returns a lower bound on the sequence numbers of the stored outcomes. */
+  long getMinSequence() {
+    return evictedApplied.values().longStream().min().orElse(horizonSequence);
+  }
+
   /** Returns whether an outcome after {@code sequence} has been evicted. */
   boolean hasEvictedAfter(long sequence) {
     return horizonSequence > sequence;

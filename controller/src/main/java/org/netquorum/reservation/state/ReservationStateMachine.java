@@ -191,6 +191,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.findReleasedRecord(sequence);
   }
 
+  /** Returns whether the release with this sequence number is in {@link AbandonedReleases}. */
+  public boolean isReleaseAbandoned(long sequence) {
+    return state.abandonedReleases.containsSequence(sequence);
+  }
+
   /** Returns an upper bound on the log index of the last completed write of {@code id}. */
   public long getLastWriteIndex(String id) {
     return state.history.getLastWriteIndex(ReservationKeys.hashId(id));
