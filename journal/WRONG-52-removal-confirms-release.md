@@ -15,4 +15,6 @@ Testing whether the switch is removed now fails once it has been added again.
 
 **Test.** `RemovalScenariosTest.removalOfTheSourceDoesNotConfirm*`.
 
-**Cost.** A snapshot field, and 8 bytes per such release. A snapshot of an earlier version lacks the field, so a retry that spans the upgrade can still say `true`.
+**Cost.** A snapshot field, and 8 bytes per such release. Removals that an earlier version logged record nothing, so a retry that spans the upgrade can still say `true`.
+
+**Failed attempt.** Recording those too made a log of 0.1.0 replay to another state than its snapshot, which `LegacyReplayTest` caught.

@@ -283,10 +283,13 @@ final class DecisionApplier {
     observer.onInventoryChanged(inventory);
     if (inventoryChange.getRemovedSwitchesCount() > 0) {
       store.excludeIngressLabels(inventoryChange.getRemovedSwitchesList());
-      state.abandonedReleases =
-          state.abandonedReleases.withRecords(
-              store.findRecords(inventory::isSwitchRemoved, _ -> false),
-              state.history.getMinSequence());
+      // Earlier releases logged no keys, and their logs must replay to their snapshots.
+      if (inventoryChange.getWrittenKeysCount() > 0) {
+        state.abandonedReleases =
+            state.abandonedReleases.withRecords(
+                store.findRecords(inventory::isSwitchRemoved, _ -> false),
+                state.history.getMinSequence());
+      }
       for (int slot = 0; slot < store.getSlotLimit(); slot++) {
         releaseIfEndpointRemoved(inventory, slot);
       }
