@@ -98,7 +98,9 @@ public record ReservationRecord(
             .anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
   }
 
-  /** Returns whether the first hop of that path deletes its rule if the ingress does not confirm. */
+  /**
+   * Returns whether the first hop of that path deletes its rule if the ingress does not confirm.
+   */
   public boolean canStopPath(long pathRevision) {
     return phase == Phase.RELEASED || canTruncatePath(pathRevision);
   }
