@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -60,6 +63,18 @@ class TableRotationTest {
     fixture.events.runFor(30_000);
     fixture.invariants.checkConverged();
     assertEquals(DataPlaneFixture.SWITCH_COUNT, owner.southbound.getReconciledSwitchCount());
+  }
+
+  /** The delays shift the meter's inspection across the period of the rotation. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50, 100, 150, 200, 250, 300, 350, 400})
+  void orphanMeterIsDeletedBeforeItsTableIsUnloaded(int replyDelayMillis) {
+    FakeSwitch fake = fixture.getSwitch(4);
+    fake.replyDelayNanos = replyDelayMillis * 1_000_000L;
+    fake.meterRates.put(500, 7000L);
+    fake.meterBursts.put(500, fixture.meterBurst.computeKilobits(7000));
+    fixture.events.runFor(30_000);
+    assertEquals(Map.of(), fake.meterRates);
   }
 
   @Test

@@ -2,7 +2,9 @@ package org.netquorum.southbound.rules;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.SwitchCondition;
@@ -110,6 +112,13 @@ public final class CommandWriter {
   private final ArrayDeque<Deferral> expired = new ArrayDeque<>();
 
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** The marker of {@link #runAfterDeletions}, and the unsent meter deletions that preceded it. */
+  private final Set<TableEntry> awaitedDeletions = new HashSet<>();
+
+  private Runnable afterDeletionsTask = () -> {};
+  private boolean isDeletionMarkerDeferred;
+
   private final RefusalTracker refusals;
   private final MeterInspector meterInspector;
   private final BacklogDetector backlogDetector;
@@ -189,9 +198,12 @@ public final class CommandWriter {
     }
   }
 
-  /** Schedules {@code task} once the deletions that now await their grace period have been sent. */
+  /**
+   * Schedules {@code task} once the deletions that now await their grace period have been sent,
+   * except those of shared meters. At most one call per writer.
+   */
   public void runAfterDeletions(Runnable task) {
-    enqueue(
+    TableEntry marker =
         new TableEntry() {
           @Override
           boolean needsGracePeriod() {
@@ -200,13 +212,23 @@ public final class CommandWriter {
 
           @Override
           @Nullable Command getNextCommand() {
-            scheduler.execute(task);
+            isDeletionMarkerDeferred = false;
             return null;
           }
 
           @Override
           void onSucceeded(Command command) {}
-        });
+        };
+    afterDeletionsTask = task;
+    isDeletionMarkerDeferred = true;
+    awaitedDeletions.add(marker);
+    enqueue(marker);
+  }
+
+  private void removeAwaitedDeletion(TableEntry entry) {
+    if (awaitedDeletions.remove(entry) && awaitedDeletions.isEmpty()) {
+      scheduler.execute(afterDeletionsTask);
+    }
   }
 
   public void scheduleFlush() {
@@ -366,6 +388,11 @@ public final class CommandWriter {
     int meterId = MeterInspector.getChangedMeterId(command);
     boolean needsInspection = meterId != 0 && meterId != entry.inspectedMeterId;
     entry.inspectedMeterId = 0;
+    if (!needsInspection) {
+      removeAwaitedDeletion(entry);
+    } else if (isDeletionMarkerDeferred && command instanceof ControllerMessage.DeleteMeter) {
+      awaitedDeletions.add(entry);
+    }
     if (command != null) {
       entry.stage =
           command instanceof ControllerMessage.DeleteRule ? Stage.DELETING : Stage.IN_FLIGHT;
@@ -387,6 +414,7 @@ public final class CommandWriter {
       sent.entry.stage = Stage.QUEUED;
       queued.addFirst(sent.entry);
     } else {
+      removeAwaitedDeletion(sent.entry);
       enqueue(sent.entry);
     }
   }
