@@ -62,3 +62,16 @@ Another independent model reviewer read the changes between b2def74d and e308845
 | `SeededBugTest`: ingress rule first | Weaker: the flow cache lag hid the bug under `SLOW_SWITCH` | The old row beside the new one. Seeds 17 to 32 have no lag, and reveal it |
 | `RestorationProgressTest.brokenPathIsDeleted*` | Weaker: no test joined the ingress's report and the teardown | `ReservationApiTest.brokenPathIsRestoredAlthoughItsRuleFillsTheDestinationTable` |
 | `OverloadTest` | Wrong: it required that `OUTCOME_UNKNOWN` has no effect, which A9 allows | The assertion of 0.2.0, beside the new bound of 1% unknown outcomes |
+
+## Third review
+
+A third independent model reviewer read the changes between e308845f and 08b7eacb, and proposed these replacements. A model developer wrote them.
+The other changed tests are as strict, or justified by a change of behavior.
+
+| Test | Verdict | Replacement |
+|---|---|---|
+| `InstalledDelivery` | Weaker: one refusal of a narrower drop rule excused every later drop (TEST-5) | A drop needs a refusal since delivery last resumed |
+| Spin bound `DUPLICATE=2 N=6` | Weaker: the default `S` rose to 3, so no bound had a quorum of 5 of 6 | `S=2`. Run: it passes, and finds `NAIVE_CONFIRMED_HALF` |
+| `InstallationTest.reconciliationRepairs*` | Weaker: its meters of 7 kbit/s got the controller's format | The old fixture as a second case. Those meters now count as foreign and stay, and the reservation gets a new one |
+| Seeds without flow cache lag | Only mutants ran on them | `ControllerSimulationTest` runs seeds 17 to 20, with all faults and with `SLOW_SWITCH` alone |
+| `Liveness` | Justified, but it trusted the product's `damaged` flag | It accepts the disks only if half of the members are damaged by an injected fault |

@@ -129,7 +129,8 @@ public final class ControllerSimulation {
             new CatchUpFirst(deployment),
             new TruthfulRefusals(deployment.getDataPlane(), networkHistory),
             new CorrectEgress(deployment.getDataPlane()),
-            new InstalledDelivery(deployment.getDataPlane(), history, networkHistory))
+            new InstalledDelivery(
+                deployment.getDataPlane(), history, networkHistory, deployment::getNanos))
         .filter(isCheckerEnabled)
         .forEach(deployment::addObserver);
     connectSwitches();

@@ -8,9 +8,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerSimulationTest {
-  private static final int SEED_COUNT = 16;
+  private static final int SEED_COUNT = 20;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, SEED_COUNT);
@@ -20,6 +21,15 @@ class ControllerSimulationTest {
   @MethodSource("listSeeds")
   void faultsBreakNoPromiseAndTheClusterConverges(long seed) {
     assertDoesNotThrow(() -> ControllerSimulation.runSeed(seed));
+  }
+
+  /** The control of a row of {@link SeededBugTest}, on its seeds without flow cache lag. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {17, 18, 19, 20})
+  void slowSwitchInterruptsNoDelivery(long seed) {
+    assertDoesNotThrow(() ->
+        ControllerSimulation.runSeedWithChecker(
+            seed, "InstalledDelivery", FaultInjector.Fault.SLOW_SWITCH));
   }
 
   @Test

@@ -270,21 +270,44 @@ class InstallationTest {
   void reconciliationRepairsDifferencesAndKeepsForeignMeters() {
     fixture.reserve(MATCH, 100, 0, 1, 2);
     awaitConvergence();
+    addSurplusRulesAndMeters();
+    source.meterRates.putAll(Map.of(101, 7000L, 102, 7000L));
+    source.meterBursts.put(102, fixture.meterBurst.computeKilobits(7000));
+    corruptTransitRuleAndChangeOwners();
+    awaitConvergence();
+    assertEquals(Map.of(101, 100_000L, 103, 7000L), source.meterRates);
+  }
+
+  @Test
+  void reconciliationRepairsRulesAndKeepsTheirMetersWithForeignSettings() {
+    fixture.reserve(MATCH, 100, 0, 1, 2);
+    awaitConvergence();
+    addSurplusRulesAndMeters();
+    source.meterRates.putAll(Map.of(101, 7L, 102, 7L));
+    corruptTransitRuleAndChangeOwners();
+    fixture.events.runFor(5000);
+    assertEquals(Map.of(101, 7L, 102, 7L, 103, 7000L, 105, 100_000L), source.meterRates);
+    source.meterRates.keySet().removeAll(Set.of(101, 102));
+    fixture.invariants.checkConverged();
+  }
+
+  /** Meter 102 has an orphan rule, 103 has a foreign rule, and 104 has no rule. */
+  private void addSurplusRulesAndMeters() {
     FlowMatch orphanHop = FlowMatch.ofLabel(2, 5000);
     FlowMatch orphanIngress = FlowMatch.ofLabel(0, 600_000);
     source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
     source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 102, 5002, 3));
-    source.meterRates.putAll(Map.of(101, 7000L, 102, 7000L, 103, 7000L, 104, 7000L));
-    source.meterBursts.put(102, fixture.meterBurst.computeKilobits(7000));
+    source.meterRates.putAll(Map.of(103, 7000L, 104, 7000L));
     source.meterBursts.put(103, fixture.meterBurst.computeKilobits(7000));
     source.meterBursts.put(104, fixture.meterBurst.computeKilobits(7000));
     source.foreignMeterIds.add(103);
+  }
+
+  private void corruptTransitRuleAndChangeOwners() {
     fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
     fixture.assignOwner(1, 1);
     fixture.events.runFor(100);
     fixture.assignOwner(0, 2);
-    awaitConvergence();
-    assertEquals(Map.of(101, 100_000L, 103, 7000L), source.meterRates);
   }
 
   @Test

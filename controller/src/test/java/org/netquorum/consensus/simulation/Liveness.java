@@ -12,7 +12,7 @@ import org.netquorum.model.StateClass;
 
 /**
  * Once faults end, every member becomes ready and serves reads and writes. That needs an operator
- * only if exactly half of the members know that their disks have lost state.
+ * only if exactly half of the members have lost state to an injected fault, and know it.
  */
 final class Liveness {
   private static final long TIMEOUT_MILLIS = 30_000;
@@ -92,6 +92,7 @@ final class Liveness {
   private static boolean isHalfDamaged(SimulatedCluster cluster) {
     long damagedCount =
         cluster.getMembers().stream()
+            .filter(SimulatedController::isRolledBack)
             .filter(member -> member.getRecords().getRuntimeRecord().getStatus().getDamaged())
             .count();
     return 2 * damagedCount == cluster.getMembers().size();

@@ -1,10 +1,12 @@
 package org.netquorum.simulation.checker;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.ReleaseRequest;
@@ -44,6 +46,7 @@ public final class InstalledDelivery implements DeploymentObserver {
   private final DataPlane dataPlane;
   private final ReservationHistory history;
   private final NetworkHistory networkHistory;
+  private final LongSupplier nanoClock;
   private final Set<Route> deliveredRoutes = new HashSet<>();
 
   /** By {@code max_delay_us}, which identifies the body of a reserve. */
@@ -52,11 +55,21 @@ public final class InstalledDelivery implements DeploymentObserver {
   /** By {@code max_delay_us}: the bodies whose release is confirmed. */
   private final Map<Long, Reservation> stopped = new TreeMap<>();
 
+  /** By {@code max_delay_us}: the bodies whose packets were not delivered at the last check. */
+  private final Set<Long> interrupted = new HashSet<>();
+
+  /** By {@code max_delay_us}: when delivery last resumed. An earlier refusal permits no drop. */
+  private final Map<Long, Long> resumptionNanos = new HashMap<>();
+
   public InstalledDelivery(
-      DataPlane dataPlane, ReservationHistory history, NetworkHistory networkHistory) {
+      DataPlane dataPlane,
+      ReservationHistory history,
+      NetworkHistory networkHistory,
+      LongSupplier nanoClock) {
     this.dataPlane = dataPlane;
     this.history = history;
     this.networkHistory = networkHistory;
+    this.nanoClock = nanoClock;
   }
 
   @Override
@@ -161,8 +174,15 @@ public final class InstalledDelivery implements DeploymentObserver {
   private void checkDelivery(InstalledReservation entry) {
     Reservation reservation = entry.reservation();
     PacketTrace trace = dataPlane.tracePacket(reservation);
+    boolean isDelivered = dataPlane.isDelivered(reservation, trace);
+    long bodyKey = reservation.getMaxDelayUs();
+    if (!isDelivered) {
+      interrupted.add(bodyKey);
+    } else if (interrupted.remove(bodyKey)) {
+      resumptionNanos.put(bodyKey, nanoClock.getAsLong());
+    }
     InvariantViolation.check(
-        dataPlane.isDelivered(reservation, trace)
+        isDelivered
             || hasLostTables(
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
@@ -174,7 +194,8 @@ public final class InstalledDelivery implements DeploymentObserver {
                     .getSwitch(dataPlane.getSwitchIndex(reservation.getSource()))
                     .hasRefusedNarrowerMatchSince(
                         DataPlane.getIngressMatch(reservation),
-                        entry.firstReserve().getStartNanos())),
+                        resumptionNanos.getOrDefault(
+                            bodyKey, entry.firstReserve().getStartNanos()))),
         this,
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
