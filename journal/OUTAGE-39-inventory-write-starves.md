@@ -13,7 +13,8 @@ That lost acknowledged writes ([LOSS-23](LOSS-23-inventory-write-restores-old-va
 The deferred ones follow in their order, each with one awaited retry. A deferral is a delay that the network could also cause, and the token and fence are checked after it, so no safety rule depends on the queue.
 
 **Regression, fixed.** At first each stale fence also started a wait of 2 s. An independent model tester of the fix showed that callers who retry at another controller made these add up to 20 s.
-That wait is now 0.5 s, and a deferred change starts none.
+That wait is now 0.5 s, and a deferred change starts none. That made a livelock, which seed 37 of `ReservationSimulationTest` found: the deferred changes were decided just before
+each retry of a caller with a period of 0.5 s, and superseded it. An origin that misses the short wait now gets 2 s once, so no fixed period collides every time.
 
 **Test.** `InventoryContentionTest`. The tester's script passes.
 

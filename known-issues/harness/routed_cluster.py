@@ -398,11 +398,6 @@ class Client:
             await asyncio.sleep(0.3)
         raise SetupError(f"the reserve of {reservation_id} gave {reply}")
 
-    async def find_owner(self, node, switch):
-        """Returns the owner's node and the epoch."""
-        reply = await self.require_http(node, "GET", f"/v1/switches/{switch}/owner")
-        return int(reply["controller"][1:]), reply["epoch"]
-
     async def multiplex_calls(self, node, create_call, call_count, window=6000):
         """Sends `create_call(index)` for each index on one stream. Returns the number of results by error reason."""
         stub, batch_class = self.create_stub(node, "MultiplexCalls", "stream_stream")

@@ -26,6 +26,9 @@ final class InventoryRetryQueue {
   /** The origin whose retry is awaited, or 0. */
   private int retryingOriginId;
 
+  /** The origin whose retry the last wait missed because it was a short one, or 0. */
+  private int lateOriginId;
+
   private long timerId;
   private boolean isResuming;
 
@@ -51,17 +54,23 @@ final class InventoryRetryQueue {
 
   /**
    * Records the decision of a last chunk. One retry is awaited, whatever its outcome. After a stale
-   * fence the caller may retry elsewhere, so that wait is short, and never follows another.
+   * fence the caller may retry elsewhere, so that wait is short, and never follows another. The changes that it
+   * deferred can supersede a late retry, so the next wait for that origin is a long one.
    */
   void recordDecision(int originId, @Nullable InventoryRefusal refusal) {
     if (originId == retryingOriginId) {
+      lateOriginId = 0;
       resumeTasks();
     } else if (refusal instanceof InventoryRefusal.Conflict) {
       retryingOriginId = originId;
       restartTimer(RETRY_TIMEOUT_NANOS);
     } else if (refusal instanceof InventoryRefusal.Superseded && !isResuming) {
       retryingOriginId = originId;
-      restartTimer(SupersededRetries.NEXT_ATTEMPT_TIMEOUT_NANOS);
+      boolean isLate = originId == lateOriginId;
+      lateOriginId = isLate ? 0 : originId;
+      restartTimer(isLate ? RETRY_TIMEOUT_NANOS : SupersededRetries.NEXT_ATTEMPT_TIMEOUT_NANOS);
+    } else if (originId == lateOriginId) {
+      lateOriginId = 0;
     }
   }
 
