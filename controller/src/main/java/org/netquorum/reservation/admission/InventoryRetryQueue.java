@@ -54,8 +54,9 @@ final class InventoryRetryQueue {
 
   /**
    * Records the decision of a last chunk. One retry is awaited, whatever its outcome. After a stale
-   * fence the caller may retry elsewhere, so that wait is short, and never follows another. The changes that it
-   * deferred can supersede a late retry, so the next wait for that origin is a long one.
+   * fence the caller may retry elsewhere, so that wait is short, and never follows another. The
+   * changes that it deferred can supersede a late retry, so the next wait for that origin is a long
+   * one.
    */
   void recordDecision(int originId, @Nullable InventoryRefusal refusal) {
     if (originId == retryingOriginId) {
