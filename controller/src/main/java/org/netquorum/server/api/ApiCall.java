@@ -140,6 +140,14 @@ public final class ApiCall {
     addBytes(chunkBytes);
   }
 
+  /** Raises the charge of a compressed request to {@code decodedBytes}. Runs on the event loop. */
+  void onRequestDecoded(int decodedBytes) {
+    if (decodedBytes > requestBytes) {
+      addBytes(decodedBytes - requestBytes);
+      requestBytes = decodedBytes;
+    }
+  }
+
   /** Returns the memory of the request data that a stream has consumed. Runs on the event loop. */
   void releaseRequestData() {
     addBytes(-requestBytes);

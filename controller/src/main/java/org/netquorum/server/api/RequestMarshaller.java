@@ -5,7 +5,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,8 +41,23 @@ final class RequestMarshaller implements MethodDescriptor.Marshaller<Message> {
                 .setRequestMarshaller(
                     (MethodDescriptor.Marshaller<Q>) new RequestMarshaller(prototype))
                 .build(),
-            method.getServerCallHandler())
+            chargeDecodedRequest(method.getServerCallHandler()))
         : method;
+  }
+
+  /** The server library retains the decoded request until the reply is written. */
+  private static <Q, R> ServerCallHandler<Q, R> chargeDecodedRequest(
+      ServerCallHandler<Q, R> handler) {
+    return (call, headers) -> {
+      ApiCall apiCall = ApiCall.getCurrent();
+      return new SimpleForwardingServerCallListener<>(handler.startCall(call, headers)) {
+        @Override
+        public void onMessage(Q request) {
+          apiCall.onRequestDecoded(((Message) request).getSerializedSize());
+          super.onMessage(request);
+        }
+      };
+    };
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoublePredicate;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Node;
+import org.netquorum.api.Topology;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.TokenTable;
@@ -154,10 +158,38 @@ class UnfinishedRequestTest {
     waitForCharge(bytes -> bytes == 0);
   }
 
+  @Test
+  void compressedRequestIsChargedByItsDecodedSizeUntilTheReset() throws Exception {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed)) {
+      Topology.newBuilder()
+          .addNodes(Node.newBuilder().setId("a".repeat(1_000_000)))
+          .build()
+          .writeTo(output);
+    }
+    ByteBuf message =
+        Unpooled.buffer()
+            .writeByte(1)
+            .writeInt(compressed.size())
+            .writeBytes(compressed.toByteArray());
+    sendHeaders(1, "POST", "/netquorum.v1.InventoryService/LoadTopology", "operator");
+    socket
+        .getOutputStream()
+        .write(encodeFrame(Http2FrameTypes.DATA, 1, 1, ByteBufUtil.getBytes(message)));
+    readHeaders();
+    double chargedBytes = registry.get("netquorum.api.call.bytes").gauge().value();
+    assertTrue(chargedBytes >= 1_000_000, chargedBytes + " bytes are charged");
+    socket
+        .getOutputStream()
+        .write(encodeFrame(Http2FrameTypes.RST_STREAM, 0, 1, new byte[] {0, 0, 0, 8}));
+    waitForCharge(bytes -> bytes == 0);
+  }
+
   private void sendHeaders(int streamId, String verb, String path, String token) throws Exception {
     Http2Headers headers =
         new DefaultHttp2Headers().method(verb).scheme("http").authority("c1").path(path);
     headers.add("content-type", "application/grpc").add("authorization", "Bearer " + token);
+    headers.add("grpc-encoding", "gzip");
     ByteBuf block = Unpooled.buffer();
     new DefaultHttp2HeadersEncoder().encodeHeaders(streamId, headers, block);
     socket

@@ -1,0 +1,16 @@
+# SECURITY-17: compressed gRPC requests exhaust the heap
+
+**Found by** a model fixer, from a lead that was left after SECURITY-16.
+
+**How it showed.** A client sent `LoadTopology` requests of 1.3 MB, compressed to 20 kB, and read no reply. The 106th ended a controller with a heap of 256 MiB.
+A first attempt, with 5,000 unfinished watch requests, showed nothing.
+
+**Cause.** A request was charged by its compressed size, but is retained in decoded form until its reply is written.
+
+**Fix.** The charge rises to the decoded size once the request is parsed. Batches of `MultiplexCalls` were already charged that way.
+
+**Not changed.** The charge is the size of the encoding. The objects of a request with many short elements are larger.
+
+**Test.** `UnfinishedRequestTest.compressedRequestIsChargedByItsDecodedSizeUntilTheReset`.
+
+**Cost.** One size computation per gRPC request; not measured.
