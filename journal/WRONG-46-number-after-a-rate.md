@@ -9,6 +9,6 @@ A bare number is never read as kbit/s, since that would refuse every circuit num
 
 **First attempt.** It left out named rates, so another tester got 1,000 from "GigE, CIR 20". One digit directly beside such a rate is a count.
 
-**Test.** Nine cases of `StatedValuesTest.unreadableValueIsRefused` failed before the fix.
+**Test.** Nine cases of `StatedValuesTest.unreadableValueIsRefused` failed before the fix. Two more are a third tester's: after "OC-3/", only another optical level is no bare number.
 
 **Cost.** A new link with a label such as "1 Gbps, port 12" needs a stated capacity.

@@ -31,7 +31,7 @@ record LabelRates(Element edge, Element.Field field, @Nullable Long mbps) {
               + "(?<earlier>(?:%1$s%2$s){0,8})(?<number>%1$s)) ?".formatted(NUMBER, SEPARATOR)
               + "(?:(?<prefix>[kKmMgGtT])(?<unit>%1$sE?|E|igE)?|bps|bits?/s)\\b".formatted(BIT_UNIT)
               + "|\\b(?<ethernet>GigE|Gige|GbE|GE|FE)\\b"
-              + "|\\b(?<optical>OC|STM)[- ]?(?<multiple>[0-9]{1,4}(?:/[0-9]{1,4}\\b(?! ?[kKmMgG])){0,4})"
+              + "|\\b(?<optical>OC|STM)[- ]?(?<multiple>[0-9]{1,4}(?:/(?:3|4|12|16|48|64|192|256|768)\\b(?![.]| ?[kKmMgG])){0,4})"
               + "|\\b(?<level>(?:T|DS|E)-?[13])\\b");
 
   /** Also matches the rates that {@link #RATE} cannot read, such as "2,5 Gbit/s". */

@@ -90,6 +90,8 @@ class StatedValuesTest {
         "'LinkLabel': '100/1G'",
         "'LinkLabel': 'GigE, CIR 20'",
         "'LinkLabel': 'STM-1, 34 usable'",
+        "'LinkLabel': 'OC-3/20'",
+        "'LinkLabel': 'OC-3/0/1'",
         "'source_port_id': 5"
       })
   void unreadableValueIsRefused(String field) {
