@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.reservation.ScriptedCluster.createTopology;
 
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.netquorum.reservation.inventory.InventoryUpdate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.reservation.inventory.InventoryUpdate;
 
 class SlowInventoryUploadTest {
   private final ScriptedCluster cluster = new ScriptedCluster("a b 1000 10");
@@ -39,7 +39,10 @@ class SlowInventoryUploadTest {
     cluster.commit(cluster.withheldProposals.removeFirst());
     cluster.advanceMillis(1);
 
-    assertEquals(256 << 10, cluster.withheldProposals.removeFirst().proposal().getInventoryChunk().getData().size(), "OUTAGE-51 is fixed");
+    assertEquals(
+        256 << 10,
+        cluster.withheldProposals.removeFirst().proposal().getInventoryChunk().getData().size(),
+        "OUTAGE-51 is fixed");
   }
 
   private CompletableFuture<InventoryUpdate> startUpload() {
