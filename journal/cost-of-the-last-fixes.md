@@ -10,4 +10,8 @@ The p99 grew by 640 ms. The probable cause is writes that queue behind another w
 **Failed attempt.** With 8 controllers and 30,000 switches, `local up` did not finish in 5 of 6 runs, two of 0.2.0 and three of the new build: c6 reset every API connection.
 The probable cause is a limit of 20,000 file descriptors, against the connections of owned and standby switches. That was not confirmed, and `local up` did not name it.
 
-**Not measured:** the highest throughput, 48 controllers, and the fixes after commit 0f0bbc5.
+**Second measurement.** The paragraphs above describe commit 0f0bbc5, and the manual has fa6da4c. The longer run is the preload: 41 s instead of 11 s.
+The commit p99 at 900 writes/s rose from 65 ms on 0f0bbc5 to 232 ms, in all three runs; its median did not change. That is about 10 of 965 samples, and it was not traced to a fix.
+The descriptor limit became OUTAGE-47.
+
+**Not measured:** the highest throughput, and the cost with 48 controllers.
