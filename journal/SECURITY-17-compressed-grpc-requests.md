@@ -9,7 +9,8 @@ A first attempt, with 5,000 unfinished watch requests, showed nothing.
 
 **Fix.** The charge rises to the decoded size once the request is parsed. Batches of `MultiplexCalls` were already charged that way.
 
-**Not changed.** The charge is the size of the encoding. The objects of a request with many short elements are larger.
+**What remains.** The charge is the size of the encoding, but the objects of a request with many short elements are larger. An independent model tester of the fix ended a controller that way in 4 of 4 runs.
+`known-issues/run SECURITY-17` is an expected failure. A charge per element in `RequestMarshaller` was not tried.
 
 **Test.** `UnfinishedRequestTest.compressedRequestIsChargedByItsDecodedSizeUntilTheReset`.
 
