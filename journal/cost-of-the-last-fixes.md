@@ -14,4 +14,4 @@ The probable cause is a limit of 20,000 file descriptors, against the connection
 The commit p99 at 900 writes/s rose from 65 ms on 0f0bbc5 to 232 ms, in all three runs; its median did not change. That is about 10 of 965 samples, and it was not traced to a fix.
 The descriptor limit became OUTAGE-47.
 
-**Not measured:** the highest throughput, and the cost with 48 controllers.
+**Not measured:** the highest throughput. With 48 controllers there is one run of each build; see OUTAGE-54 and OUTAGE-55.
