@@ -284,6 +284,7 @@ final class ConsensusCore {
         ElectionDiagnosis.getKnownConfiguration(replica).stored().getMembersList().stream()
             .map(MemberRecord::getId)
             .toList(),
+        replica.containsFloor() ? replica.floor().getPosition() : LogPosition.getDefaultInstance(),
         administration.getStalledIds(),
         Arrays.stream(StateClass.values()).map(administration::getQuorum).toList(),
         administration.getStatus());

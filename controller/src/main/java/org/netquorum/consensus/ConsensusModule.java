@@ -11,6 +11,7 @@ import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.PeerChannel;
@@ -125,6 +126,11 @@ public final class ConsensusModule implements ReplicatedLog {
   /** Returns the voters of the newest known membership; during joint consensus, the new ones. */
   public List<Integer> getVoterIds() {
     return applier.getView().voterIds();
+  }
+
+  /** Returns the newest committed membership's entry, or the default instance if the log lacks it. */
+  public LogPosition getMembershipPosition() {
+    return applier.getView().membershipPosition();
   }
 
   /** Returns the former members that this controller keeps telling of their removal. */

@@ -3,6 +3,7 @@ package org.netquorum.consensus;
 import java.util.List;
 import org.netquorum.consensus.LogAdministration.LogStatus;
 import org.netquorum.consensus.LogAdministration.QuorumSetting;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Member;
 
 /**
@@ -10,6 +11,7 @@ import org.netquorum.model.Member;
  * to.
  *
  * @param visibleIndexes per strong class
+ * @param membershipPosition the vote floor, or the default instance if the local log lacks it
  * @param quorums per class
  */
 public record LogView(
@@ -20,6 +22,7 @@ public record LogView(
     List<Member> members,
     List<Member> removedMembers,
     List<Integer> voterIds,
+    LogPosition membershipPosition,
     List<Integer> stalledIds,
     List<QuorumSetting> quorums,
     LogStatus status) {}

@@ -1,13 +1,17 @@
 package org.netquorum.ownership;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.OwnershipCommand;
+import org.netquorum.token.TokenHistories;
 import org.netquorum.token.TokenLog;
 import org.netquorum.token.wire.TokenCommand;
+import org.netquorum.token.wire.TokenHistory;
 
 /** Stores the tokens under one key of the ownership class, whose commands have priority. */
 public final class OwnershipTokenLog implements TokenLog {
@@ -15,9 +19,11 @@ public final class OwnershipTokenLog implements TokenLog {
   private static final long KEY = -1;
 
   private final ConsensusModule log;
+  private final LongSupplier recoveryOffset;
 
-  public OwnershipTokenLog(ConsensusModule log) {
+  public OwnershipTokenLog(ConsensusModule log, LongSupplier recoveryOffset) {
     this.log = log;
+    this.recoveryOffset = recoveryOffset;
   }
 
   @Override
@@ -36,9 +42,20 @@ public final class OwnershipTokenLog implements TokenLog {
   }
 
   @Override
+  public TokenHistory getHistory() {
+    LogPosition membership = log.getMembershipPosition();
+    return TokenHistory.newBuilder()
+        .setMembershipTerm(membership.getTerm())
+        .setMembershipIndex(membership.getIndex())
+        .setRecoveryOffset(recoveryOffset.getAsLong())
+        .build();
+  }
+
+  @Override
   public ReplicatedLog.Admission proposeCommand(TokenCommand command) {
     long term = Math.max(command.getTerm(), log.getAppliedTerm());
-    return proposeWithKeys(command.toBuilder().setTerm(term).build(), KEY);
+    TokenHistory history = TokenHistories.mergeHistories(command.getHistory(), getHistory());
+    return proposeWithKeys(command.toBuilder().setTerm(term).setHistory(history).build(), KEY);
   }
 
   @Override

@@ -235,6 +235,7 @@ public final class ControllerAssembly {
             stateThread,
             log,
             ownershipState.getTokens(),
+            reservationState::getWatchPositionOffset,
             network.openChannel(stateThread, TOKEN_TOPIC),
             health,
             environment.createRandom());

@@ -1,5 +1,6 @@
 package org.netquorum.server;
 
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ConsensusModule;
@@ -40,13 +41,14 @@ record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
       Scheduler stateThread,
       ConsensusModule log,
       TokenStateMachine state,
+      LongSupplier recoveryOffset,
       PeerChannel channel,
       PeerHealth health,
       RandomGenerator random) {
     if (store == null) {
       return new TokenModule(null, new TokenGrpcService(stateThread, null));
     }
-    TokenLog tokenLog = new OwnershipTokenLog(log);
+    TokenLog tokenLog = new OwnershipTokenLog(log, recoveryOffset);
     TokenReplica replica =
         new TokenReplica(
             log.getLocalId(), stateThread, tokenLog, state, channel, health, store, random);

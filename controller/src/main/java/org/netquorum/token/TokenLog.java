@@ -3,6 +3,7 @@ package org.netquorum.token;
 import java.util.List;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.token.wire.TokenCommand;
+import org.netquorum.token.wire.TokenHistory;
 
 /** The replicated log as the tokens use it, with the contracts of {@link ReplicatedLog}. */
 public interface TokenLog {
@@ -14,7 +15,10 @@ public interface TokenLog {
   /** Returns the voters and the controllers that are joining or leaving. */
   List<Integer> getMemberIds();
 
-  /** Raises the term of {@code command} to that of the last applied entry. */
+  /** Returns the history of the local log, which never has a membership that only a peer has. */
+  TokenHistory getHistory();
+
+  /** Raises the term and the history of {@code command} to those of the local log. */
   ReplicatedLog.Admission proposeCommand(TokenCommand command);
 
   /** Proposes a command without effect, for which no read waits. */

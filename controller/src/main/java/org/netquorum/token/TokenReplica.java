@@ -19,6 +19,7 @@ import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.token.wire.TokenHistory;
 import org.netquorum.token.wire.TokenMessage;
 import org.netquorum.token.wire.TokenMessage.Query;
 import org.netquorum.token.wire.TokenMessage.Report;
@@ -33,8 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>A controller starts <em>unverified</em> and accepts no token, since its disk may predate a
  * revocation. It merges the tables of its peers into its own, and is <em>verified</em> once it has
  * those of a majority, or that of a current peer. That needs no leader, and suffices for requests
- * that need no quorum. It is <em>current</em> while its {@link TokenLease} is valid, and then
- * serves all. It never returns to an older table, not even to that of its own log.
+ * that need no quorum. It is <em>current</em> while its {@link TokenLease} is valid and it knows no
+ * newer table than that of its log, and then serves all. It never returns to an older version. If
+ * the log lacks a newer table, a command imports that table or gives the log's a higher version.
  *
  * <p>Until the log has tokens, each controller's table is its {@code tokens.json}. The same merge
  * then yields the tokens that all files have, and the first command imports those.
@@ -65,6 +67,11 @@ public final class TokenReplica implements TokenSource {
   private long tickCount;
   private boolean caughtUp;
   private volatile @Nullable TokenTable verifiedTable;
+
+  /** Equals {@code verifiedTable}, or is null while that is newer than the applied table. */
+  private volatile @Nullable TokenTable logTable;
+
+  private TokenHistory lastLogHistory = TokenHistory.getDefaultInstance();
   private volatile String unverifiedCause = "it is reading its disk";
 
   public TokenReplica(
@@ -96,26 +103,28 @@ public final class TokenReplica implements TokenSource {
 
   /** Is called after entries are applied. */
   public void onLogProgress() {
+    TokenHistory history = log.getHistory();
     if (!caughtUp && log.isReady() && (stateMachine.getTable().getRevision() > 0 || canImport())) {
       caughtUp = true;
       useAppliedTable();
       warnOfOmittedTokens();
       lease.requestRenewal();
+    } else if (caughtUp && TokenHistories.hasNewerMembership(history, lastLogHistory)) {
+      lease.requestRenewal();
     }
+    lastLogHistory = history;
   }
 
   @Override
   public TokenTable getTable(boolean needsQuorum) {
-    // In this order, the table is at least as new as the check.
-    boolean tooOld = needsQuorum && !isCurrent();
-    TokenTable table = verifiedTable;
-    if (table == null) {
+    TokenTable table = needsQuorum ? getCurrentTable() : verifiedTable;
+    if (verifiedTable == null) {
       throw new ApiException(
           Reason.NO_QUORUM,
           "no quorum: %s accepts no token after its start until a majority has reported the revocations; %s"
               .formatted(Member.formatId(localId), unverifiedCause));
     }
-    if (tooOld) {
+    if (table == null) {
       throw new ApiException(
           Reason.NO_QUORUM,
           Member.formatId(localId)
@@ -132,12 +141,17 @@ public final class TokenReplica implements TokenSource {
 
   /** Callable from any thread. */
   public boolean isCurrent() {
-    return lease.isValid();
+    return getCurrentTable() != null;
+  }
+
+  private @Nullable TokenTable getCurrentTable() {
+    // In this order, the table is at least as new as the check.
+    return lease.isValid() ? logTable : null;
   }
 
   /** Returns false if a revocation of the token may have returned. Callable from any thread. */
   public boolean isTokenValid(long tokenId) {
-    TokenTable table = isCurrent() ? verifiedTable : null;
+    TokenTable table = getCurrentTable();
     return table != null && table.containsTokenId(tokenId);
   }
 
@@ -167,7 +181,7 @@ public final class TokenReplica implements TokenSource {
 
   private boolean hasConfirmed(int id, TokenVersion version) {
     Report report = getReport(id);
-    return !version.isAfter(new TokenVersion(report.getStoredTerm(), report.getStoredRevision()));
+    return !version.isAfter(new TokenVersion(report.getStoredHistory(), report.getStoredTerm(), report.getStoredRevision()));
   }
 
   void sendQuery(int id) {
@@ -178,7 +192,7 @@ public final class TokenReplica implements TokenSource {
           TokenMessage.newBuilder()
               .setQuery(
                   Query.newBuilder()
-                      .setKnownTerm(known.term())
+                      .setKnownHistory(known.history()).setKnownTerm(known.term())
                       .setKnownRevision(known.revision())
                       .setProbeId(lease.createProbeId())));
     }
@@ -223,7 +237,7 @@ public final class TokenReplica implements TokenSource {
     TokenMessage message = TokenMessage.parseFrom(encoded);
     if (message.hasQuery()) {
       Query query = message.getQuery();
-      var peerVersion = new TokenVersion(query.getKnownTerm(), query.getKnownRevision());
+      var peerVersion = new TokenVersion(query.getKnownHistory(), query.getKnownTerm(), query.getKnownRevision());
       Report.Builder report = getReport(localId).toBuilder().setProbeId(query.getProbeId());
       if (knownTable != null
           && (peerVersion.revision() == 0 || knownTable.getVersion().isAfter(peerVersion))) {
@@ -238,7 +252,10 @@ public final class TokenReplica implements TokenSource {
         && !log.getVoterIds().contains(senderId)) {
       return; // The tokens.json of a removed controller does not count.
     }
-    if (report.hasState()) {
+    if (report.hasState() && isCurrent()) {
+      // The log delivers that table, if it is of this history. The report only confirms a version.
+      report = report.toBuilder().clearProbeId().build();
+    } else if (report.hasState()) {
       knownTable = mergeTable(senderId, new TokenTable(report.getState()));
       // Other threads must see the table before the report that makes hasAllChanges true.
       verifyKnownTable();
@@ -274,7 +291,7 @@ public final class TokenReplica implements TokenSource {
         : Report.newBuilder()
             .setHasTokens(hasTokens(id))
             .setCurrent(isCurrent())
-            .setStoredTerm(storedVersion.term())
+            .setStoredHistory(storedVersion.history()).setStoredTerm(storedVersion.term())
             .setStoredRevision(storedVersion.revision())
             .build();
   }
@@ -365,20 +382,42 @@ public final class TokenReplica implements TokenSource {
       verifiedTable = table;
       store.saveTable(table, () -> storedVersion = table.getVersion());
     }
+    logTable = table.isNewerThan(appliedTable) ? null : table;
   }
 
   private void proposeLocalChanges() {
     TokenTable appliedTable = stateMachine.getTable();
     if (knownTable != null && knownTable.isNewerThan(appliedTable)) {
-      // Restores the changes that accept-disks has lost. If the log has them, this has no effect.
-      log.proposeCommand(
-          appliedTable.planImport(
-              knownTable.applyMissingRevocations(appliedTable),
-              knownTable.getState().getPendingImportIdsList()));
+      proposeReconciliation(knownTable);
+    } else if (!appliedTable.awaitsImport(localId)
+        && TokenHistories.hasNewerMembership(log.getHistory(), appliedTable.getHistory())) {
+      // Makes the stored tables newer than any that a fork of an earlier membership can write.
+      log.proposeCommand(appliedTable.planVersionIncrease(appliedTable));
     } else {
       proposeImport();
       store.pollRecoveryCommand(log::proposeCommand);
     }
+  }
+
+  /**
+   * Imports {@code newerTable} if an {@code accept-disks} of this log has followed it, and so may have
+   * lost it. Otherwise it is of another history, and the log's tokens stay. If this controller only
+   * lags, the command has an old base revision, and no effect.
+   */
+  private void proposeReconciliation(TokenTable newerTable) {
+    TokenHistory history = log.getHistory();
+    if (TokenHistories.hasNewerMembership(newerTable.getHistory(), history)) {
+      return; // This log lags or has lost a fork; its tokens must not get that membership.
+    }
+    TokenTable appliedTable = stateMachine.getTable();
+    // The revocations of two histories together can remove every operator token.
+    boolean isImportable =
+        newerTable.getHistory().getRecoveryOffset() < history.getRecoveryOffset()
+            && newerTable.countOperators() > 0;
+    log.proposeCommand(
+        isImportable || appliedTable.getRevision() == 0
+            ? appliedTable.planImport(newerTable, newerTable.getState().getPendingImportIdsList())
+            : appliedTable.planVersionIncrease(newerTable));
   }
 
   /** A controller that missed the first import removes the tokens that its own file lacks. */

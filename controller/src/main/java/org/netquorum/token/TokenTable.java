@@ -19,6 +19,7 @@ import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.wire.NameWrite;
 import org.netquorum.token.wire.TokenCommand;
+import org.netquorum.token.wire.TokenHistory;
 import org.netquorum.token.wire.TokenRecord;
 import org.netquorum.token.wire.TokenState;
 
@@ -98,8 +99,12 @@ public final class TokenTable {
     return state.getRevision();
   }
 
+  TokenHistory getHistory() {
+    return state.getHistory();
+  }
+
   TokenVersion getVersion() {
-    return new TokenVersion(state.getTerm(), getRevision());
+    return new TokenVersion(getHistory(), state.getTerm(), getRevision());
   }
 
   boolean isNewerThan(TokenTable other) {
@@ -169,13 +174,16 @@ public final class TokenTable {
     if (token == null) {
       return createCommand(name).build();
     }
-    if (isOperator(token)
-        && state.getTokensList().stream().filter(TokenTable::isOperator).count() == 1) {
+    if (isOperator(token) && countOperators() == 1) {
       throw new ApiException(
           Reason.INVALID_ARGUMENT,
           "name \"" + name + "\" is the last operator token; create another one first");
     }
     return createCommand(name).addRemovedNames(name).build();
+  }
+
+  long countOperators() {
+    return state.getTokensList().stream().filter(TokenTable::isOperator).count();
   }
 
   private static boolean isOperator(TokenRecord token) {
@@ -184,14 +192,23 @@ public final class TokenTable {
 
   /** Returns the command after which this table has the tokens of {@code target}. */
   TokenCommand planImport(TokenTable target, List<Integer> pendingImportIds) {
-    return TokenCommand.newBuilder()
-        .setBaseRevision(getRevision())
-        // The result must be newer than the target.
-        .setTerm(target.isNewerThan(this) ? target.state.getTerm() + 1 : 0)
+    return createCommandAfter(target)
         .setReplacesTokens(true)
         .addAllAddedTokens(target.state.getTokensList())
         .addAllPendingImportIds(pendingImportIds)
         .build();
+  }
+
+  /** Returns the command after which this table has the same tokens and is newer than {@code other}. */
+  TokenCommand planVersionIncrease(TokenTable other) {
+    return createCommandAfter(other).addAllPendingImportIds(state.getPendingImportIdsList()).build();
+  }
+
+  private TokenCommand.Builder createCommandAfter(TokenTable other) {
+    return TokenCommand.newBuilder()
+        .setBaseRevision(getRevision())
+        .setHistory(other.getHistory())
+        .setTerm(other.isNewerThan(this) ? other.state.getTerm() + 1 : 0);
   }
 
   private TokenCommand.Builder createCommand(String name) {
@@ -217,13 +234,23 @@ public final class TokenTable {
             .addAllTokens(tokens)
             .addAllTokens(command.getAddedTokensList())
             .addAllPendingImportIds(command.getPendingImportIdsList());
+    if (command.hasHistory()) {
+      next.setHistory(TokenHistories.mergeHistories(getHistory(), command.getHistory()));
+    }
     if (command.getNameHash() != 0) {
       next.addRecentWrites(
           NameWrite.newBuilder().setNameHash(command.getNameHash()).setIndex(index));
-    } else if (getRevision() > 0) {
+    } else if (getRevision() > 0 && !next.getTokensList().equals(state.getTokensList())) {
       next.setUnlistedWriteIndex(index);
+      // Otherwise a stored revocation of an earlier token of that name would apply to this one.
+      for (TokenRecord token : command.getAddedTokensList()) {
+        if (command.getReplacesTokens() && findToken(token.getSha256()) == null) {
+          next.addRecentWrites(
+              NameWrite.newBuilder().setNameHash(computeNameHash(token.getName())).setIndex(index));
+        }
+      }
     }
-    if (next.getRecentWritesCount() > MAX_RECENT_WRITE_COUNT) {
+    while (next.getRecentWritesCount() > MAX_RECENT_WRITE_COUNT) {
       next.setUnlistedWriteIndex(
               Math.max(next.getUnlistedWriteIndex(), next.getRecentWrites(0).getIndex()))
           .removeRecentWrites(0);
@@ -233,9 +260,13 @@ public final class TokenTable {
 
   /**
    * Removes the tokens that {@code applied} has revoked by writes that this table lacks. A table of
-   * a forked history can lack them although its version is newer.
+   * a forked history can lack them although its version is newer. If this table has a newer
+   * membership, {@code applied} precedes it or has lost the fork, and so does not count.
    */
   TokenTable applyMissingRevocations(TokenTable applied) {
+    if (TokenHistories.hasNewerMembership(getHistory(), applied.getHistory())) {
+      return this;
+    }
     Set<Long> nameHashes = collectMissingNameHashes(applied);
     // A token with a write that applied lacks was created after the histories diverged.
     nameHashes.removeAll(applied.collectMissingNameHashes(this));

@@ -1,11 +1,19 @@
 package org.netquorum.token;
 
+import java.util.Comparator;
+import org.netquorum.token.wire.TokenHistory;
+
 /**
- * Orders token tables. The term precedes the revision, because revisions repeat after {@code
- * accept-disks} has lost a part of the log.
+ * Orders token tables. The history comes first, because terms do not order the sides of a fork. The
+ * term precedes the revision, because revisions repeat after a part of the log was lost.
  */
-record TokenVersion(long term, long revision) {
+record TokenVersion(TokenHistory history, long term, long revision) {
+  private static final Comparator<TokenVersion> ORDER =
+      Comparator.comparing(TokenVersion::history, TokenHistories.ORDER)
+          .thenComparingLong(TokenVersion::term)
+          .thenComparingLong(TokenVersion::revision);
+
   boolean isAfter(TokenVersion other) {
-    return term != other.term ? term > other.term : revision > other.revision;
+    return ORDER.compare(this, other) > 0;
   }
 }

@@ -26,6 +26,7 @@ import org.netquorum.consensus.simulation.DiskState;
 import org.netquorum.consensus.simulation.SimulatedHostRecords;
 import org.netquorum.consensus.simulation.SimulatedStorage;
 import org.netquorum.consensus.simulation.StorageHost;
+import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
@@ -145,6 +146,17 @@ public final class ControllerHost {
 
   public void takeBackup() {
     backups.add(disk.copy());
+  }
+
+  /** Returns the action that cuts the power and restores the present disk and membership record. */
+  public Runnable captureImage() {
+    DiskState diskImage = disk.copy();
+    CommittedMembership membership = records.getMembership();
+    return () -> {
+      cutPower();
+      disk = diskImage.copy();
+      records.restoreMembership(membership);
+    };
   }
 
   public int getBackupCount() {

@@ -324,6 +324,147 @@ class TokenReplicationTest {
     assertEquals("UNAUTHENTICATED", authenticateSecret(2, "b", false));
   }
 
+  /** c3 has the surviving log, and the table of a fork with a higher term and a later recovery. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokensOfAForkWithoutTheNewestMembershipNeverCount(boolean survivorsChangeTokens) {
+    TokenTable forkedTable =
+        runFork(() -> {
+          if (survivorsChangeTokens) {
+            rotateTokens("surviving");
+          }
+          deployment
+              .startCall(
+                  1,
+                  ClusterServiceGrpc.getRemoveControllerMethod(),
+                  RemoveControllerRequest.newBuilder().setId("c2").build())
+              .awaitResponse();
+        });
+    String validName = survivorsChangeTokens ? "surviving" : "a";
+    getDisk(3).table = forkedTable;
+    preventElections();
+    restartControllers(1, 3);
+    forbidSecret("forked", false, 1, 3);
+    advanceMillis(3_000);
+    for (int id : List.of(1, 3)) {
+      assertEquals("operator", authenticateSecret(id, validName, false));
+    }
+    deployment.setDropFilter(null);
+    acceptDisks();
+    assertResults(validName, "operator");
+    assertResults("forked", "UNAUTHENTICATED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logKeepsItsTokensAgainstAForkOfTheSameMembership(boolean survivorsChangeTokens) {
+    getDisk(3).table = runFork(survivorsChangeTokens ? () -> rotateTokens("surviving") : () -> {});
+    restartControllers(1, 2, 3);
+    forbidSecret("forked", true, 1, 2, 3);
+    advanceMillis(8_000);
+    assertResults(survivorsChangeTokens ? "surviving" : "a", "operator");
+    assertResults("forked", "UNAUTHENTICATED");
+    assertEquals("[]", awaitOutcome(createToken(3, "new")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkFromBeforeARotationLeavesTheNewOperatorToken(boolean acceptsDisks) {
+    startCluster();
+    TokenTable commonTable = getDisk(3).table;
+    rotateTokens("surviving");
+    TokenTable survivingTable = getDisk(3).table;
+    deployment.getHosts().forEach(ControllerHost::cutPower);
+    getDisk(3).table =
+        commonTable
+            .applyCommand(
+                1_000, commonTable.planRevocation("unused").toBuilder().setTerm(100).build())
+            .applyMissingRevocations(survivingTable);
+    restartControllers(1, 3);
+    if (acceptsDisks) {
+      acceptDisks();
+    } else {
+      restartControllers(2);
+      awaitReadiness();
+    }
+    assertResults("surviving", "operator");
+    assertResults("a", "UNAUTHENTICATED");
+  }
+
+  @Test
+  void lostTableOfAHigherTermDoesNotReplaceChangesAfterAcceptDisks() {
+    startCluster();
+    TokenTable commonTable = getDisk(3).table;
+    deployment.getHosts().forEach(ControllerHost::cutPower);
+    getDisk(3).table =
+        commonTable.applyCommand(
+            1_000, commonTable.planRevocation("unused").toBuilder().setTerm(100).build());
+    restartControllers(1, 2);
+    acceptDisks();
+    createToken(1, "new").awaitResponse();
+    restartControllers(3);
+    awaitReadiness();
+    assertResults("new", "operator");
+  }
+
+  @Test
+  void storedRevocationKeepsAnImportedTokenOfTheSameName() {
+    TokenTable common =
+        TokenTable.EMPTY.applyCommand(
+            1, TokenTable.EMPTY.planImport(createFile("a", "b"), List.of()));
+    TokenTable revoked = common.applyCommand(10, common.planRevocation("b"));
+    TokenRecord token = TokenTable.createRecord("b", Role.OPERATOR, TokenFile.computeHash("new"));
+    TokenTable lost = revoked.applyCommand(11, revoked.planCreation(token));
+    TokenTable imported = common.applyCommand(5, common.planImport(lost, List.of()));
+    assertEquals(token, imported.applyMissingRevocations(revoked).findToken(token.getSha256()));
+  }
+
+  /**
+   * Runs {@code survivingChanges}, and then a second history from earlier images of all hosts, which
+   * replaces all tokens with "forked". Returns its table, and leaves the hosts of the first, stopped.
+   */
+  private TokenTable runFork(Runnable survivingChanges) {
+    startCluster();
+    Runnable restoreCommonImages = captureImages();
+    survivingChanges.run();
+    advanceMillis(1_000);
+    Runnable restoreSurvivingImages = captureImages();
+    restoreCommonImages.run();
+    for (int termCount = 0; termCount < 4; termCount++) {
+      deployment.getHosts().forEach(ControllerHost::cutPower);
+      restartControllers(1, 2);
+      acceptDisks();
+    }
+    rotateTokens("forked");
+    TokenTable forkedTable = getDisk(1).table;
+    restoreSurvivingImages.run();
+    return forkedTable;
+  }
+
+  /** Returns the action that powers off all hosts and restores their present files. */
+  private Runnable captureImages() {
+    List<Runnable> restorers = new ArrayList<>();
+    for (int id : IDS) {
+      TokenTable table = getDisk(id).table;
+      restorers.add(deployment.getHost(id).captureImage());
+      restorers.add(() -> getDisk(id).table = table);
+    }
+    return () -> restorers.forEach(Runnable::run);
+  }
+
+  private void rotateTokens(String newName) {
+    createToken(1, newName).awaitResponse();
+    revokeToken(1, "a").awaitResponse();
+    revokeToken(1, "b").awaitResponse();
+  }
+
+  private void acceptDisks() {
+    advanceMillis(3_000);
+    deployment.startCall(
+        1, ClusterServiceGrpc.getAcceptDisksMethod(), AcceptDisksRequest.getDefaultInstance());
+    awaitReadiness();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1_023, 1_100})
   void revocationInAnOlderTableKeepsALaterTokenOfThatName(int laterWriteCount) {

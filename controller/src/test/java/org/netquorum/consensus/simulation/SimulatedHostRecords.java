@@ -18,7 +18,7 @@ public final class SimulatedHostRecords implements HostRecords {
     this.host = host;
   }
 
-  void restoreMembership(CommittedMembership backup) {
+  public void restoreMembership(CommittedMembership backup) {
     membership = backup;
   }
 
