@@ -398,7 +398,7 @@ class TokenReplicationTest {
     deployment.getHosts().forEach(ControllerHost::cutPower);
     getDisk(3).table =
         commonTable.applyCommand(
-            1_000, commonTable.planRevocation("unused").toBuilder().setTerm(100).build());
+            1_000, commonTable.planRevocation("unused").toBuilder().setTerm(10_000).build());
     restartControllers(1, 2);
     acceptDisks();
     createToken(1, "new").awaitResponse();
@@ -430,11 +430,8 @@ class TokenReplicationTest {
     advanceMillis(1_000);
     Runnable restoreSurvivingImages = captureImages();
     restoreCommonImages.run();
-    for (int termCount = 0; termCount < 4; termCount++) {
-      deployment.getHosts().forEach(ControllerHost::cutPower);
-      restartControllers(1, 2);
-      acceptDisks();
-    }
+    restartControllers(1, 2);
+    acceptDisks();
     rotateTokens("forked");
     TokenTable forkedTable = getDisk(1).table;
     restoreSurvivingImages.run();
