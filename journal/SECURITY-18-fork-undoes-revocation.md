@@ -14,4 +14,7 @@
 
 **The first fix was incomplete,** as an independent model tester of it showed: after a reboot no table is applied, so the newer one replaced the stored revocation, and the revoked token could run `accept-disks`.
 A merge now also keeps the revocations of the table that it replaces. Test: `newerTableOfAForkedHistoryDoesNotUndoAStoredRevocationWithoutALeader`.
-A survivor whose own disk lacks the revocation still does not learn it before there is a leader, since its peers' tables then have the version of its own. A tester showed that on real processes; no fix was attempted. `known-issues/run SECURITY-18` is expected to fail.
+A survivor whose own disk lacks the revocation still did not learn it before there was a leader, since its peers' tables then had the version of its own. A tester showed that on real processes.
+
+**Third fix.** [SECURITY-19](SECURITY-19-forked-tokens.md) orders tables by their history, so the survivors' table replaces the fork's whole, after any number of writes. The tester's script passes.
+The comparison of recent writes remains only for tables of one membership.
