@@ -128,7 +128,9 @@ public final class ConsensusModule implements ReplicatedLog {
     return applier.getView().voterIds();
   }
 
-  /** Returns the newest committed membership's entry, or the default instance if the log lacks it. */
+  /**
+   * Returns the newest committed membership's entry, or the default instance if the log lacks it.
+   */
   public LogPosition getMembershipPosition() {
     return applier.getView().membershipPosition();
   }

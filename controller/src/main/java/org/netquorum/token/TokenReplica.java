@@ -181,7 +181,9 @@ public final class TokenReplica implements TokenSource {
 
   private boolean hasConfirmed(int id, TokenVersion version) {
     Report report = getReport(id);
-    return !version.isAfter(new TokenVersion(report.getStoredHistory(), report.getStoredTerm(), report.getStoredRevision()));
+    return !version.isAfter(
+        new TokenVersion(
+            report.getStoredHistory(), report.getStoredTerm(), report.getStoredRevision()));
   }
 
   void sendQuery(int id) {
@@ -192,7 +194,8 @@ public final class TokenReplica implements TokenSource {
           TokenMessage.newBuilder()
               .setQuery(
                   Query.newBuilder()
-                      .setKnownHistory(known.history()).setKnownTerm(known.term())
+                      .setKnownHistory(known.history())
+                      .setKnownTerm(known.term())
                       .setKnownRevision(known.revision())
                       .setProbeId(lease.createProbeId())));
     }
@@ -237,7 +240,8 @@ public final class TokenReplica implements TokenSource {
     TokenMessage message = TokenMessage.parseFrom(encoded);
     if (message.hasQuery()) {
       Query query = message.getQuery();
-      var peerVersion = new TokenVersion(query.getKnownHistory(), query.getKnownTerm(), query.getKnownRevision());
+      var peerVersion =
+          new TokenVersion(query.getKnownHistory(), query.getKnownTerm(), query.getKnownRevision());
       Report.Builder report = getReport(localId).toBuilder().setProbeId(query.getProbeId());
       if (knownTable != null
           && (peerVersion.revision() == 0 || knownTable.getVersion().isAfter(peerVersion))) {
@@ -291,7 +295,8 @@ public final class TokenReplica implements TokenSource {
         : Report.newBuilder()
             .setHasTokens(hasTokens(id))
             .setCurrent(isCurrent())
-            .setStoredHistory(storedVersion.history()).setStoredTerm(storedVersion.term())
+            .setStoredHistory(storedVersion.history())
+            .setStoredTerm(storedVersion.term())
             .setStoredRevision(storedVersion.revision())
             .build();
   }
@@ -400,9 +405,9 @@ public final class TokenReplica implements TokenSource {
   }
 
   /**
-   * Imports {@code newerTable} if an {@code accept-disks} of this log has followed it, and so may have
-   * lost it. Otherwise it is of another history, and the log's tokens stay. If this controller only
-   * lags, the command has an old base revision, and no effect.
+   * Imports {@code newerTable} if an {@code accept-disks} of this log has followed it, and so may
+   * have lost it. Otherwise it is of another history, and the log's tokens stay. If this controller
+   * only lags, the command has an old base revision, and no effect.
    */
   private void proposeReconciliation(TokenTable newerTable) {
     TokenHistory history = log.getHistory();

@@ -199,9 +199,13 @@ public final class TokenTable {
         .build();
   }
 
-  /** Returns the command after which this table has the same tokens and is newer than {@code other}. */
+  /**
+   * Returns the command after which this table has the same tokens and is newer than {@code other}.
+   */
   TokenCommand planVersionIncrease(TokenTable other) {
-    return createCommandAfter(other).addAllPendingImportIds(state.getPendingImportIdsList()).build();
+    return createCommandAfter(other)
+        .addAllPendingImportIds(state.getPendingImportIdsList())
+        .build();
   }
 
   private TokenCommand.Builder createCommandAfter(TokenTable other) {

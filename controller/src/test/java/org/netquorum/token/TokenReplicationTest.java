@@ -420,8 +420,9 @@ class TokenReplicationTest {
   }
 
   /**
-   * Runs {@code survivingChanges}, and then a second history from earlier images of all hosts, which
-   * replaces all tokens with "forked". Returns its table, and leaves the hosts of the first, stopped.
+   * Runs {@code survivingChanges}, and then a second history from earlier images of all hosts,
+   * which replaces all tokens with "forked". Returns its table, and leaves the hosts of the first,
+   * stopped.
    */
   private TokenTable runFork(Runnable survivingChanges) {
     startCluster();
