@@ -75,6 +75,8 @@ class InventoryRequestLimiterTest {
     assertJsonReplyContains("OVERLOADED");
 
     services.dryRuns.take().onError(new ApiException(Reason.NO_QUORUM, "end").toStatusException());
+    // The handler ends in a task of the event loop, which could read the next request first.
+    services.lastDryRunContext.eventLoop().submit(() -> {}).get();
     assertEquals(1, stub.loadTopology(ONE_NODE).getSwitchCount());
     assertJsonReplyContains("switch_count");
   }
