@@ -112,7 +112,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
-            <forkCount>0.125C</forkCount>
+            <forkCount>0.16C</forkCount>
             <!-- These would direct the tested commands to the user's own cluster. -->
             <excludedEnvironmentVariables>NETQUORUM_DIRECTORY,NETQUORUM_URL,NETQUORUM_TOKEN_FILE,NETQUORUM_AUTHORITY</excludedEnvironmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
