@@ -159,9 +159,13 @@ class MembershipTest extends ClusterUnderLoad {
         .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 2)
         .assertFailure("start " + id + " before adding it");
     Process process = cluster.startController(id, List.of());
-    cluster
-        .runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60)
-        .assertSuccess();
+    CommandResult result =
+        cluster.runCommand("add-controller", cluster.getConfigFile(id), "--timeout", 60);
+    assertEquals(
+        0,
+        result.exitCode(),
+        "%s%s has the log:%n%s"
+            .formatted(result.output(), process, Files.readString(cluster.getLogFile(id))));
     return process;
   }
 
