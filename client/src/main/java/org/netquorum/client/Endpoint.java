@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.Reason;
 
 /**
  * The connection to one controller, and its health.
@@ -187,25 +188,17 @@ final class Endpoint {
         new StreamObserver<>() {
           @Override
           public void onNext(ClusterStatus status) {
-            recordActivity();
-            isUnresponsive = false;
             // Releases before 0.3.0 report only ready.
-            boolean isServing = status.getReady() || status.getServing();
-            unreadyProbeCount = isServing ? 0 : unreadyProbeCount + 1;
-            if (unreadyProbeCount == UNREADY_PROBES_PER_CONNECTION) {
-              unreadyProbeCount = 0;
-              replaceConnection();
-            }
-            setSuspended(!isServing);
-            if (isServing) {
-              activeCalls.forEach(call -> call.onConnectionReady(getConnectionNumber()));
-            }
+            handleProbeResponse(status.getReady() || status.getServing());
           }
 
           @Override
           public void onError(Throwable failure) {
-            // A response to another call during the probe shows a slow controller, not a dead one.
-            if (lastActivityNanos - startNanos <= 0) {
+            if (NetquorumException.fromThrowable(failure).getReason() == Reason.NO_QUORUM) {
+              // A controller that has not verified its tokens refuses even a status request.
+              handleProbeResponse(/* isServing= */ false);
+            } else if (lastActivityNanos - startNanos <= 0) {
+              // A response to another call during the probe would show a slow, live controller.
               if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
                 handleProbeTimeout();
               }
@@ -219,6 +212,20 @@ final class Endpoint {
             probing = false;
           }
         });
+  }
+
+  private void handleProbeResponse(boolean isServing) {
+    recordActivity();
+    isUnresponsive = false;
+    unreadyProbeCount = isServing ? 0 : unreadyProbeCount + 1;
+    if (unreadyProbeCount == UNREADY_PROBES_PER_CONNECTION) {
+      unreadyProbeCount = 0;
+      replaceConnection();
+    }
+    setSuspended(!isServing);
+    if (isServing) {
+      activeCalls.forEach(call -> call.onConnectionReady(getConnectionNumber()));
+    }
   }
 
   private void handleProbeTimeout() {

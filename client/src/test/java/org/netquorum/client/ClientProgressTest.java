@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
 import org.netquorum.api.LoadView;
@@ -174,7 +175,20 @@ class ClientProgressTest {
 
   @Test
   void clientBehindAProxyLeavesAControllerThatStaysUnready() throws Exception {
+    assertProxiedClientLeaves(startController());
+  }
+
+  @Test
+  void clientBehindAProxyLeavesAControllerThatRefusesItsProbes() throws Exception {
     FakeController first = startController();
+    first.setHandler(
+        ClusterServiceGrpc.getGetStatusMethod(),
+        (_, observer) -> sendError(observer, Reason.NO_QUORUM));
+    assertProxiedClientLeaves(first);
+  }
+
+  /** Connects a client to {@code first}, which then loses its quorum. */
+  private void assertProxiedClientLeaves(FakeController first) throws Exception {
     FakeController second = startController();
     TcpProxy proxy = addResource(new TcpProxy(first.url));
     NetquorumClient client = createClient(proxy.url);
