@@ -42,6 +42,7 @@ final class StubServices {
 
   final List<Object> requests = new CopyOnWriteArrayList<>();
   volatile boolean hasQuorum = true;
+  volatile int viewAgeMillis = 120;
 
   /** Returns the future whose completion releases the reply to a request. */
   volatile Function<Object, CompletableFuture<Void>> replyGate =
@@ -137,7 +138,7 @@ final class StubServices {
             .setSwitchCount(30_000)
             .setLinkCount(120_000)
             .setReservationCount(RESERVATION_COUNT)
-            .setViewAgeMs(120)
+            .setViewAgeMs(viewAgeMillis)
             .setCaughtUp(true)
             .addProblems("unknown switch " + MARKUP);
     for (int index = 0; index < 48; index++) {

@@ -151,6 +151,23 @@ class WebPageTest {
   }
 
   @Test
+  void reservationIsGreenOnlyWhileTheViewIsFresh() throws Exception {
+    services.viewAgeMillis = 900;
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("path", "via-r0");
+      assertEquals(0, countElements("#reservations .good, #path .good"));
+      assertEquals("INSTALLED, faults unknown", getText("#path strong"));
+
+      services.viewAgeMillis = 120;
+      while (countElements("#reservations .good") == 0 || countElements("#path .good") == 0) {
+        Thread.sleep(50);
+      }
+      assertEquals("INSTALLED", getText("#path strong"));
+    }
+  }
+
+  @Test
   void dataOfAPausedControllerIsMarkedAsOldAndLeavesAGapInTheChart() throws Exception {
     try (ApiServer server = services.startServer(null)) {
       browser.get("http://127.0.0.1:" + server.getPort());

@@ -47,9 +47,18 @@ async function fetchJson(path, signal) {
   return body;
 }
 
-function createState({ state, faults }) {
-  const label = faults.length === 0 ? state : `${state}, ${faults.length} ${faults.length === 1 ? "fault" : "faults"}`;
-  return createElement("strong", { class: state === "DOWN" || faults.length > 0 ? "bad" : state === "INSTALLED" ? "good" : "" }, label);
+// A reply omits the faults of stale switches, and unreachable switches if its controller is not
+// ready. The status section can be a poll interval older than the reply, so it cannot decide that.
+async function fetchWithFaults(path, signal) {
+  const [body, status] = await Promise.all([fetchJson(path, signal), fetchJson("v1/status", signal)]);
+  return [body, status.ready && status.view_age_ms < MAX_VIEW_AGE_MILLIS];
+}
+
+function createState({ state, faults }, areFaultsKnown) {
+  const label = faults.length > 0 ? `${state}, ${faults.length} ${faults.length === 1 ? "fault" : "faults"}`
+    : areFaultsKnown ? state : `${state}, faults unknown`;
+  const isGood = state === "INSTALLED" && areFaultsKnown;
+  return createElement("strong", { class: state === "DOWN" || faults.length > 0 ? "bad" : isGood ? "good" : "" }, label);
 }
 
 function setReadiness(text, good) {
@@ -134,9 +143,9 @@ async function updateLinks(signal) {
 }
 
 async function updateReservations(signal) {
-  const { reservations } = await fetchJson(`v1/reservations?page_size=${ROW_COUNT}`, signal);
+  const [{ reservations }, areFaultsKnown] = await fetchWithFaults(`v1/reservations?page_size=${ROW_COUNT}`, signal);
   const table = createTable(["Id", "State", "From", "To", "Mbit/s"], reservations.map((reservation) => [
-    createElement("button", { value: reservation.id }, reservation.id), createState(reservation),
+    createElement("button", { value: reservation.id }, reservation.id), createState(reservation, areFaultsKnown),
     reservation.source, reservation.destination, formatNumber(reservation.bandwidth_mbps)]));
   const container = getElement("reservation-table");
   // Replacing an unchanged table would take the keyboard focus from its buttons.
@@ -152,14 +161,14 @@ async function updatePath(signal) {
   if (selectedId === null) {
     return;
   }
-  const reservation = await fetchJson(`v1/reservations/?id=${encodeURIComponent(selectedId)}`, signal);
+  const [reservation, areFaultsKnown] = await fetchWithFaults(`v1/reservations/?id=${encodeURIComponent(selectedId)}`, signal);
   const hops = reservation.path.map((hop, index, path) => createElement("li", {},
     index === 0 ? "" : createElement("span", { class: "link", title: "output port, input port" },
       `${path[index - 1].out_port} \u2192 ${hop.in_port}`),
     createElement("span", { class: "switch" }, hop.switch)));
   getElement("path-drawing").replaceChildren(
     createElement("p", {},
-      createState(reservation),
+      createState(reservation, areFaultsKnown),
       ` ${formatNumber(reservation.bandwidth_mbps)} Mbit/s from ${reservation.source} to ${reservation.destination},`,
       ` delay ${formatNumber(reservation.delay_us)} \u00b5s of at most ${formatNumber(reservation.max_delay_us)} \u00b5s`),
     ...reservation.faults.map((fault) => createElement("p", { class: "bad" },
