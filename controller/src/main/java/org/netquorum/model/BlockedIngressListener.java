@@ -8,7 +8,7 @@ public interface BlockedIngressListener {
    * The ingress cannot forward to the current path of {@code record}, since a hop is unconfirmed or
    * its meter is refused. {@code installedPathRevision} is that of the path to which it forwards
    * instead, or 0; it is the current one after a renewal. {@code areHopsConfirmed} tells whether
-   * the hops of that path are known to have confirmed it.
+   * the hops of that path are known to have confirmed it, and none has lost its rule since.
    */
   record BlockedIngress(
       ReservationRecord record, long installedPathRevision, boolean areHopsConfirmed) {}

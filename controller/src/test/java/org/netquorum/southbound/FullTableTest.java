@@ -2,6 +2,7 @@ package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
@@ -176,6 +177,36 @@ class FullTableTest {
           slot == intactSlot,
           fixture.getController(1).blockedIngressesBySlot.get(slot).areHopsConfirmed());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockedIngressReportsTheLossAndRepairOfARuleOfItsEarlierPath(boolean isMeterRefused) {
+    int slot = fixture.reserve(null, 1, 0, 1, 2);
+    awaitConvergence();
+    if (isMeterRefused) {
+      source.refusal = command -> command instanceof AddMeter;
+    } else {
+      limitTable(fixture.getSwitch(2), 1);
+    }
+    fixture.reroute(slot, 2, 0, 3, 2);
+    fixture.events.runFor(500);
+    var blockedBySlot = fixture.getController(1).blockedIngressesBySlot;
+    assertTrue(blockedBySlot.get(slot).areHopsConfirmed());
+
+    fixture.messageLoss = () -> true;
+    limitTable(fixture.getSwitch(1), 0);
+    restartSwitch(fixture.getSwitch(1));
+    fixture.messageLoss = () -> false;
+    fixture.events.runFor(500);
+    assertFalse(blockedBySlot.get(slot).areHopsConfirmed());
+    fixture.resize(slot, 3);
+    fixture.events.runFor(50);
+    assertFalse(blockedBySlot.get(slot).areHopsConfirmed());
+
+    limitTable(fixture.getSwitch(1), 1);
+    fixture.events.runFor(4500);
+    assertTrue(blockedBySlot.get(slot).areHopsConfirmed());
   }
 
   @Test

@@ -56,6 +56,7 @@ public final class IngressGate implements HopExchange.Listener {
   private final HopExchange exchange;
   private final Supplier<Inventory> inventory;
   private final EarlyConfirmations earlyConfirmations;
+  private final LostHopTracker lostHops;
 
   /** Only the newest path of each slot is kept, which bounds this map by the number of slots. */
   private final Int2ObjectOpenHashMap<Confirmations> confirmations = new Int2ObjectOpenHashMap<>();
@@ -72,11 +73,17 @@ public final class IngressGate implements HopExchange.Listener {
     this.exchange = exchange;
     this.inventory = inventory;
     earlyConfirmations = new EarlyConfirmations(inventory, owners);
+    lostHops = new LostHopTracker(exchange, inventory);
   }
 
   public void start() {
     scheduler.repeat(QUERY_TICK_NANOS, this::queryMissingHops);
-    scheduler.repeat(MAX_QUERY_PERIOD_NANOS, earlyConfirmations::discardOlder);
+    scheduler.repeat(
+        MAX_QUERY_PERIOD_NANOS,
+        () -> {
+          earlyConfirmations.discardOlder();
+          lostHops.queryLostHops();
+        });
   }
 
   public void setAppliedTerm(long term) {
@@ -124,6 +131,14 @@ public final class IngressGate implements HopExchange.Listener {
     return wait != null && wait.queryPeriodNanos > FIRST_QUERY_NANOS;
   }
 
+  /**
+   * Returns whether a hop of {@code path} has lost its rule. Until {@link #cancel}, wakes {@code
+   * entry} when that changes.
+   */
+  public boolean trackLostHops(int slot, PathVersion path, IngressEntry entry) {
+    return lostHops.trackPath(slot, path, entry);
+  }
+
   /** Sends the first queries of {@code slot} now, since an earlier owner got its confirmations. */
   public void queryHopsEarly(int slot) {
     HopWait wait = hopWaits.get(slot);
@@ -139,6 +154,7 @@ public final class IngressGate implements HopExchange.Listener {
 
   /** {@code entry} needs no confirmations for the path that it last awaited in {@code slot}. */
   public void cancel(int slot, IngressEntry entry) {
+    lostHops.removePath(slot, entry);
     HopWait wait = hopWaits.get(slot);
     if (wait != null && wait.entry.equals(entry)) {
       hopWaits.remove(slot);
@@ -150,7 +166,13 @@ public final class IngressGate implements HopExchange.Listener {
   }
 
   @Override
+  public void onLost(HopId hop) {
+    lostHops.updateHop(hop, /* isLost= */ true);
+  }
+
+  @Override
   public void onConfirmed(HopId hop) {
+    lostHops.updateHop(hop, /* isLost= */ false);
     markConfirmed(hop.getSlot(), hop.getPathRevision(), hop.getIndex());
     HopWait wait = hopWaits.get(hop.getSlot());
     if (wait != null) {

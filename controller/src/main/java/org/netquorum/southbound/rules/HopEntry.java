@@ -167,6 +167,9 @@ final class HopEntry extends TableEntry {
           .getContext()
           .missingRuleListener()
           .onRuleMissing(committed.slot(), committed.pathRevision());
+      if (mayCarryTraffic) {
+        table.getContext().hopExchange().sendLoss(committed);
+      }
     }
     return false;
   }

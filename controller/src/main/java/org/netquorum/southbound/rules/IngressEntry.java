@@ -42,6 +42,7 @@ public class IngressEntry extends TableEntry {
     long confirmedPathRevision;
 
     boolean isReportedBlocked;
+    boolean hasReportedLostHop;
 
     Claim(ReservationRecord record) {
       this.record = record;
@@ -427,29 +428,38 @@ public class IngressEntry extends TableEntry {
         RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
   }
 
-  /** Reports a change of whether the current path of {@code claim} cannot be installed. */
+  /**
+   * Reports a change of whether the current path of {@code claim} cannot be installed, or of whether
+   * the path that is installed instead has lost a rule.
+   */
   private void setBlocked(Claim claim, boolean isBlocked) {
-    if (isBlocked != claim.isReportedBlocked) {
+    ReservationRecord record = claim.record;
+    PathVersion installedPath = isBlocked ? findInstalledPath(record) : null;
+    boolean hasLostHop =
+        installedPath != null
+            && context.ingressGate().trackLostHops(record.slot(), installedPath, this);
+    if (isBlocked != claim.isReportedBlocked || hasLostHop != claim.hasReportedLostHop) {
       claim.isReportedBlocked = isBlocked;
-      ReservationRecord record = claim.record;
-      long installedRevision = findInstalledRevision(record);
+      claim.hasReportedLostHop = hasLostHop;
+      long installedRevision = installedPath == null ? 0 : installedPath.revision();
       boolean areHopsConfirmed =
-          installedRevision <= record.retiredRevision()
-              || installedRevision == claim.confirmedPathRevision;
+          !hasLostHop
+              && (installedRevision <= record.retiredRevision()
+                  || installedRevision == claim.confirmedPathRevision);
       BlockedIngress blocked =
           isBlocked ? new BlockedIngress(record, installedRevision, areHopsConfirmed) : null;
       context.ingressReporter().reportBlocked(record.slot(), blocked);
     }
   }
 
-  /** Returns the revision of the record's path to which the installed rule leads, or 0. */
-  private long findInstalledRevision(ReservationRecord record) {
+  /** Returns the record's path to which the installed rule leads, or null. */
+  private @Nullable PathVersion findInstalledPath(ReservationRecord record) {
     for (PathVersion path : record.paths()) {
       if (isInstalled(record, path)) {
-        return path.revision();
+        return path;
       }
     }
-    return 0;
+    return null;
   }
 
   private boolean awaitHops(Claim claim, PathVersion path) {
@@ -568,7 +578,7 @@ public class IngressEntry extends TableEntry {
   /** Returns the record to one of whose booked paths the installed rule leads, or null. */
   private @Nullable Claim findHolder() {
     for (Claim claim : claims) {
-      if (findInstalledRevision(claim.record) != 0) {
+      if (findInstalledPath(claim.record) != null) {
         return claim;
       }
     }
