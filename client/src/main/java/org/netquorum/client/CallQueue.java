@@ -2,8 +2,10 @@ package org.netquorum.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
@@ -21,11 +23,16 @@ import org.jspecify.annotations.Nullable;
  * as the answers rise to the base count per second: the queue then moves anyway, and more calls
  * would only add to an overload.
  *
+ * <p>Each method has a few slots whatever the others occupy, so any number of waiting calls delays
+ * only calls of the same method, or those beyond their own method's slots.
+ *
  * <p>Invariant: refusals delay neither the replies nor the start of other calls by more than one
  * batch, however many there are.
  */
 final class CallQueue {
   static final int BASE_WINDOW_SIZE = 512;
+
+  static final int GUARANTEED_CALLS_PER_METHOD = 64;
 
   private static final int MAX_UNCOUNTED_CALLS = 8 * BASE_WINDOW_SIZE;
 
@@ -43,10 +50,23 @@ final class CallQueue {
   interface Entry {
     long getEnqueueNanos();
 
+    String getMethodName();
+
     /** A started entry needs one call of {@link #endCall}. */
     void start();
 
     void shed();
+  }
+
+  private static final class MethodCalls {
+    /** Each is also in {@code urgentEntries} or {@code otherEntries}. */
+    final SequencedSet<Entry> entries = new LinkedHashSet<>();
+
+    int inFlightCount;
+
+    boolean hasGuaranteedSlot() {
+      return inFlightCount < GUARANTEED_CALLS_PER_METHOD;
+    }
   }
 
   private final LongSupplier clock;
@@ -54,6 +74,7 @@ final class CallQueue {
   private final Queue<Entry> expiredEntries = new ArrayDeque<>();
   private final SequencedSet<Entry> urgentEntries = new LinkedHashSet<>();
   private final SequencedSet<Entry> otherEntries = new LinkedHashSet<>();
+  private final Map<String, MethodCalls> callsByMethod = new HashMap<>();
   private int inFlightCount;
   private int acknowledgedCount;
   private double recentAnswerCount;
@@ -75,16 +96,20 @@ final class CallQueue {
 
   /** Returns true if the caller may start {@code entry} itself, and otherwise queues it. */
   synchronized boolean startOrEnqueue(Entry entry, boolean isUrgent) {
-    if (urgentEntries.isEmpty() && otherEntries.isEmpty() && hasFreeSlot()) {
-      inFlightCount++;
+    MethodCalls calls = getMethodCalls(entry);
+    if ((calls.entries.isEmpty() && calls.hasGuaranteedSlot())
+        || (urgentEntries.isEmpty() && otherEntries.isEmpty() && hasFreeSlot())) {
+      addInFlightCount(entry, 1);
       return true;
     }
+    calls.entries.add(entry);
     (isUrgent ? urgentEntries : otherEntries).add(entry);
     return false;
   }
 
   /** Returns false if {@code entry} is not waiting. */
   synchronized boolean removeEntry(Entry entry) {
+    getMethodCalls(entry).entries.remove(entry);
     return urgentEntries.remove(entry) || otherEntries.remove(entry);
   }
 
@@ -109,9 +134,9 @@ final class CallQueue {
   }
 
   /** A refusal by the controller counts as an answer. */
-  void endCall(boolean isAnswered, boolean isAcknowledged) {
+  void endCall(Entry entry, boolean isAnswered, boolean isAcknowledged) {
     synchronized (this) {
-      inFlightCount--;
+      addInFlightCount(entry, -1);
       acknowledgedCount -= isAcknowledged ? 1 : 0;
       decayAnswers();
       recentAnswerCount += isAnswered ? 1 : 0;
@@ -136,20 +161,45 @@ final class CallQueue {
   private synchronized @Nullable Entry pollStartableEntry() {
     collectExpiredEntries(otherEntries);
     collectExpiredEntries(urgentEntries);
+    Entry entry = findStartableEntry();
+    if (entry == null) {
+      isRunningEntries = false;
+    } else {
+      removeEntry(entry);
+      addInFlightCount(entry, 1);
+    }
+    return entry;
+  }
+
+  private @Nullable Entry findStartableEntry() {
     SequencedSet<Entry> entries = urgentEntries.isEmpty() ? otherEntries : urgentEntries;
     if (!entries.isEmpty() && hasFreeSlot()) {
-      inFlightCount++;
-      return entries.removeFirst();
+      return entries.getFirst();
     }
-    isRunningEntries = false;
+    for (MethodCalls calls : callsByMethod.values()) {
+      if (!calls.entries.isEmpty() && calls.hasGuaranteedSlot()) {
+        return calls.entries.getFirst();
+      }
+    }
     return null;
+  }
+
+  private MethodCalls getMethodCalls(Entry entry) {
+    return callsByMethod.computeIfAbsent(entry.getMethodName(), _ -> new MethodCalls());
+  }
+
+  private void addInFlightCount(Entry entry, int delta) {
+    inFlightCount += delta;
+    getMethodCalls(entry).inFlightCount += delta;
   }
 
   private void collectExpiredEntries(SequencedSet<Entry> entries) {
     long nowNanos = clock.getAsLong();
     while (!entries.isEmpty() && isExpired(entries.getFirst(), nowNanos)) {
       lastShedNanos = nowNanos;
-      expiredEntries.add(entries.removeFirst());
+      Entry expired = entries.getFirst();
+      removeEntry(expired);
+      expiredEntries.add(expired);
     }
   }
 

@@ -352,6 +352,11 @@ final class RetryingCall<Q, R> {
     }
 
     @Override
+    public String getMethodName() {
+      return method.getFullMethodName();
+    }
+
+    @Override
     public void start() {
       occupiesWindow = true;
       cancelTimer(queueTimer);
@@ -436,7 +441,7 @@ final class RetryingCall<Q, R> {
       cancelTimer(stallTimer);
       cancelTimer(queueTimer);
       if (occupiesWindow) {
-        endpoint.getCallQueue().endCall(isAnswered, isAcknowledged);
+        endpoint.getCallQueue().endCall(this, isAnswered, isAcknowledged);
       }
     }
 

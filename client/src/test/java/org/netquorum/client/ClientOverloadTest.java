@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,7 @@ import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.ResultBatch;
 import org.netquorum.api.SwitchOwner;
@@ -71,7 +73,12 @@ class ClientOverloadTest {
     try (FakeController controller = new FakeController();
         NetquorumClient client = NetquorumClient.newBuilder(List.of(controller.url)).build()) {
       controller.setHandler(
-          OwnershipServiceGrpc.getGetOwnerMethod(), (_, observer) -> unanswered.add(observer));
+          OwnershipServiceGrpc.getGetOwnerMethod(),
+          (_, observer) -> {
+            // Without a handler, a reply that races with the attempt's timeout throws.
+            ((ServerCallStreamObserver<?>) observer).setOnCancelHandler(() -> {});
+            unanswered.add(observer);
+          });
       NetquorumClient longTimeoutClient = client.withTimeout(Duration.ofSeconds(50));
       for (int count = 0;
           count < CallQueue.BASE_WINDOW_SIZE + RetryBudget.MAX_RETRY_COUNT + queuedCount;
@@ -90,16 +97,19 @@ class ClientOverloadTest {
                 });
       }
       // This call expires after 750 ms, which sheds all that have waited for 500 ms.
-      var _ =
-          client
-              .withTimeout(Duration.ofMillis(1_500))
-              .getOwnerAsync(GetOwnerRequest.getDefaultInstance());
-      firstShed.get();
+      // It sheds none if a late probe has suspended the controller at that moment.
+      while (!firstShed.isDone()) {
+        var expiring =
+            client
+                .withTimeout(Duration.ofMillis(1_500))
+                .getOwnerAsync(GetOwnerRequest.getDefaultInstance());
+        CompletableFuture.anyOf(firstShed, expiring.exceptionally(_ -> null)).get();
+      }
       while (!shedCountAtReply.isDone()) {
         StreamObserver<SwitchOwner> observer = unanswered.poll();
         if (observer == null) {
           Thread.sleep(1);
-        } else if (!((ServerCallStreamObserver<?>) observer).isCancelled()) {
+        } else {
           sendResponse(observer, SwitchOwner.getDefaultInstance());
         }
       }
@@ -129,26 +139,28 @@ class ClientOverloadTest {
 
   @Test
   void writesThatWaitInTheControllerBlockNoOtherCall() throws Exception {
-    readAfterBlockedWrites(2 * CALL_COUNT, Duration.ofSeconds(15));
+    assertCallsOvertakeBlockedResizes(
+        2 * CALL_COUNT,
+        client -> client.resize(ResizeRequest.newBuilder().setId("healthy").build()));
   }
 
-  /** An expected failure, for the known issue OUTAGE-46. */
   @Test
-  void moreWaitingWritesThanTheAllowanceBlockOtherCalls() throws Exception {
-    try {
-      Duration latency = readAfterBlockedWrites(3 * CALL_COUNT, Duration.ofSeconds(6));
-      assertTrue(latency.toMillis() > 500, "unexpected pass of OUTAGE-46 after " + latency);
-    } catch (NetquorumException failure) {
-      assertEquals(Reason.OVERLOADED, failure.getReason());
-    }
+  void moreWaitingWritesThanTheAllowanceBlockNoOtherMethod() throws Exception {
+    assertCallsOvertakeBlockedResizes(
+        3 * CALL_COUNT,
+        client -> {
+          client.getReservation(GetReservationRequest.getDefaultInstance());
+          client.reserve(ReserveRequest.getDefaultInstance());
+        });
   }
 
-  /** Returns the latency of the read. */
-  private static Duration readAfterBlockedWrites(int writeCount, Duration readTimeout)
-      throws Exception {
+  /** Asserts that {@code calls} succeed before an attempt of a blocked resize has timed out. */
+  private static void assertCallsOvertakeBlockedResizes(
+      int resizeCount, Consumer<NetquorumClient> calls) throws Exception {
+    BlockedWriteService service = new BlockedWriteService();
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
-            .addService(new BlockedWriteService())
+            .addService(service)
             .addService(
                 new ClusterServiceGrpc.ClusterServiceImplBase() {
                   @Override
@@ -172,28 +184,24 @@ class ClientOverloadTest {
       for (int count = 0; count < 20; count++) { // The first 16 calls are not multiplexed.
         client.getReservation(GetReservationRequest.getDefaultInstance());
       }
-      for (int count = 0; count < writeCount; count++) {
-        var _ = client.resizeAsync(ResizeRequest.getDefaultInstance());
+      for (int count = 0; count < resizeCount; count++) {
+        var _ = client.resizeAsync(ResizeRequest.newBuilder().setId("blocked").build());
       }
-      long startNanos = System.nanoTime();
-      assertEquals(
-          "healthy",
-          client
-              .withTimeout(readTimeout)
-              .getReservation(GetReservationRequest.newBuilder().setId("healthy").build())
-              .getId());
-      return Duration.ofNanos(System.nanoTime() - startNanos);
+      calls.accept(client);
+      assertEquals(0, service.cancelCount.get());
     } finally {
       server.shutdownNow().awaitTermination();
     }
   }
 
-  /** Answers reads and empty batches, but no write. */
+  /** Answers empty batches and all calls but the resizes of the id "blocked". */
   private static final class BlockedWriteService extends CallServiceGrpc.CallServiceImplBase {
     private static final ResultBatch EMPTY_BATCH =
         ResultBatch.newBuilder()
             .setFence(new FenceToken(0, 0, 0, 0, 0, 0, 0, false).formatText())
             .build();
+
+    final AtomicInteger cancelCount = new AtomicInteger();
 
     @Override
     public StreamObserver<CallBatch> multiplexCalls(StreamObserver<ResultBatch> results) {
@@ -204,15 +212,17 @@ class ClientOverloadTest {
           if (batch.getCallsCount() == 0) {
             results.onNext(EMPTY_BATCH);
           }
-          batch.getCallsList().stream()
-              .filter(Call::hasGetReservation)
-              .map(call ->
+          for (Call call : batch.getCallsList()) {
+            if (call.hasCancel()) {
+              cancelCount.incrementAndGet();
+            } else if (!call.getResize().getId().equals("blocked")) {
+              CallResult.Builder result =
                   CallResult.newBuilder()
                       .setCallId(call.getCallId())
-                      .setReservation(
-                          Reservation.newBuilder().setId(call.getGetReservation().getId())))
-              .forEach(
-                  result -> results.onNext(EMPTY_BATCH.toBuilder().addResults(result).build()));
+                      .setReservation(Reservation.getDefaultInstance());
+              results.onNext(EMPTY_BATCH.toBuilder().addResults(result).build());
+            }
+          }
         }
 
         @Override
