@@ -13,7 +13,7 @@ public record FlowCacheLag(int millis) {
   public static final FlowCacheLag NONE = new FlowCacheLag(0);
 
   /** A write waits 4.5 s for its confirmation. */
-  private static final int MAX_MILLIS = 3000;
+  public static final int MAX_MILLIS = 3000;
 
   public FlowCacheLag {
     if (millis < 0 || millis > MAX_MILLIS) {

@@ -97,7 +97,7 @@ public final class ReservationManager {
       Scheduler scheduler,
       PeerHealth health,
       Routing routing,
-      FlowCacheLag flowCacheLag,
+      Supplier<FlowCacheLag> flowCacheLag,
       Supplier<Heap> smallestHeap,
       Executor backgroundPool,
       RandomGenerator random) {

@@ -3,6 +3,7 @@ package org.netquorum.runtime;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 
 /** A transport whose channels discard every message from or to a controller that is no member. */
@@ -66,5 +67,10 @@ public final class MemberTransport implements PeerTransport {
   @Override
   public @Nullable Member findConfiguredMember(int peerId) {
     return transport.findConfiguredMember(peerId);
+  }
+
+  @Override
+  public FlowCacheLag getConfiguredLag(int peerId) {
+    return transport.getConfiguredLag(peerId);
   }
 }

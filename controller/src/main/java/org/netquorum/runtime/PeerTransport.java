@@ -2,6 +2,7 @@ package org.netquorum.runtime;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 
 /** The connections of one controller to the others. Callable from any thread. */
@@ -22,4 +23,7 @@ public interface PeerTransport {
 
   /** Returns a connected peer as its own configuration file describes it, or null. */
   @Nullable Member findConfiguredMember(int peerId);
+
+  /** Returns the setting of the peer's last connected process, or 0 ms if none has connected. */
+  FlowCacheLag getConfiguredLag(int peerId);
 }

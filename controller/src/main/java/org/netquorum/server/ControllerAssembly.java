@@ -149,6 +149,7 @@ public final class ControllerAssembly {
             network.openChannel(stateThread, HEAP_TOPIC),
             environment.openHeapStore(),
             stateThread);
+    var flowCacheLag = new ClusterFlowCacheLag(config.flowCacheLag(), log::getMembers, network);
     Scheduler admissionThread = environment.getScheduler(ControllerThread.ADMISSION);
     ProposalExchange proposals =
         new ProposalExchange(
@@ -172,7 +173,7 @@ public final class ControllerAssembly {
                 view.getSwitchStates(),
                 environment.getPool(WorkerPool.SEARCH),
                 environment.getPool(WorkerPool.LONG_SEARCH)),
-            config.flowCacheLag(),
+            flowCacheLag,
             heaps::getSmallestHeap,
             backgroundPool,
             environment.createRandom());
@@ -216,7 +217,7 @@ public final class ControllerAssembly {
             view.getObserver(),
             view.getSwitchStates()::getConditions,
             config.meterBurst(),
-            config.flowCacheLag(),
+            flowCacheLag,
             new LocalRuleBudget(reservationState, new MemoryBudget(environment.getMaxHeapBytes())));
     policy =
         new PolicyRunner(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.BlockedIngressListener;
@@ -72,7 +73,7 @@ public final class Southbound {
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
       MeterBurst meterBurst,
-      FlowCacheLag flowCacheLag,
+      Supplier<FlowCacheLag> flowCacheLag,
       RuleBudget ruleBudget) {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
@@ -126,7 +127,7 @@ public final class Southbound {
             ruleBudget,
             paths ->
                 switchScheduler.schedule(
-                    flowCacheLag.toNanos(),
+                    flowCacheLag.get().toNanos(),
                     () -> toStateThread.execute(() -> stoppedPathListener.onPathsStopped(paths))));
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
@@ -144,13 +145,18 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
     return settings.processes().findConfiguredMember(peerId);
   }
 
+  @Override
+  public FlowCacheLag getConfiguredLag(int peerId) {
+    return settings.processes().getConfiguredLag(peerId);
+  }
+
   /**
    * Starts listening and dialing, and returns the bound port. Blocks, so no state thread may call
    * it. {@code incarnation} identifies this boot to the peers.
    */
-  public int start(String bindAddress, Member localMember, long incarnation) throws IOException {
+  public int start(String bindAddress, Member localMember, FlowCacheLag lag, long incarnation) throws IOException {
     int port = localMember.peerPort();
-    Hello hello = settings.createHello(incarnation, bindAddress, localMember);
+    Hello hello = settings.createHello(incarnation, bindAddress, localMember, lag);
     for (PeerEndpoint endpoint : endpoints) {
       endpoint.getScheduler().execute(() -> endpoint.start(hello));
     }

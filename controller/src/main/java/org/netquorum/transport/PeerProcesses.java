@@ -3,9 +3,11 @@ package org.netquorum.transport;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.transport.wire.Hello;
 import org.netquorum.transport.wire.SenderConfig;
@@ -50,6 +52,9 @@ final class PeerProcesses {
   private final IntPredicate alivePeer;
   private final Map<Integer, PeerProcess> processesById = new HashMap<>();
 
+  /** Read without the lock, for each confirmation. */
+  private final Map<Integer, FlowCacheLag> lagsById = new ConcurrentHashMap<>();
+
   PeerProcesses(LongSupplier clock, IntPredicate alivePeer) {
     this.clock = clock;
     this.alivePeer = alivePeer;
@@ -76,7 +81,12 @@ final class PeerProcesses {
     PeerProcess process =
         processesById.computeIfAbsent(peerId, _ -> new PeerProcess(hello, remoteHost));
     process.connectionCount++;
+    lagsById.put(peerId, new FlowCacheLag(hello.getConfig().getFlowCacheLagMs()));
     return process;
+  }
+
+  FlowCacheLag getConfiguredLag(int peerId) {
+    return lagsById.getOrDefault(peerId, FlowCacheLag.NONE);
   }
 
   synchronized @Nullable Member findConfiguredMember(int peerId) {

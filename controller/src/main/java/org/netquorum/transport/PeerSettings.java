@@ -3,6 +3,7 @@ package org.netquorum.transport;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.transport.wire.Hello;
 import org.netquorum.transport.wire.SenderConfig;
@@ -26,7 +27,7 @@ record PeerSettings(
   }
 
   /** Returns the hello of this process, without a receiver. */
-  Hello createHello(long incarnation, String bindAddress, Member member) {
+  Hello createHello(long incarnation, String bindAddress, Member member, FlowCacheLag lag) {
     return Hello.newBuilder()
         .setProtocolVersion(PROTOCOL_VERSION)
         .setClusterId(clusterId)
@@ -39,7 +40,8 @@ record PeerSettings(
                 .setHost(member.host())
                 .setPeerPort(member.peerPort())
                 .setApiPort(member.apiPort())
-                .setOpenflowPort(member.openflowPort()))
+                .setOpenflowPort(member.openflowPort())
+                .setFlowCacheLagMs(lag.millis()))
         .build();
   }
 
@@ -61,6 +63,12 @@ record PeerSettings(
     }
     if (senderId < 1 || senderId > Member.MAX_ID || senderId == localId) {
       throw new IOException("sender_id " + senderId + " is not the id of another controller");
+    }
+    int lagMillis = hello.getConfig().getFlowCacheLagMs();
+    if (lagMillis < 0 || lagMillis > FlowCacheLag.MAX_MILLIS) {
+      throw new IOException(
+          "flow_cache_lag_ms of %s is %d, expected 0 to %d"
+              .formatted(Member.formatId(senderId), lagMillis, FlowCacheLag.MAX_MILLIS));
     }
   }
 }

@@ -102,7 +102,7 @@ final class ReservationWorkload implements Workload {
             thread,
             links,
             new ReservationManager.Routing(PathFinders::createUnindexed, links, links, pool, pool),
-            FlowCacheLag.NONE,
+            () -> FlowCacheLag.NONE,
             () -> Heap.newBuilder().setSizeBytes(8L << 30).build(),
             pool,
             new SplittableRandom(log.getIncarnation()));

@@ -137,7 +137,7 @@ final class ScriptedCluster {
                   linkStates,
                   stateThread,
                   task -> scheduler.schedule(longSearchDelayNanos, task)),
-              flowCacheLag,
+              () -> flowCacheLag,
               () -> Heap.newBuilder().setSizeBytes(heapBytes).build(),
               scheduler,
               new Random(id));

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.PeerChannel;
@@ -101,6 +102,11 @@ final class SimulatedPeerTransport implements PeerTransport {
   @Override
   public Member findConfiguredMember(int peerId) {
     return getHealth().isAlive(peerId) ? deployment.getSettings().createMember(peerId) : null;
+  }
+
+  @Override
+  public FlowCacheLag getConfiguredLag(int peerId) {
+    return deployment.getSettings().flowCacheLag();
   }
 
   /** Closes the connections of all threads to {@code peerId}, with the messages in transit. */

@@ -137,7 +137,7 @@ public final class FakeController
             this,
             this::findPublishedConditions,
             fixture.meterBurst,
-            fixture.flowCacheLag,
+            () -> fixture.flowCacheLag,
             this);
     southbound.start();
     scheduler.repeat((2 + id) * MILLISECOND, this::catchUp);

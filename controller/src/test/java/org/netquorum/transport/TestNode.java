@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
 
@@ -76,7 +77,7 @@ final class TestNode implements AutoCloseable {
     probeChannel.setReceiver((senderId, _) -> probeSenders.add(senderId));
     int port =
         network.start(
-            host, new Member(id, "région", host, 0, 2, 3), ThreadLocalRandom.current().nextLong());
+            host, new Member(id, "région", host, 0, 2, 3), FlowCacheLag.DEFAULT, ThreadLocalRandom.current().nextLong());
     member = new Member(id, "region", host, port, 0, 0);
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.request;
 
+import java.util.function.Supplier;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationCounters;
@@ -27,5 +28,9 @@ public record WriteContext(
     PathPlanner planner,
     StateLimit stateLimit,
     InstallTracker installs,
-    FlowCacheLag flowCacheLag,
-    ReservationCounters counters) {}
+    Supplier<FlowCacheLag> flowCacheLagSupplier,
+    ReservationCounters counters) {
+  FlowCacheLag flowCacheLag() {
+    return flowCacheLagSupplier.get();
+  }
+}

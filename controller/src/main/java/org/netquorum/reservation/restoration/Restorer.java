@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.model.EncodedRecord;
@@ -79,7 +80,7 @@ public final class Restorer
   private final ReservationCounters counters;
   private final InFlightWindow window;
   private final StateLimit stateLimit;
-  private final long lagNanos;
+  private final Supplier<FlowCacheLag> flowCacheLag;
   private final DetourScanner detours;
   private final BlockerScanner blockers;
 
@@ -118,7 +119,7 @@ public final class Restorer
       RenewalProposer renewals,
       ReservationCounters counters,
       StateLimit stateLimit,
-      FlowCacheLag flowCacheLag,
+      Supplier<FlowCacheLag> flowCacheLag,
       Function<FailureScanner.Sink, FailureScanner> createScanner) {
     this.log = log;
     this.state = state;
@@ -128,7 +129,7 @@ public final class Restorer
     this.renewals = renewals;
     this.counters = counters;
     this.stateLimit = stateLimit;
-    lagNanos = flowCacheLag.toNanos();
+    this.flowCacheLag = flowCacheLag;
     detours = new DetourScanner(state);
     blockers = new BlockerScanner(state);
     brokenRecords =
@@ -510,6 +511,7 @@ public final class Restorer
   }
 
   private void expireInstallations() {
+    long lagNanos = flowCacheLag.get().toNanos();
     while (!installationsBySlot.isEmpty()) {
       int slot = installationsBySlot.firstIntKey();
       if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS + lagNanos) {
@@ -525,7 +527,7 @@ public final class Restorer
   private void endInstallation(int slot, boolean isCompleted) {
     if (installationsBySlot.containsKey(slot)) {
       window.recordEnd(
-          installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, lagNanos);
+          installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, flowCacheLag.get().toNanos());
     }
   }
 }

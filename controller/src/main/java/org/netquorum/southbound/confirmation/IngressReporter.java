@@ -1,6 +1,7 @@
 package org.netquorum.southbound.confirmation;
 
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.model.BlockedIngressListener.BlockedIngress;
@@ -13,32 +14,33 @@ import org.netquorum.runtime.Scheduler;
  * delayed report is as valid as a delayed proposal, so later changes do not cancel it.
  */
 public final class IngressReporter {
-  private record Report(int slot, long revision, long dueNanos) {}
+  private record Report(int slot, long revision, long startNanos) {}
 
   private final Scheduler scheduler;
   private final InstallListener listener;
   private final BlockedIngressListener blockedListener;
-  private final long lagNanos;
+  private final Supplier<FlowCacheLag> lag;
   private final ArrayDeque<Report> delayedReports = new ArrayDeque<>();
 
   public IngressReporter(
       Scheduler scheduler,
-      FlowCacheLag lag,
+      Supplier<FlowCacheLag> lag,
       InstallListener listener,
       BlockedIngressListener blockedListener) {
     this.blockedListener = blockedListener;
     this.scheduler = scheduler;
     this.listener = listener;
-    lagNanos = lag.toNanos();
+    this.lag = lag;
   }
 
   public long getLagNanos() {
-    return lagNanos;
+    return lag.get().toNanos();
   }
 
   /** {@code ruleChangeNanos} is the latest time at which the rule of the match may have changed. */
   public void reportRevision(int slot, long revision, long ruleChangeNanos) {
     long nowNanos = scheduler.getNanos();
+    long lagNanos = getLagNanos();
     if (nowNanos - ruleChangeNanos >= lagNanos) {
       listener.onIngressConfirmed(slot, revision);
       return;
@@ -46,7 +48,7 @@ public final class IngressReporter {
     if (delayedReports.isEmpty()) {
       scheduler.schedule(lagNanos, this::sendDueReports);
     }
-    delayedReports.add(new Report(slot, revision, nowNanos + lagNanos));
+    delayedReports.add(new Report(slot, revision, nowNanos));
   }
 
   /** Reports without the flow cache lag, so that the listener stops relying on a past state. */
@@ -56,8 +58,9 @@ public final class IngressReporter {
 
   private void sendDueReports() {
     long nowNanos = scheduler.getNanos();
+    long lagNanos = getLagNanos();
     while (!delayedReports.isEmpty()) {
-      long remainingNanos = delayedReports.element().dueNanos() - nowNanos;
+      long remainingNanos = delayedReports.element().startNanos() + lagNanos - nowNanos;
       if (remainingNanos > 0) {
         scheduler.schedule(remainingNanos, this::sendDueReports);
         return;

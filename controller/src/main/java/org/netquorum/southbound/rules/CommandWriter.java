@@ -128,7 +128,6 @@ public final class CommandWriter {
   private final RefusalTracker refusals;
   private final MeterInspector meterInspector;
   private final BacklogDetector backlogDetector;
-  private final long gracePeriodNanos;
   private int window = INITIAL_WINDOW;
 
   /**
@@ -162,8 +161,6 @@ public final class CommandWriter {
     this.session = session;
     this.monitor = monitor;
     this.rereadTables = rereadTables;
-    gracePeriodNanos =
-        Math.max(GRACE_PERIOD_NANOS, owned.getRules().getContext().ingressReporter().getLagNanos());
     meterInspector = new MeterInspector(session, owned.getRules());
     backlogDetector = new BacklogDetector(owned);
     refusals =
@@ -188,7 +185,8 @@ public final class CommandWriter {
     if (entry.needsGracePeriod()) {
       if (entry.stage == Stage.IDLE || entry.stage == Stage.QUEUED) {
         entry.stage = Stage.DEFERRED;
-        entry.dueNanos = scheduler.getNanos() + gracePeriodNanos;
+        long lagNanos = owned.getRules().getContext().ingressReporter().getLagNanos();
+        entry.dueNanos = scheduler.getNanos() + Math.max(GRACE_PERIOD_NANOS, lagNanos);
         deferred.add(new Deferral(entry, entry.dueNanos));
       }
     } else if (entry.stage == Stage.IDLE
