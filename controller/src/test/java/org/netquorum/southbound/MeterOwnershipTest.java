@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.FlowRule;
 
 /** Meters that another writer shares, replaces or attaches to our rules, in virtual time. */
@@ -62,6 +63,23 @@ class MeterOwnershipTest {
     fixture.assignOwner(0, 2);
     fixture.events.runFor(100);
     fixture.deactivate(slot, Phase.RELEASED);
+    awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 10, true", "100, 10, false", "100, 3, true", "20, 10, true"})
+  void rulesThatShareAMeterGetOneEach(long otherMbps, int meterLimit, boolean changesOwner) {
+    fixture.reserve(null, otherMbps, 0, 1);
+    fixture.reserve(null, otherMbps, 0, 1);
+    awaitConvergence();
+    source.refusal = command -> command instanceof AddMeter && source.meterRates.size() >= meterLimit;
+    attachMeterToAllRules(102);
+    if (changesOwner) {
+      fixture.assignOwner(0, 2);
+    }
+    fixture.events.runFor(changesOwner ? 5000 : 125_000);
+    assertEquals(3, source.listRules().stream().map(FlowRule::meterId).distinct().count());
+    assertEquals(3, source.meterRates.size());
     awaitConvergence();
   }
 

@@ -60,6 +60,9 @@ public class IngressEntry extends TableEntry {
   /** Whether the switch holds a rule of release 0.1.0 below {@code installed}. */
   private boolean shadowsLegacyRule;
 
+  /** Whether the meter of {@code installed} belongs to another entry. */
+  private boolean isMeterShared;
+
   private boolean lastCommandRefused;
 
   /** Whether the switch has no rule for the match, and has refused its drop rule. */
@@ -127,6 +130,10 @@ public class IngressEntry extends TableEntry {
       installed = rule;
     }
     updateOrder();
+  }
+
+  void markMeterShared() {
+    isMeterShared = true;
   }
 
   @Override
@@ -209,6 +216,7 @@ public class IngressEntry extends TableEntry {
     stage = Stage.IDLE;
     isPromoted = false;
     installed = null;
+    isMeterShared = false;
     shadowsLegacyRule = false;
     lastCommandRefused = false;
     isDropRuleRefused = false;
@@ -377,7 +385,7 @@ public class IngressEntry extends TableEntry {
     long rateKbps = Math.min(record.bandwidthMbps() * 1000, MAX_RATE_KBPS);
     int meterId = getMeterId();
     MeterTable meters = table.getMeters();
-    long actualKbps = meters.isReleased(meterId) ? MeterTable.ABSENT : meters.getRate(meterId);
+    long actualKbps = isMeterShared || meters.isReleased(meterId) ? MeterTable.ABSENT : meters.getRate(meterId);
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
       releaseNextMeter();
       boolean hopsConfirmed =
@@ -596,7 +604,10 @@ public class IngressEntry extends TableEntry {
 
   private void replaceInstalled(@Nullable FlowRule rule) {
     if (installed != null && (rule == null || rule.meterId() != installed.meterId())) {
-      table.releaseMeter(installed.meterId());
+      if (!isMeterShared) {
+        table.releaseMeter(installed.meterId());
+      }
+      isMeterShared = false;
     }
     installed = rule;
   }

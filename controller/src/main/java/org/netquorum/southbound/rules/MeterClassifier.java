@@ -35,8 +35,12 @@ final class MeterClassifier {
     listing.foreignRules.forEach(rule -> foreignRuleMeterIds.add(rule.meterId()));
   }
 
+  /** A meter belongs to one entry. Any further entry whose rule uses it needs a new one. */
   void addIngressRule(FlowRule rule, IngressEntry entry) {
-    usagesByMeterId.put(rule.meterId(), new Usage(rule, entry));
+    if (rule.meterId() != 0
+        && usagesByMeterId.putIfAbsent(rule.meterId(), new Usage(rule, entry)) != null) {
+      entry.markMeterShared();
+    }
   }
 
   /** Adds each listed meter to {@code current}, as ours or as foreign. */
