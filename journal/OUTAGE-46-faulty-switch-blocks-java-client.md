@@ -21,5 +21,17 @@ The falling allowance first delayed unrelated calls by 4 s, since only an answer
 
 **Test.** `ClientOverloadTest.writesThatWaitInTheControllerBlockNoOtherCall` fails without the allowance. In the original script, no unrelated call failed, and the slowest took 1.2 s.
 
-**Cost.** A step from idle to overload sends up to 4,096 more calls. Larger bursts of blocked writes, or a steady 400 per second and controller by calculation, still delay the client's other calls.
-`moreWaitingWritesThanTheAllowanceBlockOtherCalls` is the expected failure for that remainder.
+**Cost.** A step from idle to overload sends up to 4,096 more calls.
+
+## Beyond the allowance
+
+Larger bursts of blocked writes, or a steady 400 per second and controller by calculation, still delayed all other calls.
+
+**Fix, in part.** Each method has 64 slots whatever the others occupy, so blocked resizes no longer stop reads, reserves or releases.
+
+**Test.** `CallQueueTest` and `ClientOverloadTest.moreWaitingWritesThanTheAllowanceBlockNoOtherMethod` fail without it. The test of the allowance now uses a resize, since a read would pass without the allowance.
+
+**Cost.** Up to 64 more calls in flight per method and controller.
+
+**What remains.** Calls of the blocked method still wait, since a resize or release does not name its switch. The controller could report which calls wait for a switch,
+but that changes the API and only moves the limit to its 16,384 calls per connection. `CallQueueTest.moreWaitingWritesThanTheAllowanceBlockTheirOwnMethod` asserts the symptom, without real time.

@@ -17,5 +17,15 @@ If it forwards to no working path and an earlier path occupies a full table, the
 
 **Limit.** If the earlier path is too narrow and occupies no full table, a lost ingress rule returns only once the new path is accepted. The reservation is `COMMITTED` meanwhile.
 
-**What remains,** found by an independent model tester of the fix, and not attempted. The fix learns of a lost transit rule through a renewal, and a path that is too narrow after a resize cannot be renewed.
-By reading, `IngressEntry` then still reports its hops as confirmed. `known-issues/run OUTAGE-57` is expected to fail.
+## A loss after the refusal
+
+**Found by** an independent model tester of that fix. A full destination refused a resize's new path, the old path then lost a transit rule, and the reservation delivered nothing.
+
+**Cause.** The ingress learned of a loss only through a renewal, and a loss renews only the current path. It kept reporting the old path's hops as confirmed.
+
+**Fix.** At each refusal of a rule that was confirmed, the hop's owner tells the ingress owner. `LostHopTracker` records that for the installed path of a blocked ingress, and queries the hop until it is back.
+A teardown by the hop's owner was rejected, since only the ingress knows whether it has moved already.
+
+**Test.** `FullTableTest.blockedIngressReportsTheLossAndRepair*` fails without the fix, for a refused rule and a refused meter. The reproduction on Open vSwitch ends `INSTALLED` and delivers.
+
+**Cost.** A field in `HopBatch`, and one item per retry of a lost rule. A lost report delays the teardown by up to 3 s.

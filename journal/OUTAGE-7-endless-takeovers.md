@@ -18,6 +18,7 @@ One run on 4 cores then loaded 700,000 reservations without an error. After a fo
 **What remains.** In that run the view was stale for over a minute once `bench` began its workload, while simulator tests shared the cores. That was not traced. It was stale again 93 s after the pause,
 when a controller's serial collector was busy. The emulator's collector takes most of a core, presumably because its soft heap limit is far below the live data. The documented limit of 4,400,000 was not tried.
 
-**Test.** `FlowTableTest` checks the index and the counts. The remainder has none, since the preload takes six minutes.
+**Test.** `FlowTableTest` checks the index and the counts. Without the index, its listing fails with 852,608 visits instead of 13,322.
+Its count case fails if a removal is not counted, but passes with a scan, so no test guards the speed of the counts. The remainder has none, since the preload takes six minutes.
 
 **Cost.** A reference and an integer per emulated rule.

@@ -8,4 +8,4 @@
 
 **Test.** `ClusterInitializerTest.addedControllerInheritsTheSettingsOfTheNewestOne`.
 
-**Cost.** None. `init` cannot see a file that was edited only on a host, and controllers do not compare these settings.
+**Cost.** None. `init` cannot see a file that was edited only on a host, and controllers compare only the [flow cache lag](WRONG-57-shorter-lag-confirms-early.md).
