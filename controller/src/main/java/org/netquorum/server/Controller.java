@@ -72,7 +72,8 @@ public final class Controller {
     Member local = config.getLocalMember();
     Credentials credentials = config.credentials();
     PeerNetwork network = environment.getPeerTransport();
-    network.start(config.bindAddress(), local, config.flowCacheLag(), assembly.getLog().getIncarnation());
+    network.start(
+        config.bindAddress(), local, config.flowCacheLag(), assembly.getLog().getIncarnation());
     network.setMembers(assembly.getLog().getMembers());
     assembly
         .getSouthbound()

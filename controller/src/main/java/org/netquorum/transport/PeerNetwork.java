@@ -154,7 +154,8 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
    * Starts listening and dialing, and returns the bound port. Blocks, so no state thread may call
    * it. {@code incarnation} identifies this boot to the peers.
    */
-  public int start(String bindAddress, Member localMember, FlowCacheLag lag, long incarnation) throws IOException {
+  public int start(String bindAddress, Member localMember, FlowCacheLag lag, long incarnation)
+      throws IOException {
     int port = localMember.peerPort();
     Hello hello = settings.createHello(incarnation, bindAddress, localMember, lag);
     for (PeerEndpoint endpoint : endpoints) {

@@ -72,7 +72,8 @@ class MeterOwnershipTest {
     fixture.reserve(null, otherMbps, 0, 1);
     fixture.reserve(null, otherMbps, 0, 1);
     awaitConvergence();
-    source.refusal = command -> command instanceof AddMeter && source.meterRates.size() >= meterLimit;
+    source.refusal =
+        command -> command instanceof AddMeter && source.meterRates.size() >= meterLimit;
     attachMeterToAllRules(102);
     if (changesOwner) {
       fixture.assignOwner(0, 2);

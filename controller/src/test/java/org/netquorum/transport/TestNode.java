@@ -77,7 +77,10 @@ final class TestNode implements AutoCloseable {
     probeChannel.setReceiver((senderId, _) -> probeSenders.add(senderId));
     int port =
         network.start(
-            host, new Member(id, "région", host, 0, 2, 3), FlowCacheLag.DEFAULT, ThreadLocalRandom.current().nextLong());
+            host,
+            new Member(id, "région", host, 0, 2, 3),
+            FlowCacheLag.DEFAULT,
+            ThreadLocalRandom.current().nextLong());
     member = new Member(id, "region", host, port, 0, 0);
   }
 

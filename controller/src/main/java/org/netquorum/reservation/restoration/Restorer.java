@@ -527,7 +527,10 @@ public final class Restorer
   private void endInstallation(int slot, boolean isCompleted) {
     if (installationsBySlot.containsKey(slot)) {
       window.recordEnd(
-          installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, flowCacheLag.get().toNanos());
+          installationsBySlot.remove(slot),
+          scheduler.getNanos(),
+          isCompleted,
+          flowCacheLag.get().toNanos());
     }
   }
 }

@@ -21,8 +21,8 @@ import org.netquorum.southbound.wire.HopQuery;
 import org.netquorum.southbound.wire.IdentityCheck;
 
 /**
- * Carries hop confirmations, losses, queries and identity checks, in one message per peer and flush. The
- * leader, which every owner reaches, relays the messages to a peer that does not answer.
+ * Carries hop confirmations, losses, queries and identity checks, in one message per peer and
+ * flush. The leader, which every owner reaches, relays the messages to a peer that does not answer.
  */
 public final class HopExchange {
   private static final int MAX_BATCH_ITEM_COUNT = 8192;

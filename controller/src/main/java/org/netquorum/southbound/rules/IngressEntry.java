@@ -385,7 +385,8 @@ public class IngressEntry extends TableEntry {
     long rateKbps = Math.min(record.bandwidthMbps() * 1000, MAX_RATE_KBPS);
     int meterId = getMeterId();
     MeterTable meters = table.getMeters();
-    long actualKbps = isMeterShared || meters.isReleased(meterId) ? MeterTable.ABSENT : meters.getRate(meterId);
+    long actualKbps =
+        isMeterShared || meters.isReleased(meterId) ? MeterTable.ABSENT : meters.getRate(meterId);
     if (isInstalled(record, path) && actualKbps != MeterTable.ABSENT) {
       releaseNextMeter();
       boolean hopsConfirmed =
@@ -437,8 +438,8 @@ public class IngressEntry extends TableEntry {
   }
 
   /**
-   * Reports a change of whether the current path of {@code claim} cannot be installed, or of whether
-   * the path that is installed instead has lost a rule.
+   * Reports a change of whether the current path of {@code claim} cannot be installed, or of
+   * whether the path that is installed instead has lost a rule.
    */
   private void setBlocked(Claim claim, boolean isBlocked) {
     ReservationRecord record = claim.record;
