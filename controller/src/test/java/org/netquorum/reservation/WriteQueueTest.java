@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
@@ -38,21 +39,17 @@ class WriteQueueTest {
   /** Submits a reserve that waits only for {@code COMMITTED}. */
   private CompletableFuture<Optional<ReservationView>> submitReserve(
       String source, String destination) {
+    long requestId = ++lastRequestId;
+    return submitReserve("r" + requestId, requestId, source, destination);
+  }
+
+  private CompletableFuture<Optional<ReservationView>> submitReserve(
+      String id, long requestId, String source, String destination) {
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
     var endpoints = new WriteRequest.Endpoints(source, destination, 10_000, null);
-    long requestId = ++lastRequestId;
     WriteRequest request =
         new WriteRequest(
-            Request.Kind.RESERVE,
-            "r" + requestId,
-            requestId,
-            0,
-            1,
-            endpoints,
-            0,
-            0,
-            false,
-            reply::isCancelled);
+            Request.Kind.RESERVE, id, requestId, 0, 1, endpoints, 0, 0, false, reply::isCancelled);
     cluster.replicas.getFirst().writer.submitWrite(request, reply);
     return reply;
   }
@@ -269,6 +266,58 @@ class WriteQueueTest {
     }
     assertEquals(0, getQueuedCount());
     assertReserveStartsAtOnce("a", "b");
+  }
+
+  enum Repetition {
+    COMMITTED_RESERVE,
+    INSTALLED_RESERVE,
+    SAME_REQUEST_ID,
+    SAME_BANDWIDTH_RESIZE
+  }
+
+  /** Submits a write that leaves the first reservation of {@link #submitReserve} unchanged. */
+  private CompletableFuture<Optional<ReservationView>> submitRepetition(Repetition repetition) {
+    return switch (repetition) {
+      case COMMITTED_RESERVE -> submitReserve("r1", ++lastRequestId, "c", "e");
+      case INSTALLED_RESERVE ->
+          cluster.submit(
+              1, Request.Kind.RESERVE, "r1", 0, 1, new WriteRequest.Endpoints("c", "e", 10_000, null));
+      case SAME_REQUEST_ID -> submitReserve("r1", 1, "c", "e");
+      case SAME_BANDWIDTH_RESIZE -> cluster.submit(1, Request.Kind.RESIZE, "r1", 0, 1, null);
+    };
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repetitionsOfAPendingReserveLeaveTheWindow(Repetition repetition) {
+    cluster.confirmsIngress = false;
+    cluster.await(submitReserve("c", "e"));
+    for (int count = 0; count < BURST_SIZE; count++) {
+      submitRepetition(repetition);
+      cluster.advanceMillis(0);
+      cluster.leader.commitAllEntries();
+    }
+    var last = submitRepetition(repetition);
+    assertReserveStartsAtOnce("a", "b");
+    assertEquals(0, getQueuedCount());
+
+    cluster.confirmsIngress = true;
+    assertEquals(
+        repetition == Repetition.INSTALLED_RESERVE
+            || repetition == Repetition.SAME_BANDWIDTH_RESIZE,
+        cluster.await(last).orElseThrow().installed());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND_BACKLOG", "REFUSED_RULE"})
+  void repetitionsOfAPendingReserveDoNotCountAgainstItsSwitch(SwitchCondition condition) {
+    cluster.confirmsIngress = false;
+    cluster.await(submitReserve("c", "e"));
+    cluster.linkStates.setCondition(cluster.getState().getInventory().findSwitch("c"), condition);
+    IntStream.range(0, 1000).forEach(_ -> submitRepetition(Repetition.COMMITTED_RESERVE));
+    cluster.advanceMillis(400);
+    cluster.replicas.getFirst().writer.client = new ClientId(1, 0);
+    assertReserveStartsAtOnce("c", "e");
   }
 
   @Test

@@ -117,7 +117,7 @@ final class Write implements ProposalTracker.Proposer {
   /** The copies of the current attempt that may take effect. A rejection applies to all of them. */
   private int unresolvedCount;
 
-  /** The record whose installation the write waits for. */
+  /** The record whose revision this write created, while the write waits for its installation. */
   private @Nullable ReservationRecord appliedRecord;
 
   /** The switch in whose limit the write counts instead of the window, or -1. */
@@ -635,6 +635,22 @@ final class Write implements ProposalTracker.Proposer {
       return;
     }
     long deadlineNanos = arrivalNanos + INSTALL_TIMEOUT_NANOS;
+    if (record.revision() == state.getLastSequence()) {
+      trackInstallation(record, index, deadlineNanos);
+    } else if (!record.isSettled()) {
+      leaveWindow(/* isCompleted= */ false);
+    }
+    context
+        .installs()
+        .awaitReply(
+            record, request.waitsForInstall(), index, deadlineNanos, this::sendViewWhenVisible);
+  }
+
+  /**
+   * Keeps the write in the window or in a switch's limit until {@code record} is installed. Only
+   * the write that created a revision counts for it, since a repetition adds no switch command.
+   */
+  private void trackInstallation(ReservationRecord record, long index, long deadlineNanos) {
     appliedRecord = record;
     flowCacheDelayNanos = context.flowCacheLag().getDelayNanos(record);
     if (isUnreachable(record.demand().source())) {
@@ -653,10 +669,6 @@ final class Write implements ProposalTracker.Proposer {
               deadlineNanos,
               (_, _) -> endInstallation());
     }
-    context
-        .installs()
-        .awaitReply(
-            record, request.waitsForInstall(), index, deadlineNanos, this::sendViewWhenVisible);
   }
 
   private boolean hasRequestedValues(@Nullable ReservationRecord record) {
