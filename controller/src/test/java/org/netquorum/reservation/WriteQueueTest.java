@@ -281,7 +281,12 @@ class WriteQueueTest {
       case COMMITTED_RESERVE -> submitReserve("r1", ++lastRequestId, "c", "e");
       case INSTALLED_RESERVE ->
           cluster.submit(
-              1, Request.Kind.RESERVE, "r1", 0, 1, new WriteRequest.Endpoints("c", "e", 10_000, null));
+              1,
+              Request.Kind.RESERVE,
+              "r1",
+              0,
+              1,
+              new WriteRequest.Endpoints("c", "e", 10_000, null));
       case SAME_REQUEST_ID -> submitReserve("r1", 1, "c", "e");
       case SAME_BANDWIDTH_RESIZE -> cluster.submit(1, Request.Kind.RESIZE, "r1", 0, 1, null);
     };
