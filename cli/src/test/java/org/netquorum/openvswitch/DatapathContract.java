@@ -377,6 +377,18 @@ abstract class DatapathContract {
   }
 
   @Test
+  void unknownLabelReachesOnlyAForeignRuleThatNamesMpls() throws Exception {
+    addForeignRule("s1", "priority=0,in_port=%d,actions=output:%d".formatted(H1_PORT, H4_PORT));
+    addForeignRule("s1", "priority=9,mpls,mpls_label=700000,actions=output:%d".formatted(H4_PORT));
+    waitUntil(
+        () -> network.runOfctl("s1", "--no-stats dump-flows s1").toString(),
+        rules -> rules.contains("priority=8,mpls") && !rules.contains("priority=39999"));
+    assertDropped(createLabeledFrame(700_001));
+    assertDelivered("h4", createLabeledFrame(700_000));
+    assertDelivered("h4", createFrame());
+  }
+
+  @Test
   void tablesOfTheFirstReleaseAreConvertedWithoutLosingOrMisdeliveringAFrame() throws Exception {
     reservePath("wide", 1, TO_H3);
     reservePath("narrow", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());

@@ -361,9 +361,9 @@ public final class SimulatedSwitch {
 
     private void sendRules(int xid, Predicate<FlowRule> filter) {
       for (FlowRule rule : tables.listRules().stream().filter(filter).toList()) {
-        sendReply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
+        sendReply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), List.of(), false));
       }
-      sendReply(xid, new SwitchMessage.Rules(List.of(), List.of(), List.of(), true));
+      sendReply(xid, new SwitchMessage.Rules(List.of(), List.of(), List.of(), List.of(), true));
     }
 
     private void changeRole(int xid, RoleRequest request) {

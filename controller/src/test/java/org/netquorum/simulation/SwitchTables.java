@@ -95,7 +95,7 @@ public final class SwitchTables {
             .filter(rule -> rule.meterId() == meterId)
             .forEach(rule -> removeRule(rule.match(), onRemoved));
       }
-      case DeleteLegacyRule _, DeleteUnrecognizedRule _ -> {
+      case DeleteLegacyRule _, DeleteUnrecognizedRule _, ControllerMessage.AddMplsDropRule _, ControllerMessage.DeleteMplsDropRule _ -> {
         // The tables hold no such rule, and deleting an absent rule succeeds.
       }
     }

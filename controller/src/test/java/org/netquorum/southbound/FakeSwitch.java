@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -51,6 +53,7 @@ public final class FakeSwitch {
   final Map<Integer, Long> meterBursts = new TreeMap<>();
   final List<Integer> foreignMeterIds = new ArrayList<>();
   final List<ForeignRule> foreignRules = new ArrayList<>();
+  final Set<Integer> mplsDropPriorities = new TreeSet<>();
   final Map<Integer, Boolean> upByPort = new TreeMap<>();
   public final List<Command> executed = new ArrayList<>();
   final List<Connection> connections = new ArrayList<>();
@@ -108,6 +111,7 @@ public final class FakeSwitch {
     List.copyOf(connections).forEach(Connection::close);
     rules.clear();
     legacyRules.clear();
+    mplsDropPriorities.clear();
     meterRates.clear();
     meterBursts.clear();
     generation = -1;
@@ -154,12 +158,19 @@ public final class FakeSwitch {
   private List<ForeignRule> listForeignRules() {
     return Stream.concat(
             foreignRules.stream(),
-            foreignMeterIds.stream().map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of())))
+            foreignMeterIds.stream().map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of(), false)))
         .toList();
   }
 
   private List<ForeignRule> selectForeignRules(RulePage page) {
     return foreignRules.stream().filter(rule -> page.containsCookie(rule.cookie())).toList();
+  }
+
+  /** Those rules have the cookie of revision 0. */
+  private List<Integer> selectMplsDropPriorities(RulePage page) {
+    return page.containsRule(FlowRule.createDropRule(FlowMatch.ofLabel(0, 0), 0))
+        ? List.copyOf(mplsDropPriorities)
+        : List.of();
   }
 
   void removeRule(FlowMatch match) {
@@ -234,6 +245,8 @@ public final class FakeSwitch {
         rules.values().removeIf(rule -> rule.meterId() == meterId);
       }
       case DeleteUnrecognizedRule _ -> {}
+      case ControllerMessage.AddMplsDropRule(int priority) -> mplsDropPriorities.add(priority);
+      case ControllerMessage.DeleteMplsDropRule(int priority) -> mplsDropPriorities.remove(priority);
     }
     executed.add(command);
     commandListener.run();
@@ -328,13 +341,14 @@ public final class FakeSwitch {
         }
         case ControllerMessage.ListRulePage(RulePage page) -> {
           listingCount += (int) page.cookie() == 0 ? 1 : 0;
-          replyWithRules(xid, page::containsRule, selectForeignRules(page));
+          replyWithRules(xid, page::containsRule, selectForeignRules(page), selectMplsDropPriorities(page));
         }
         case ControllerMessage.CountRulePage(RulePage page) ->
             reply(
                 xid,
                 new SwitchMessage.RuleCount(
                     listRules().stream().filter(page::containsRule).count()
+                        + selectMplsDropPriorities(page).size()
                         + selectForeignRules(page).size()));
         case ControllerMessage.CountMeterRules(int meterId) ->
             reply(
@@ -387,13 +401,13 @@ public final class FakeSwitch {
       reply(xid, new SwitchMessage.RoleReply(role, generation));
     }
 
-    private void replyWithRules(int xid, Predicate<FlowRule> filter, List<ForeignRule> foreign) {
+    private void replyWithRules(int xid, Predicate<FlowRule> filter, List<ForeignRule> foreign, List<Integer> dropPriorities) {
       List<FlowRule> listed = listRules().stream().filter(filter).toList();
       maxListedCount = Math.max(maxListedCount, listed.size() + foreign.size());
       for (FlowRule rule : listed) {
-        reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), false));
+        reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), List.of(), false));
       }
-      reply(xid, new SwitchMessage.Rules(List.of(), List.of(), foreign, true));
+      reply(xid, new SwitchMessage.Rules(List.of(), List.of(), foreign, dropPriorities, true));
     }
 
     private void replyWithMeters(int xid, Predicate<Integer> filter) {
@@ -458,11 +472,11 @@ public final class FakeSwitch {
         }
         case RULES -> {
           listingCount++;
-          replyWithRules(xid, _ -> true, listForeignRules());
+          replyWithRules(xid, _ -> true, listForeignRules(), List.copyOf(mplsDropPriorities));
         }
         case RULE_COUNT ->
-            reply(xid, new SwitchMessage.RuleCount(listRules().size() + foreignRules.size()));
-        case OWN_RULE_COUNT -> reply(xid, new SwitchMessage.RuleCount(listRules().size()));
+            reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size() + foreignRules.size()));
+        case OWN_RULE_COUNT -> reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size()));
         case GROUPS -> reply(xid, new SwitchMessage.GroupBucketCount((int) marker));
         case METERS -> replyWithMeters(xid, _ -> true);
       }

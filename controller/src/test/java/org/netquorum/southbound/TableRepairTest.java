@@ -110,7 +110,7 @@ class TableRepairTest {
     int commandCount = source.executed.size();
     for (long index = 0; index < 3000; index++) {
       int priority = index == 1234 ? 50_000 : 100;
-      source.foreignRules.add(new ForeignRule(0, priority, index << cookieShift, 0, List.of()));
+      source.foreignRules.add(new ForeignRule(0, priority, index << cookieShift, 0, List.of(), false));
     }
     fixture.events.runFor(5500);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
@@ -127,9 +127,9 @@ class TableRepairTest {
     awaitConvergence();
     source.replyDelayNanos = 60 * MILLISECOND;
     for (int index = 0; index < 6000; index++) {
-      source.foreignRules.add(new ForeignRule(0, 100, 1 + index / 300, 0, List.of()));
+      source.foreignRules.add(new ForeignRule(0, 100, 1 + index / 300, 0, List.of(), false));
     }
-    source.foreignRules.add(new ForeignRule(0, 50_000, 0x77777, 0, List.of()));
+    source.foreignRules.add(new ForeignRule(0, 50_000, 0x77777, 0, List.of(), false));
     fixture.events.runFor(10_000);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
   }

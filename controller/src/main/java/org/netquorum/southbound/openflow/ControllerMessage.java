@@ -63,6 +63,12 @@ public sealed interface ControllerMessage {
   record DeleteUnrecognizedRule(int tableId, int priority, byte[] encodedMatch)
       implements Command {}
 
+  /** Adds the rule that drops every MPLS packet that no rule of a higher priority takes. */
+  record AddMplsDropRule(int priority) implements Command {}
+
+  /** Deletes the rule of {@link AddMplsDropRule}. */
+  record DeleteMplsDropRule(int priority) implements Command {}
+
   /** Adds a meter with one drop band. */
   record AddMeter(int meterId, long rateKbps, long burstKilobits) implements Command {}
 

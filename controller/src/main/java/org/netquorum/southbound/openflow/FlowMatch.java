@@ -12,7 +12,7 @@ public record FlowMatch(
     int sourcePrefixLength,
     int destinationAddress,
     int destinationPrefixLength) {
-  private static final int MPLS_PRIORITY = 40_000;
+  public static final int MPLS_PRIORITY = 40_000;
 
   /** Above 32768, the priority of a rule whose writer states none. */
   static final int IPV4_BASE_PRIORITY = 35_000;

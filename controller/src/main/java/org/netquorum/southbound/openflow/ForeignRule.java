@@ -9,8 +9,9 @@ import java.util.List;
  *
  * @param meterId 0 for no meter
  * @param fields the match fields of 16 or 32 bits, which include all that our rules use
+ * @param isDropRule whether the rule has no instructions
  */
-public record ForeignRule(int tableId, int priority, long cookie, int meterId, List<Field> fields) {
+public record ForeignRule(int tableId, int priority, long cookie, int meterId, List<Field> fields, boolean isDropRule) {
   /** {@code header} is the OXM header of the field without a mask. */
   public record Field(int header, int value, int mask) {
     /** Returns whether no packet satisfies both this field and {@code match}. */
@@ -37,6 +38,17 @@ public record ForeignRule(int tableId, int priority, long cookie, int meterId, L
   /** Returns whether the table and priority let this rule take precedence over any of ours. */
   public boolean mayTakePrecedence() {
     return tableId == 0 && priority >= FlowMatch.IPV4_BASE_PRIORITY;
+  }
+
+  /** Returns whether the match has no Ethernet type, and so includes MPLS packets. */
+  public boolean matchesAnyEthernetType() {
+    return fields.stream().noneMatch(field -> field.header() == WireFormat.OXM_ETH_TYPE);
+  }
+
+  public boolean matchesOnlyMpls() {
+    return fields.stream()
+        .anyMatch(field ->
+            field.header() == WireFormat.OXM_ETH_TYPE && field.value() == WireFormat.ETH_TYPE_MPLS);
   }
 
   /** Returns whether this rule can take a packet from our rule for {@code match}. */

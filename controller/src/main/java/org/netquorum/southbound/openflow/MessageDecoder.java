@@ -228,6 +228,7 @@ final class MessageDecoder {
     List<FlowRule> rules = new ArrayList<>();
     List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
     List<ForeignRule> foreignRules = new ArrayList<>();
+    List<Integer> mplsDropPriorities = new ArrayList<>();
     while (body.isReadable()) {
       ByteBuf flow = readElement(body, 0, FLOW_STATISTICS_BYTES + 8);
       int tableId = flow.getUnsignedByte(2);
@@ -235,11 +236,16 @@ final class MessageDecoder {
       long cookie = flow.getLong(24);
       ByteBuf encodedMatch = readElement(flow.skipBytes(FLOW_STATISTICS_BYTES), 2, 4);
       ByteBuf instructions = flow.skipBytes(getPadding(encodedMatch.capacity()));
+      boolean isDropRule = !instructions.isReadable();
       if ((cookie & COOKIE_MARKER_MASK) != COOKIE_MARKER) {
         int meterId = RuleCodec.findMeterId(instructions);
         foreignRules.add(
             new ForeignRule(
-                tableId, priority, cookie, meterId, RuleCodec.readFields(encodedMatch)));
+                tableId, priority, cookie, meterId, RuleCodec.readFields(encodedMatch), isDropRule));
+        continue;
+      }
+      if (tableId == 0 && isDropRule && RuleCodec.isAnyMplsMatch(encodedMatch)) {
+        mplsDropPriorities.add(priority);
         continue;
       }
       FlowMatch match = RuleCodec.readMatch(encodedMatch);
@@ -261,6 +267,6 @@ final class MessageDecoder {
                 ByteBufUtil.getBytes(flow, FLOW_STATISTICS_BYTES, paddedLength)));
       }
     }
-    return new SwitchMessage.Rules(rules, unrecognizedRules, foreignRules, last);
+    return new SwitchMessage.Rules(rules, unrecognizedRules, foreignRules, mplsDropPriorities, last);
   }
 }

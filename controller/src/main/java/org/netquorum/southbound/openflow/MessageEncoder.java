@@ -90,6 +90,17 @@ final class MessageEncoder {
             output.writeBytes(delete.encodedMatch());
             yield FLOW_MOD;
           }
+          case ControllerMessage.AddMplsDropRule add -> {
+            output.writeLong(COOKIE_MARKER).writeLong(0);
+            writeFlowModFields(0, FLOW_ADD, add.priority(), output);
+            RuleCodec.writeAnyMplsMatch(output);
+            yield FLOW_MOD;
+          }
+          case ControllerMessage.DeleteMplsDropRule delete -> {
+            writeDeleteHeader(0, delete.priority(), output);
+            RuleCodec.writeAnyMplsMatch(output);
+            yield FLOW_MOD;
+          }
           case AddMeter add ->
               writeMeter(METER_ADD, add.meterId(), add.rateKbps(), add.burstKilobits(), output);
           case ModifyMeter modify ->

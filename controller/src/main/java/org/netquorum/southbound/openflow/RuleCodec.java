@@ -60,7 +60,22 @@ final class RuleCodec {
   /** {@code set_queue:1}, the queue of reserved traffic on a link. */
   private static final byte[] SET_RESERVED_QUEUE = HexFormat.of().parseHex("0015000800000001");
 
+  private static final int ANY_MPLS_MATCH_BYTES = 10;
+
   private RuleCodec() {}
+
+  static void writeAnyMplsMatch(ByteBuf output) {
+    output.writeShort(MATCH_TYPE_OXM).writeShort(ANY_MPLS_MATCH_BYTES);
+    output.writeInt(OXM_ETH_TYPE).writeShort(ETH_TYPE_MPLS);
+    output.writeZero(getPadding(ANY_MPLS_MATCH_BYTES));
+  }
+
+  /** Tests an {@code ofp_match} without padding, and does not consume it. */
+  static boolean isAnyMplsMatch(ByteBuf match) {
+    return match.capacity() == ANY_MPLS_MATCH_BYTES
+        && match.getInt(4) == OXM_ETH_TYPE
+        && match.getUnsignedShort(8) == ETH_TYPE_MPLS;
+  }
 
   static void writeMatch(FlowMatch match, ByteBuf output) {
     int start = output.writerIndex();

@@ -122,6 +122,7 @@ public sealed interface SwitchMessage {
       List<FlowRule> rules,
       List<DeleteUnrecognizedRule> unrecognizedRules,
       List<ForeignRule> foreignRules,
+      List<Integer> mplsDropPriorities,
       boolean last)
       implements SwitchMessage {}
 

@@ -99,6 +99,14 @@ public final class ForeignRuleAudit {
       }
       candidateIndex = (candidateIndex + 1) % candidates.size();
     }
-    owned.clearCondition(SwitchCondition.FOREIGN_RULE);
+    ForeignRule uncovered = owned.getRules().getMplsDrop().getUncoveredRule();
+    if (uncovered == null) {
+      owned.clearCondition(SwitchCondition.FOREIGN_RULE);
+    } else {
+      owned.raiseCondition(
+          SwitchCondition.FOREIGN_RULE,
+          "has a rule of another writer that can forward unknown labels: priority %d, cookie 0x%x"
+              .formatted(uncovered.priority(), uncovered.cookie()));
+    }
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
@@ -77,6 +78,7 @@ final class RefusalTracker {
     String subject =
         switch (command) {
           case AddRule _ -> "a rule";
+          case AddMplsDropRule _ -> "the drop rule for unknown labels";
           case AddMeter _, ModifyMeter _ -> "a meter";
           default -> "a deletion";
         };

@@ -3,6 +3,7 @@ package org.netquorum.southbound.rules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ public final class RuleAudit {
   /** The rules that were installed at the first request, and that no reply has listed yet. */
   private Set<FlowRule> unlistedRules = Set.of();
 
+  private Set<Integer> expectedMplsDropPriorities = Set.of();
+  private final Set<Integer> listedMplsDropPriorities = new HashSet<>();
+
   public RuleAudit(
       SwitchSession session, RuleTable rules, ForeignRuleAudit foreignAudit, int switchIndex) {
     this.session = session;
@@ -60,7 +64,7 @@ public final class RuleAudit {
     remainingTicks -= elapsedTicks;
     if (remainingTicks <= 0) {
       remainingTicks = PERIOD_TICKS;
-      if (!isListing() && !rules.isEmpty()) {
+      if (!isListing() && (!rules.isEmpty() || foreignAudit.getForeignCount() > 0)) {
         startListing();
       }
     }
@@ -78,6 +82,7 @@ public final class RuleAudit {
     // Foreign rules may share one cookie, which no page can divide.
     includesForeignRules = hasFewForeignRules || foreignAudit.hasCountChanged();
     unlistedRules = rules.collectInstalledRules();
+    expectedMplsDropPriorities = rules.getMplsDrop().copyInstalledPriorities();
     int pageCount = 1;
     while (pageCount < MAX_PAGE_COUNT && computeLargestPageSize(pageCount) > PAGE_RULE_COUNT) {
       pageCount *= 2;
@@ -141,6 +146,7 @@ public final class RuleAudit {
     }
     part.rules().forEach(unlistedRules::remove);
     foreignRules.addAll(part.foreignRules());
+    listedMplsDropPriorities.addAll(part.mplsDropPriorities());
     if (foreignRules.size() > TableContents.MAX_ENTRY_COUNT) {
       return true;
     }
@@ -158,10 +164,11 @@ public final class RuleAudit {
       return false;
     }
     if (includesForeignRules) {
+      rules.updateMplsDrop(foreignRules);
       foreignAudit.setListedRules(foreignRules);
     }
     // Our own commands may have changed a rule before its page.
-    boolean differs = unlistedRules.stream().anyMatch(rules::isInstalled);
+    boolean differs = unlistedRules.stream().anyMatch(rules::isInstalled) || (!expectedMplsDropPriorities.equals(listedMplsDropPriorities) && expectedMplsDropPriorities.equals(rules.getMplsDrop().copyInstalledPriorities()));
     clearListing();
     return differs;
   }
@@ -171,6 +178,7 @@ public final class RuleAudit {
     splitter = null;
     smallPages.clear();
     largePages.clear();
+    listedMplsDropPriorities.clear();
     foreignRules = new ArrayList<>();
     unlistedRules = Set.of();
   }

@@ -17,6 +17,7 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.wire.HopId;
 
@@ -30,6 +31,7 @@ public final class RuleTable {
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private IngressOrder ingressOrder = new IngressOrder();
   private RefusedMatchGuard refusedMatches = new RefusedMatchGuard();
+  private MplsDropEntry mplsDrop = new MplsDropEntry(List.of());
   private MeterTable meters;
   private @Nullable CommandWriter writer;
   private boolean hasOmittedRules;
@@ -155,6 +157,7 @@ public final class RuleTable {
   boolean matchesRuleCount(long ruleCount) {
     long knownCount =
         unrecognizedRuleCount
+            + mplsDrop.copyInstalledPriorities().size()
             + hops.values().stream().filter(HopEntry::hasInstalledRule).count()
             + ingresses.values().stream().mapToInt(IngressEntry::countInstalledRules).sum();
     return hasOmittedRules ? ruleCount >= knownCount : ruleCount == knownCount;
@@ -186,6 +189,8 @@ public final class RuleTable {
     unrecognizedRuleCount =
         actual.unrecognizedRules.stream().filter(rule -> rule.tableId() == 0).count();
     actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
+    mplsDrop = new MplsDropEntry(actual.mplsDropPriorities);
+    updateMplsDrop(actual.foreignRules);
     hops.values().forEach(newWriter::enqueueAfterListing);
     ingresses.values().forEach(newWriter::enqueueAfterListing);
     for (SwitchMessage.Meter meter : actual.meters) {
@@ -193,6 +198,18 @@ public final class RuleTable {
         releaseMeter(meter.meterId());
       }
     }
+  }
+
+  /** {@code foreignRules} must include all those of table 0. */
+  void updateMplsDrop(List<ForeignRule> foreignRules) {
+    mplsDrop.setForeignRules(foreignRules);
+    if (mplsDrop.getNextCommand() != null) {
+      enqueue(mplsDrop);
+    }
+  }
+
+  MplsDropEntry getMplsDrop() {
+    return mplsDrop;
   }
 
   /** Returns whether the switch is known to hold no rule for the hop match {@code key}. */

@@ -18,6 +18,7 @@ public final class TableContents {
   final List<FlowRule> rules = new ArrayList<>();
   final List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
   public final List<ForeignRule> foreignRules = new ArrayList<>();
+  final List<Integer> mplsDropPriorities = new ArrayList<>();
   final List<SwitchMessage.Meter> meters = new ArrayList<>();
 
   /** Whether a rule was removed during the listing. */
@@ -31,6 +32,7 @@ public final class TableContents {
     hasOmittedRules |= rules.size() < expectedCount;
     unrecognizedRules.addAll(part.unrecognizedRules());
     foreignRules.addAll(part.foreignRules());
+    mplsDropPriorities.addAll(part.mplsDropPriorities());
   }
 
   public void add(SwitchMessage.Meters part) {
@@ -48,6 +50,6 @@ public final class TableContents {
   }
 
   public int getEntryCount() {
-    return rules.size() + unrecognizedRules.size() + foreignRules.size() + meters.size();
+    return rules.size() + unrecognizedRules.size() + foreignRules.size() + mplsDropPriorities.size() + meters.size();
   }
 }

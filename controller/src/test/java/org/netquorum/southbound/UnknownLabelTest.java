@@ -1,0 +1,99 @@
+package org.netquorum.southbound;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteMplsDropRule;
+import org.netquorum.southbound.openflow.ForeignRule;
+
+/** The drop rule that keeps unknown labels from the rules of other writers, in virtual time. */
+class UnknownLabelTest {
+  private static final int OXM_ETH_TYPE = 0x80000a02;
+  private static final int MPLS = 0x8847;
+  private static final ForeignRule DEFAULT_RULE = new ForeignRule(0, 0, 0, 0, List.of(), false);
+
+  private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+  private final FakeSwitch target = fixture.getSwitch(0);
+
+  private void addForeignRule(int priority, int ethernetType, boolean isDropRule) {
+    var field = new ForeignRule.Field(OXM_ETH_TYPE, ethernetType, -1);
+    target.foreignRules.add(new ForeignRule(0, priority, 0, 0, List.of(field), isDropRule));
+  }
+
+  private void assertPrioritiesAfterAudit(Integer... expected) {
+    fixture.events.runFor(5500);
+    assertEquals(Set.of(expected), target.mplsDropPriorities);
+  }
+
+  private void assertConditions(SwitchCondition... expected) {
+    assertEquals(Stream.of(expected).map(condition -> "s0 " + condition).toList(), List.copyOf(fixture.getController(1).conditions.keySet()));
+  }
+
+  @Test
+  void dropRuleExistsOnlyWhileAForeignRuleCanForwardLabels() {
+    addForeignRule(100, 0x0800, /* isDropRule= */ false);
+    target.foreignRules.add(new ForeignRule(0, 0, 0, 0, List.of(), /* isDropRule= */ true));
+    assertPrioritiesAfterAudit();
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit(39_999);
+    assertConditions();
+    target.foreignRules.remove(DEFAULT_RULE);
+    assertPrioritiesAfterAudit();
+  }
+
+  @Test
+  void dropRuleOutlastsAuditsAndTakeoversAndIsRepaired() {
+    fixture.reserve(null, 1, 0, 1);
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit(39_999);
+    target.executed.clear();
+    target.listingCount = 0;
+    fixture.events.runFor(120_000);
+    assertEquals(1, target.listingCount);
+    fixture.assignOwner(0, 2);
+    assertPrioritiesAfterAudit(39_999);
+    assertEquals(List.of(), target.executed);
+    target.mplsDropPriorities.clear();
+    assertPrioritiesAfterAudit(39_999);
+    target.mplsDropPriorities.add(7);
+    assertPrioritiesAfterAudit(39_999);
+  }
+
+  @Test
+  void dropRuleMovesBelowForeignMplsRulesWithoutAGap() {
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit(39_999);
+    target.executed.clear();
+    addForeignRule(100, MPLS, /* isDropRule= */ false);
+    addForeignRule(99, MPLS, /* isDropRule= */ true);
+    addForeignRule(1, MPLS, /* isDropRule= */ true);
+    assertPrioritiesAfterAudit(98);
+    assertEquals(List.of(new AddMplsDropRule(98), new DeleteMplsDropRule(39_999)), target.executed);
+    assertConditions();
+  }
+
+  /** Asserts a symptom of the known issue SECURITY-23. */
+  @Test
+  void defaultRuleWithoutAFreePriorityAboveItIsOnlyReported() {
+    target.foreignRules.add(DEFAULT_RULE);
+    addForeignRule(1, MPLS, /* isDropRule= */ false);
+    assertPrioritiesAfterAudit();
+    assertConditions(SwitchCondition.FOREIGN_RULE);
+  }
+
+  @Test
+  void refusedDropRuleIsReportedAndRetried() {
+    target.refusal = command -> command instanceof AddMplsDropRule;
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit();
+    assertConditions(SwitchCondition.REFUSED_REQUEST);
+    target.refusal = _ -> false;
+    assertPrioritiesAfterAudit(39_999);
+    assertConditions();
+  }
+}
