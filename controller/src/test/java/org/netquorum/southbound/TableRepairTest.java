@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -118,7 +119,7 @@ class TableRepairTest {
     int listingCount = source.listingCount;
     fixture.events.runFor(20_000);
     assertEquals(listingCount, source.listingCount);
-    assertEquals(commandCount, source.executed.size());
+    assertEquals(List.of(new AddMplsDropRule(39_999)), source.executed.subList(commandCount, source.executed.size()));
   }
 
   @Test
