@@ -361,7 +361,8 @@ public final class SimulatedSwitch {
 
     private void sendRules(int xid, Predicate<FlowRule> filter) {
       for (FlowRule rule : tables.listRules().stream().filter(filter).toList()) {
-        sendReply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), List.of(), false));
+        sendReply(
+            xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), List.of(), false));
       }
       sendReply(xid, new SwitchMessage.Rules(List.of(), List.of(), List.of(), List.of(), true));
     }

@@ -95,7 +95,8 @@ public final class SwitchTables {
             .filter(rule -> rule.meterId() == meterId)
             .forEach(rule -> removeRule(rule.match(), onRemoved));
       }
-      case ControllerMessage.AddMplsDropRule _ -> throw new AssertionError("a switch without foreign rules needs no MPLS drop rule");
+      case ControllerMessage.AddMplsDropRule _ ->
+          throw new AssertionError("a switch without foreign rules needs no MPLS drop rule");
       case DeleteLegacyRule _, DeleteUnrecognizedRule _, ControllerMessage.DeleteMplsDropRule _ -> {
         // The tables hold no such rule, and deleting an absent rule succeeds.
       }

@@ -158,7 +158,8 @@ public final class FakeSwitch {
   private List<ForeignRule> listForeignRules() {
     return Stream.concat(
             foreignRules.stream(),
-            foreignMeterIds.stream().map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of(), false)))
+            foreignMeterIds.stream()
+                .map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of(), false)))
         .toList();
   }
 
@@ -246,7 +247,8 @@ public final class FakeSwitch {
       }
       case DeleteUnrecognizedRule _ -> {}
       case ControllerMessage.AddMplsDropRule(int priority) -> mplsDropPriorities.add(priority);
-      case ControllerMessage.DeleteMplsDropRule(int priority) -> mplsDropPriorities.remove(priority);
+      case ControllerMessage.DeleteMplsDropRule(int priority) ->
+          mplsDropPriorities.remove(priority);
     }
     executed.add(command);
     commandListener.run();
@@ -341,7 +343,8 @@ public final class FakeSwitch {
         }
         case ControllerMessage.ListRulePage(RulePage page) -> {
           listingCount += (int) page.cookie() == 0 ? 1 : 0;
-          replyWithRules(xid, page::containsRule, selectForeignRules(page), selectMplsDropPriorities(page));
+          replyWithRules(
+              xid, page::containsRule, selectForeignRules(page), selectMplsDropPriorities(page));
         }
         case ControllerMessage.CountRulePage(RulePage page) ->
             reply(
@@ -401,7 +404,11 @@ public final class FakeSwitch {
       reply(xid, new SwitchMessage.RoleReply(role, generation));
     }
 
-    private void replyWithRules(int xid, Predicate<FlowRule> filter, List<ForeignRule> foreign, List<Integer> dropPriorities) {
+    private void replyWithRules(
+        int xid,
+        Predicate<FlowRule> filter,
+        List<ForeignRule> foreign,
+        List<Integer> dropPriorities) {
       List<FlowRule> listed = listRules().stream().filter(filter).toList();
       maxListedCount = Math.max(maxListedCount, listed.size() + foreign.size());
       for (FlowRule rule : listed) {
@@ -475,8 +482,12 @@ public final class FakeSwitch {
           replyWithRules(xid, _ -> true, listForeignRules(), List.copyOf(mplsDropPriorities));
         }
         case RULE_COUNT ->
-            reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size() + foreignRules.size()));
-        case OWN_RULE_COUNT -> reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size()));
+            reply(
+                xid,
+                new SwitchMessage.RuleCount(
+                    listRules().size() + mplsDropPriorities.size() + foreignRules.size()));
+        case OWN_RULE_COUNT ->
+            reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size()));
         case GROUPS -> reply(xid, new SwitchMessage.GroupBucketCount((int) marker));
         case METERS -> replyWithMeters(xid, _ -> true);
       }

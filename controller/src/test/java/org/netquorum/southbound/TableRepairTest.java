@@ -111,7 +111,8 @@ class TableRepairTest {
     int commandCount = source.executed.size();
     for (long index = 0; index < 3000; index++) {
       int priority = index == 1234 ? 50_000 : 100;
-      source.foreignRules.add(new ForeignRule(0, priority, index << cookieShift, 0, List.of(), false));
+      source.foreignRules.add(
+          new ForeignRule(0, priority, index << cookieShift, 0, List.of(), false));
     }
     fixture.events.runFor(5500);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
@@ -119,7 +120,9 @@ class TableRepairTest {
     int listingCount = source.listingCount;
     fixture.events.runFor(20_000);
     assertEquals(listingCount, source.listingCount);
-    assertEquals(List.of(new AddMplsDropRule(39_999)), source.executed.subList(commandCount, source.executed.size()));
+    assertEquals(
+        List.of(new AddMplsDropRule(39_999)),
+        source.executed.subList(commandCount, source.executed.size()));
   }
 
   @Test

@@ -31,7 +31,9 @@ class UnknownLabelTest {
   }
 
   private void assertConditions(SwitchCondition... expected) {
-    assertEquals(Stream.of(expected).map(condition -> "s0 " + condition).toList(), List.copyOf(fixture.getController(1).conditions.keySet()));
+    assertEquals(
+        Stream.of(expected).map(condition -> "s0 " + condition).toList(),
+        List.copyOf(fixture.getController(1).conditions.keySet()));
   }
 
   @Test

@@ -11,7 +11,8 @@ import java.util.List;
  * @param fields the match fields of 16 or 32 bits, which include all that our rules use
  * @param isDropRule whether the rule has no instructions
  */
-public record ForeignRule(int tableId, int priority, long cookie, int meterId, List<Field> fields, boolean isDropRule) {
+public record ForeignRule(
+    int tableId, int priority, long cookie, int meterId, List<Field> fields, boolean isDropRule) {
   /** {@code header} is the OXM header of the field without a mask. */
   public record Field(int header, int value, int mask) {
     /** Returns whether no packet satisfies both this field and {@code match}. */

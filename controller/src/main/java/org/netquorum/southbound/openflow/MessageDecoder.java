@@ -241,7 +241,12 @@ final class MessageDecoder {
         int meterId = RuleCodec.findMeterId(instructions);
         foreignRules.add(
             new ForeignRule(
-                tableId, priority, cookie, meterId, RuleCodec.readFields(encodedMatch), isDropRule));
+                tableId,
+                priority,
+                cookie,
+                meterId,
+                RuleCodec.readFields(encodedMatch),
+                isDropRule));
         continue;
       }
       if (tableId == 0 && isDropRule && RuleCodec.isAnyMplsMatch(encodedMatch)) {
@@ -267,6 +272,7 @@ final class MessageDecoder {
                 ByteBufUtil.getBytes(flow, FLOW_STATISTICS_BYTES, paddedLength)));
       }
     }
-    return new SwitchMessage.Rules(rules, unrecognizedRules, foreignRules, mplsDropPriorities, last);
+    return new SwitchMessage.Rules(
+        rules, unrecognizedRules, foreignRules, mplsDropPriorities, last);
   }
 }

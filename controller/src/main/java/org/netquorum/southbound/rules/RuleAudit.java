@@ -168,7 +168,11 @@ public final class RuleAudit {
       foreignAudit.setListedRules(foreignRules);
     }
     // Our own commands may have changed a rule before its page.
-    boolean differs = unlistedRules.stream().anyMatch(rules::isInstalled) || (!expectedMplsDropPriorities.equals(listedMplsDropPriorities) && expectedMplsDropPriorities.equals(rules.getMplsDrop().copyInstalledPriorities()));
+    boolean differs =
+        unlistedRules.stream().anyMatch(rules::isInstalled)
+            || (!expectedMplsDropPriorities.equals(listedMplsDropPriorities)
+                && expectedMplsDropPriorities.equals(
+                    rules.getMplsDrop().copyInstalledPriorities()));
     clearListing();
     return differs;
   }

@@ -50,6 +50,10 @@ public final class TableContents {
   }
 
   public int getEntryCount() {
-    return rules.size() + unrecognizedRules.size() + foreignRules.size() + mplsDropPriorities.size() + meters.size();
+    return rules.size()
+        + unrecognizedRules.size()
+        + foreignRules.size()
+        + mplsDropPriorities.size()
+        + meters.size();
   }
 }
