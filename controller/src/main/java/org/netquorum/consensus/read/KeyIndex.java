@@ -36,7 +36,8 @@ public final class KeyIndex implements EntryObserver {
   /** The result may exceed the last index, and ignores entries that only a snapshot covers. */
   long getNewestIndex(int stateClass, long key) {
     if (key == ReplicatedLog.ALL_KEYS) {
-      return anyCommandIndex[stateClass];
+      // allKeysIndex also has the entries of another class that touch every key.
+      return Math.max(anyCommandIndex[stateClass], allKeysIndex[stateClass]);
     }
     long[] fields = buckets[stateClass];
     int offset = getBucketOffset(key);

@@ -29,6 +29,16 @@ class KeyIndexTest {
   }
 
   @Test
+  void classWideOwnershipReadCoversInventoryChangesAndLaterAssignments() {
+    KeyIndex index = new KeyIndex(16);
+    index.onAppended(5, createClassWideEntry(RESERVATION));
+    index.onAppended(6, createEntry(RESERVATION, 1));
+    assertEquals(5, index.getNewestIndex(OWNERSHIP, ReplicatedLog.ALL_KEYS));
+    index.onAppended(7, createEntry(OWNERSHIP, 1));
+    assertEquals(7, index.getNewestIndex(OWNERSHIP, ReplicatedLog.ALL_KEYS));
+  }
+
+  @Test
   void onlyAMembershipChangeTouchesTheMembersKey() {
     KeyIndex index = new KeyIndex(16);
     EntryPayload configuration =
