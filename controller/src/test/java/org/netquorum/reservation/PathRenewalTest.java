@@ -45,12 +45,16 @@ class PathRenewalTest {
 
   private void reportRefusedMove(long installedPathRevision, boolean areHopsConfirmed) {
     refuseRules("b");
+    reportBlockedIngress(installedPathRevision, areHopsConfirmed, List.of());
+  }
+
+  private void reportBlockedIngress(long installedPathRevision, boolean areHopsConfirmed, List<Integer> lostHops) {
     owner
         .manager
         .getBlockedIngressListener()
         .onBlockedIngressChanged(
             installed.slot(),
-            new BlockedIngress(getRecord(), installedPathRevision, areHopsConfirmed));
+            new BlockedIngress(getRecord(), installedPathRevision, areHopsConfirmed, lostHops));
     cluster.advanceMillis(1000);
   }
 
@@ -168,6 +172,45 @@ class PathRenewalTest {
     cluster.confirmsIngress = true;
     cluster.advanceMillis(3000);
     assertConfirmedBookings(0, directMbps);
+  }
+
+  @Test
+  void refusedResizeIsTornDownIfItsEarlierPathLosesATransitRule() {
+    cluster.resize("r", 50);
+    cluster.advanceMillis(100);
+    refuseRules("x");
+    refuseRules("b");
+    reportBlockedIngress(installed.revision(), /* areHopsConfirmed= */ false, List.of(0));
+    assertTeardownAndRestoration(50);
+  }
+
+  @Test
+  void refusedResizeIsNotTornDownIfTheLostRuleIsThatOfTheFullTable() {
+    cluster.resize("r", 50);
+    cluster.advanceMillis(100);
+    refuseRules("x");
+    refuseRules("b");
+    reportBlockedIngress(installed.revision(), /* areHopsConfirmed= */ false, List.of(0, 1));
+    assertEquals(ReservationRecord.Phase.ACTIVE, getRecord().phase());
+  }
+
+  @Test
+  void refusedResizeIsNotTornDownIfItsPathsShareNoFullTable() {
+    ScriptedCluster diamond = new ScriptedCluster("a x 10 1", "x b 10 1", "a y 100 5", "y b 100 5");
+    diamond.await(diamond.reserve(1, "r", "a", "b", 10));
+    long installedRevision = diamond.getState().findRecord("r").revision();
+    diamond.confirmsIngress = false;
+    diamond.resize("r", 50);
+    diamond.advanceMillis(100);
+    for (String switchId : List.of("x", "y")) {
+      diamond.linkStates.setCondition(
+          diamond.getState().getInventory().findSwitch(switchId), SwitchCondition.REFUSED_RULE);
+    }
+    ReservationRecord resized = diamond.getState().findRecord("r");
+    diamond.replicas.get(1).manager.getBlockedIngressListener()
+        .onBlockedIngressChanged(resized.slot(), new BlockedIngress(resized, installedRevision, false, List.of(0)));
+    diamond.advanceMillis(3000);
+    assertEquals(resized.revision(), diamond.getState().findRecord("r").revision());
   }
 
   @Test

@@ -287,7 +287,7 @@ class RestorationProgressTest {
         new BlockedIngress(
             record,
             record.paths().get(installedPathIndex).revision(),
-            /* areHopsConfirmed= */ true));
+            /* areHopsConfirmed= */ true, List.of()));
     return listener;
   }
 

@@ -200,6 +200,7 @@ class FullTableTest {
     fixture.messageLoss = () -> false;
     fixture.events.runFor(500);
     assertFalse(blockedBySlot.get(slot).areHopsConfirmed());
+    assertEquals(List.of(0), blockedBySlot.get(slot).lostHops());
     fixture.resize(slot, 3);
     fixture.events.runFor(50);
     assertFalse(blockedBySlot.get(slot).areHopsConfirmed());

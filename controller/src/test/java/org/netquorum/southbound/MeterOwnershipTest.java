@@ -174,6 +174,17 @@ class MeterOwnershipTest {
     assertEquals(Map.of(101, 600L), source.meterBursts);
   }
 
+  /** Asserts the symptom of the known issue MINOR-35. */
+  @Test
+  void meterThatWasSharedAtATakeoverStaysWithoutAFurtherReconciliation() {
+    source.foreignMeterIds.add(101);
+    fixture.assignOwner(0, 2);
+    awaitConvergence();
+    source.foreignMeterIds.clear();
+    fixture.events.runFor(125_000);
+    assertEquals(Map.of(101, 100_000L, 102, 100_000L), source.meterRates, "MINOR-35 is fixed");
+  }
+
   /** Asserts the symptom of the known issue MINOR-30. */
   @Test
   void meterWithUnrecordedBurstSettingsStaysUnused() {

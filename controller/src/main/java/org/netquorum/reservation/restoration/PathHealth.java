@@ -90,15 +90,29 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether the record's current path is intact and uses a full table, and an earlier path
-   * may occupy one.
+   * Returns whether the record's current path is intact and needs a full table in which an earlier
+   * path may hold an entry. Otherwise a teardown frees nothing that the current path needs.
    */
-  boolean mayBlockOwnPath(ReservationRecord record) {
+  boolean mayBlockOwnPath(ReservationRecord record, BlockedIngress blocked) {
     PathVersion current = record.getCurrentPath();
-    return current != null
-        && !isFreshlyBroken(record, current)
-        && usesFullTable(record, current)
-        && record.paths().stream().filter(path -> usesFullTable(record, path)).count() > 1;
+    if (current == null || record.paths().size() == 1 || isFreshlyBroken(record, current)) {
+      return false;
+    }
+    Inventory inventory = state.getInventory();
+    BitSet occupiedSwitches = new BitSet();
+    for (PathVersion path : record.paths().subList(0, record.paths().size() - 1)) {
+      boolean isInstalled = path.revision() == blocked.installedPathRevision();
+      for (int hop = 0; hop < path.links().length; hop++) {
+        if (!isInstalled || !blocked.lostHops().contains(hop)) {
+          occupiedSwitches.set(inventory.getTarget(path.links()[hop]));
+        }
+      }
+    }
+    return hasCondition(record.demand().source(), SwitchCondition.REFUSED_METER)
+        || Arrays.stream(current.links())
+            .map(inventory::getTarget)
+            .filter(occupiedSwitches::get)
+            .anyMatch(target -> hasCondition(target, SwitchCondition.REFUSED_RULE));
   }
 
   /**

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -132,10 +133,10 @@ public final class IngressGate implements HopExchange.Listener {
   }
 
   /**
-   * Returns whether a hop of {@code path} has lost its rule. Until {@link #cancel}, wakes {@code
-   * entry} when that changes.
+   * Returns the hops of {@code path} that have lost their rule. Until {@link #cancel}, wakes {@code
+   * entry} when they change.
    */
-  public boolean trackLostHops(int slot, PathVersion path, IngressEntry entry) {
+  public List<Integer> trackLostHops(int slot, PathVersion path, IngressEntry entry) {
     return lostHops.trackPath(slot, path, entry);
   }
 

@@ -2,6 +2,7 @@ package org.netquorum.southbound.confirmation;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PathVersion;
@@ -27,8 +28,8 @@ final class LostHopTracker {
     this.inventory = inventory;
   }
 
-  /** Returns whether a hop of {@code path} is lost, and wakes {@code entry} when that changes. */
-  boolean trackPath(int slot, PathVersion path, IngressEntry entry) {
+  /** Returns the lost hops of {@code path}, and wakes {@code entry} when they change. */
+  List<Integer> trackPath(int slot, PathVersion path, IngressEntry entry) {
     TrackedPath tracked = pathsBySlot.get(slot);
     if (tracked == null
         || !tracked.entry().equals(entry)
@@ -36,7 +37,7 @@ final class LostHopTracker {
       tracked = new TrackedPath(slot, path, entry, new BitSet());
       pathsBySlot.put(slot, tracked);
     }
-    return !tracked.lostHops().isEmpty();
+    return tracked.lostHops().stream().boxed().toList();
   }
 
   void removePath(int slot, IngressEntry entry) {

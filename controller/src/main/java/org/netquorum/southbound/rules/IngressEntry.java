@@ -42,7 +42,7 @@ public class IngressEntry extends TableEntry {
     long confirmedPathRevision;
 
     boolean isReportedBlocked;
-    boolean hasReportedLostHop;
+    List<Integer> reportedLostHops = List.of();
 
     Claim(ReservationRecord record) {
       this.record = record;
@@ -444,19 +444,18 @@ public class IngressEntry extends TableEntry {
   private void setBlocked(Claim claim, boolean isBlocked) {
     ReservationRecord record = claim.record;
     PathVersion installedPath = isBlocked ? findInstalledPath(record) : null;
-    boolean hasLostHop =
-        installedPath != null
-            && context.ingressGate().trackLostHops(record.slot(), installedPath, this);
-    if (isBlocked != claim.isReportedBlocked || hasLostHop != claim.hasReportedLostHop) {
+    List<Integer> lostHops =
+        installedPath == null ? List.of() : context.ingressGate().trackLostHops(record.slot(), installedPath, this);
+    if (isBlocked != claim.isReportedBlocked || !lostHops.equals(claim.reportedLostHops)) {
       claim.isReportedBlocked = isBlocked;
-      claim.hasReportedLostHop = hasLostHop;
+      claim.reportedLostHops = lostHops;
       long installedRevision = installedPath == null ? 0 : installedPath.revision();
       boolean areHopsConfirmed =
-          !hasLostHop
+          lostHops.isEmpty()
               && (installedRevision <= record.retiredRevision()
                   || installedRevision == claim.confirmedPathRevision);
       BlockedIngress blocked =
-          isBlocked ? new BlockedIngress(record, installedRevision, areHopsConfirmed) : null;
+          isBlocked ? new BlockedIngress(record, installedRevision, areHopsConfirmed, lostHops) : null;
       context.ingressReporter().reportBlocked(record.slot(), blocked);
     }
   }
