@@ -29,3 +29,15 @@ A teardown by the hop's owner was rejected, since only the ingress knows whether
 **Test.** `FullTableTest.blockedIngressReportsTheLossAndRepair*` fails without the fix, for a refused rule and a refused meter. The reproduction on Open vSwitch ends `INSTALLED` and delivers.
 
 **Cost.** A field in `HopBatch`, and one item per retry of a lost rule. A lost report delays the teardown by up to 3 s.
+
+## A regression of that fix
+
+**Found by** an independent model tester. A transit switch refused the new path, and another refused the old path's lost rule for 1 s. The teardown freed nothing, and the resized reservation no longer fitted its old path, so it stayed `DOWN`.
+
+**Cause.** `PathHealth.mayBlockOwnPath` only counted the paths that cross any refusing switch, and a switch that reports a loss always refuses.
+
+**Fix.** A teardown needs refused meters, or a refusing switch of the new path at which an earlier path has a rule that is not lost.
+
+**Test.** Both cases of `PathRenewalTest.refusedResizeIsNotTornDown*` fail without it. This reproduction and the previous one deliver.
+
+**Cost.** A loss that would have healed still causes the teardown if the paths share a full table.
