@@ -48,7 +48,8 @@ class PathRenewalTest {
     reportBlockedIngress(installedPathRevision, areHopsConfirmed, List.of());
   }
 
-  private void reportBlockedIngress(long installedPathRevision, boolean areHopsConfirmed, List<Integer> lostHops) {
+  private void reportBlockedIngress(
+      long installedPathRevision, boolean areHopsConfirmed, List<Integer> lostHops) {
     owner
         .manager
         .getBlockedIngressListener()
@@ -207,8 +208,13 @@ class PathRenewalTest {
           diamond.getState().getInventory().findSwitch(switchId), SwitchCondition.REFUSED_RULE);
     }
     ReservationRecord resized = diamond.getState().findRecord("r");
-    diamond.replicas.get(1).manager.getBlockedIngressListener()
-        .onBlockedIngressChanged(resized.slot(), new BlockedIngress(resized, installedRevision, false, List.of(0)));
+    diamond
+        .replicas
+        .get(1)
+        .manager
+        .getBlockedIngressListener()
+        .onBlockedIngressChanged(
+            resized.slot(), new BlockedIngress(resized, installedRevision, false, List.of(0)));
     diamond.advanceMillis(3000);
     assertEquals(resized.revision(), diamond.getState().findRecord("r").revision());
   }

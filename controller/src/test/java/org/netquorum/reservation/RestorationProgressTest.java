@@ -287,7 +287,8 @@ class RestorationProgressTest {
         new BlockedIngress(
             record,
             record.paths().get(installedPathIndex).revision(),
-            /* areHopsConfirmed= */ true, List.of()));
+            /* areHopsConfirmed= */ true,
+            List.of()));
     return listener;
   }
 

@@ -423,7 +423,9 @@ public final class Restorer
   /** Covers the deadlocks that only the ingress can see, since the earlier path looks intact. */
   private boolean isBlockedByOwnRules(ReservationRecord record) {
     BlockedIngress blocked = blockedIngressesBySlot.get(record.slot());
-    return blocked != null && isIngressBlocked(record) && pathHealth.mayBlockOwnPath(record, blocked);
+    return blocked != null
+        && isIngressBlocked(record)
+        && pathHealth.mayBlockOwnPath(record, blocked);
   }
 
   private void proposeBatch(long inventoryRevision, List<Plan> plans) {

@@ -445,7 +445,9 @@ public class IngressEntry extends TableEntry {
     ReservationRecord record = claim.record;
     PathVersion installedPath = isBlocked ? findInstalledPath(record) : null;
     List<Integer> lostHops =
-        installedPath == null ? List.of() : context.ingressGate().trackLostHops(record.slot(), installedPath, this);
+        installedPath == null
+            ? List.of()
+            : context.ingressGate().trackLostHops(record.slot(), installedPath, this);
     if (isBlocked != claim.isReportedBlocked || !lostHops.equals(claim.reportedLostHops)) {
       claim.isReportedBlocked = isBlocked;
       claim.reportedLostHops = lostHops;
@@ -455,7 +457,9 @@ public class IngressEntry extends TableEntry {
               && (installedRevision <= record.retiredRevision()
                   || installedRevision == claim.confirmedPathRevision);
       BlockedIngress blocked =
-          isBlocked ? new BlockedIngress(record, installedRevision, areHopsConfirmed, lostHops) : null;
+          isBlocked
+              ? new BlockedIngress(record, installedRevision, areHopsConfirmed, lostHops)
+              : null;
       context.ingressReporter().reportBlocked(record.slot(), blocked);
     }
   }
