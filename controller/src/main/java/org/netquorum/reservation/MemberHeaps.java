@@ -17,9 +17,9 @@ import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * Learns the smallest heap among the members. A heap changes only with a restart, so each process
- * asks every member until it has an answer, and tells its own size with the question. A member that
- * is down keeps the newest size that any peer knows, also across restarts. State thread only.
+ * Learns the smallest heap among the members. Each process sends the sizes that it knows to every
+ * member, until that member has reported the same ones. A member that is down keeps the newest size
+ * that any peer knows, also across restarts. State thread only.
  */
 public final class MemberHeaps {
   private static final long QUERY_INTERVAL_NANOS = 100_000_000L;
@@ -31,7 +31,10 @@ public final class MemberHeaps {
   private final PeerChannel channel;
   private final Map<Integer, Heap> heapsById = new HashMap<>();
   private final HeapStore store;
-  private final Set<Integer> answeredIds = new HashSet<>();
+
+  /** The peers whose last report equals {@link #heapsById}. */
+  private final Set<Integer> agreeingIds = new HashSet<>();
+
   private volatile Heap smallestHeap;
 
   public MemberHeaps(
@@ -56,6 +59,9 @@ public final class MemberHeaps {
                     .setSizeBytes(size.bytes())
                     .setVersion(size.version())
                     .build()));
+    if (localHeap.getVersion() > 0) {
+      saveHeaps();
+    }
     channel.setReceiver(this::receiveReport);
     scheduler.repeat(QUERY_INTERVAL_NANOS, this::queryMembers);
   }
@@ -68,7 +74,7 @@ public final class MemberHeaps {
   private void queryMembers() {
     updateSmallestHeap();
     for (Member member : members.get()) {
-      if (member.id() != localHeap.getControllerId() && !answeredIds.contains(member.id())) {
+      if (member.id() != localHeap.getControllerId() && !agreeingIds.contains(member.id())) {
         sendReport(member.id(), /* isAnswer= */ false);
       }
     }
@@ -76,21 +82,28 @@ public final class MemberHeaps {
 
   private void receiveReport(int senderId, byte[] message) throws IOException {
     HeapReport report = HeapReport.parseFrom(message);
-    if (report.getAnswer()) {
-      answeredIds.add(senderId);
-    }
     Map<Integer, Heap> previous = Map.copyOf(heapsById);
     report.getHeapsList().forEach(this::mergeHeap);
     if (!heapsById.equals(previous)) {
       updateSmallestHeap();
-      store.saveSizes(
-          Map.copyOf(
-              Maps.transformValues(
-                  heapsById, heap -> new HeapStore.Size(heap.getSizeBytes(), heap.getVersion()))));
+      saveHeaps();
+      agreeingIds.clear();
+    }
+    if (Set.copyOf(report.getHeapsList()).containsAll(heapsById.values())) {
+      agreeingIds.add(senderId);
+    } else {
+      agreeingIds.remove(senderId);
     }
     if (!report.getAnswer()) {
       sendReport(senderId, /* isAnswer= */ true);
     }
+  }
+
+  private void saveHeaps() {
+    store.saveSizes(
+        Map.copyOf(
+            Maps.transformValues(
+                heapsById, heap -> new HeapStore.Size(heap.getSizeBytes(), heap.getVersion()))));
   }
 
   private void sendReport(int receiverId, boolean isAnswer) {
@@ -115,7 +128,6 @@ public final class MemberHeaps {
     }
     localHeap = localHeap.toBuilder().setVersion(heap.getVersion() + 1).build();
     heapsById.put(id, localHeap);
-    answeredIds.clear();
   }
 
   private void updateSmallestHeap() {

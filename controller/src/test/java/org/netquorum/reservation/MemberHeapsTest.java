@@ -24,16 +24,19 @@ class MemberHeapsTest {
   private MemberHeaps startController(int localId, long heapBytes) {
     PeerChannel channel =
         new PeerChannel() {
+          private Receiver localReceiver;
+
           @Override
           public void send(int controllerId, byte[] message) {
             Receiver receiver = receiversById.get(controllerId);
-            if (receiver != null && receiversById.containsKey(localId)) {
+            if (receiver != null && localReceiver.equals(receiversById.get(localId))) {
               scheduler.execute(() -> assertDoesNotThrow(() -> receiver.receive(localId, message)));
             }
           }
 
           @Override
           public void setReceiver(Receiver receiver) {
+            localReceiver = receiver;
             receiversById.put(localId, receiver);
           }
         };
@@ -78,6 +81,28 @@ class MemberHeapsTest {
     receiversById.remove(3);
     assertEquals(500, startController(2, 500).getSmallestHeap().getSizeBytes());
     assertEquals(500, startController(1, 500).getSmallestHeap().getSizeBytes());
+  }
+
+  @Test
+  void everyPeerLearnsEachIncreaseOfAHeap() {
+    List<MemberHeaps> peers = List.of(startController(1, 500), startController(2, 500));
+    for (long heapBytes : new long[] {100, 200, 300, 400}) {
+      startController(3, heapBytes);
+      peers.forEach(peer -> assertEquals(heapBytes, peer.getSmallestHeap().getSizeBytes()));
+    }
+  }
+
+  @Test
+  void sizeReachesAPeerThatItsMemberCannotReach() {
+    MemberHeaps first = startController(1, 500);
+    startController(2, 500);
+    startController(3, 400);
+    PeerChannel.Receiver receiver = receiversById.remove(1);
+    startController(3, 100);
+    receiversById.remove(3);
+    receiversById.put(1, receiver);
+    scheduler.advanceMillis(1000);
+    assertEquals(100, first.getSmallestHeap().getSizeBytes());
   }
 
   @Test
