@@ -1,4 +1,4 @@
-# MINOR-31: a removed controller that still runs keeps its switch connections (open)
+# MINOR-31: a removed controller that still runs keeps its switch connections
 
 **Found by** an independent model tester of request histories.
 
@@ -6,6 +6,10 @@
 
 **Cause,** by reading. `IsolationDetector` counts the live voters, but not whether its own controller is one. The emulator dials its fallback only when few connections remain.
 
-**Fix.** Not reached. A controller that is not a member could close its standby connections, as an isolated one does.
+**Fix.** A controller that has not been a member for 3 s closes all its switch connections, and accepts none.
 
-**Test.** `known-issues/run MINOR-31` is expected to fail.
+**Failed attempt.** Closing only the standby connections, as an isolated controller does, left the script failing: a former owner keeps the connections that it once fenced.
+
+**Test.** `IsolationDetectorTest`. With the tester's script, the failover takes 1 s.
+
+**Cost.** Switches connect to a new controller only after its addition, within their backoff.

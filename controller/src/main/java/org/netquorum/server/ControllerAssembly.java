@@ -287,7 +287,7 @@ public final class ControllerAssembly {
     view.start();
     ownership.start();
     southbound.start();
-    new IsolationDetector(log::getVoterIds, network.getHealth(), southbound::setIsolated)
+    new IsolationDetector(config.id(), log::getVoterIds, network.getHealth(), southbound::setIsolated, southbound::closeConnections)
         .start(stateThread);
     policy.start();
     stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);

@@ -175,6 +175,11 @@ public final class Southbound {
     switchScheduler.execute(() -> sessions.setIsolated(isolated));
   }
 
+  /** Also closes the connections that this controller has fenced. Callable from any thread. */
+  public void closeConnections() {
+    switchScheduler.execute(sessions::closeSessions);
+  }
+
   /** Starts the handshake on a new connection. Switch thread only. */
   public SwitchConnection.Handler accept(SwitchConnection connection) {
     return sessions.accept(connection);

@@ -100,6 +100,10 @@ public final class SessionRegistry {
     }
   }
 
+  public void closeSessions() {
+    sessions.forEach(SwitchSession::closeQuietly);
+  }
+
   void onIdentified(SwitchSession session, long dpid) {
     List<SwitchSession> siblings = sessionsByDpid.computeIfAbsent(dpid, _ -> new ArrayList<>(1));
     // A restarted switch resets its half-open connections when they carry data.

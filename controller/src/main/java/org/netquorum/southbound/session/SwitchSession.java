@@ -219,7 +219,13 @@ public final class SwitchSession implements SwitchConnection.Handler {
 
   /** Closes without a log line, since the switch reconnects repeatedly. */
   void closeUnlessFenced() {
-    if (state != State.CLOSED && !wasFenced()) {
+    if (!wasFenced()) {
+      closeQuietly();
+    }
+  }
+
+  void closeQuietly() {
+    if (state != State.CLOSED) {
       state = State.CLOSED;
       connection.close();
     }
