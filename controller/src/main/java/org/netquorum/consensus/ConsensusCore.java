@@ -336,7 +336,7 @@ final class ConsensusCore {
       current = MemberCodec.mergeMembers(List.of(replica.floor().getMembers(), current));
     }
     if (!replica.hasCaughtUp()) {
-      current = MemberCodec.mergeMembers(List.of(replica.options().members(), current));
+      current = addConfiguredMembers(current);
     }
     members = current;
     removedMembers =
@@ -344,5 +344,18 @@ final class ConsensusCore {
             ? replica.floor().getRemovedMembers()
             : List.of();
     peers.updateFilter(getLeaderId());
+  }
+
+  /**
+   * The configuration file is not updated with the log, so its addresses take precedence only if
+   * {@code logged} lacks this controller's own: the peers then cannot dial it, and may have moved too.
+   */
+  private List<Member> addConfiguredMembers(List<Member> logged) {
+    List<Member> configured = replica.options().members();
+    boolean hasLoggedAddress =
+        configured.stream()
+            .anyMatch(member -> member.id() == replica.getLocalId() && logged.contains(member));
+    return MemberCodec.mergeMembers(
+        hasLoggedAddress ? List.of(logged, configured) : List.of(configured, logged));
   }
 }

@@ -74,7 +74,10 @@ public final class Controller {
     PeerNetwork network = environment.getPeerTransport();
     network.start(
         config.bindAddress(), local, config.flowCacheLag(), assembly.getLog().getIncarnation());
-    network.setMembers(assembly.getLog().getMembers());
+    // On another thread, this could overwrite a newer list from the log's listener.
+    environment
+        .getScheduler(ControllerThread.STATE)
+        .execute(() -> network.setMembers(assembly.getLog().getMembers()));
     assembly
         .getSouthbound()
         .listen(

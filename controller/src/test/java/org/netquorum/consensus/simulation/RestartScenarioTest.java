@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.consensus.simulation.SimulatedCluster.listIds;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.netquorum.model.Member;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.log.Vote;
@@ -27,6 +30,34 @@ class RestartScenarioTest {
       assertNotEquals(incarnation, scenario.getController(id).getLog().getIncarnation());
       assertEquals(version, scenario.read(id));
     }
+  }
+
+  @Test
+  void configuredAddressesOverrideTheLogOnlyOnAControllerThatHasMoved() {
+    List<Integer> editedIds = new ArrayList<>();
+    UnaryOperator<Member> editor =
+        member ->
+            editedIds.contains(member.id())
+                ? new Member(member.id(), member.region(), "edited" + member.id(), 1, 2, 3)
+                : member;
+    Scenario scenario =
+        new Scenario(
+            ClusterSettings.create(3)
+                .withOptions(options ->
+                    ConsensusOptions.create(
+                        options.localId(), options.members().stream().map(editor).toList(), null)));
+    List<Member> logged = scenario.getController(1).getLog().getMembers();
+    listIds(2, 3).forEach(id -> scenario.getController(id).killProcess());
+
+    editedIds.add(2);
+    scenario.restartControllers(List.of(1), SimulatedController::killProcess);
+    scenario.runFor(500);
+    assertEquals(logged, scenario.getController(1).getLog().getMembers());
+
+    editedIds.add(1);
+    scenario.restartControllers(List.of(1), SimulatedController::killProcess);
+    scenario.runFor(500);
+    assertEquals(logged.stream().map(editor).toList(), scenario.getController(1).getLog().getMembers());
   }
 
   @Test
