@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.operations.Prerequisites;
 
@@ -17,6 +17,10 @@ import org.netquorum.operations.Prerequisites;
 @Tag("cluster")
 class AuditTest {
   private static final Path HOME = Path.of(System.getProperty("netquorum.home"));
+
+  /** On few cores, the starts of the controllers take most of the time. */
+  private static final int TIMEOUT_SECONDS =
+      Runtime.getRuntime().availableProcessors() < 4 ? 3000 : 1500;
 
   @TempDir Path directory;
 
@@ -32,8 +36,10 @@ class AuditTest {
             .redirectOutput(outputFile.toFile())
             .start();
     try {
-      process.waitFor();
-      return Files.readString(outputFile);
+      boolean hasExited = process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      String output = Files.readString(outputFile);
+      assertTrue(hasExited, "no exit within " + TIMEOUT_SECONDS + " s:\n" + output);
+      return output;
     } finally {
       // After a timeout, SIGTERM makes the audit stop its cluster.
       process.destroy();
@@ -47,7 +53,6 @@ class AuditTest {
   }
 
   @Test
-  @Timeout(1500)
   void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
     String output =
         runPython(
