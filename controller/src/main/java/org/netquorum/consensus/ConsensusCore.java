@@ -348,7 +348,8 @@ final class ConsensusCore {
 
   /**
    * The configuration file is not updated with the log, so its addresses take precedence only if
-   * {@code logged} lacks this controller's own: the peers then cannot dial it, and may have moved too.
+   * {@code logged} lacks this controller's own: the peers then cannot dial it, and may have moved
+   * too.
    */
   private List<Member> addConfiguredMembers(List<Member> logged) {
     List<Member> configured = replica.options().members();

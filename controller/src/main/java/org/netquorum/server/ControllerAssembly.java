@@ -287,7 +287,12 @@ public final class ControllerAssembly {
     view.start();
     ownership.start();
     southbound.start();
-    new IsolationDetector(config.id(), log::getVoterIds, network.getHealth(), southbound::setIsolated, southbound::closeConnections)
+    new IsolationDetector(
+            config.id(),
+            log::getVoterIds,
+            network.getHealth(),
+            southbound::setIsolated,
+            southbound::closeConnections)
         .start(stateThread);
     policy.start();
     stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);

@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports that this controller has not been part of a majority for several seconds, so that switches can use
- * their connections to reach one that is (journal/minority-connections.md). State thread only.
+ * Reports that this controller has not been part of a majority for several seconds, so that
+ * switches can use their connections to reach one that is (journal/minority-connections.md). State
+ * thread only.
  */
 public final class IsolationDetector {
   private static final Logger LOG = LoggerFactory.getLogger(IsolationDetector.class);
@@ -28,7 +29,11 @@ public final class IsolationDetector {
 
   /** {@code disconnectAction} runs while this controller is isolated and not a member. */
   public IsolationDetector(
-      int localId, Supplier<List<Integer>> voterIds, PeerHealth health, Consumer<Boolean> listener, Runnable disconnectAction) {
+      int localId,
+      Supplier<List<Integer>> voterIds,
+      PeerHealth health,
+      Consumer<Boolean> listener,
+      Runnable disconnectAction) {
     this.localId = localId;
     this.voterIds = voterIds;
     this.health = health;

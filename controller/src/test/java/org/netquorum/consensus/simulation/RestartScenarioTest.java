@@ -9,10 +9,10 @@ import static org.netquorum.consensus.simulation.SimulatedCluster.listIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.netquorum.model.Member;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.log.Vote;
+import org.netquorum.model.Member;
 
 /** What the runtime record lets a restarted process do, and what the status says otherwise. */
 class RestartScenarioTest {
@@ -57,7 +57,8 @@ class RestartScenarioTest {
     editedIds.add(1);
     scenario.restartControllers(List.of(1), SimulatedController::killProcess);
     scenario.runFor(500);
-    assertEquals(logged.stream().map(editor).toList(), scenario.getController(1).getLog().getMembers());
+    assertEquals(
+        logged.stream().map(editor).toList(), scenario.getController(1).getLog().getMembers());
   }
 
   @Test
