@@ -38,6 +38,7 @@ public interface LogAdministration {
       long term,
       long commitIndex,
       long lastIndex,
+      long durableIndex,
       long snapshotIndex,
       boolean confirmed,
       List<Integer> confirmedIds,

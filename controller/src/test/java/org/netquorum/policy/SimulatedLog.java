@@ -81,7 +81,7 @@ final class SimulatedLog implements LogAdministration {
             .filter(id -> states[id] == State.LIVE || states[id] == State.STALLED)
             .limit(newLeader ? members.size() / 2 + 1 : members.size())
             .toList();
-    return new LogStatus(1, 0, 0, 0, true, confirmedIds, "", List.of(), List.of(), 0);
+    return new LogStatus(1, 0, 0, 0, 0, true, confirmedIds, "", List.of(), List.of(), 0);
   }
 
   @Override

@@ -86,6 +86,36 @@ class LifecycleTest {
   }
 
   @Test
+  void drainIsRefusedIfADiskHangsWhileTheLogIsIdle() {
+    hangDiskOfIdleLog();
+    assertEquals(
+        Reason.INVALID_ARGUMENT, drainController(followerId).awaitCompletion().getReason());
+  }
+
+  @Test
+  void onlyTheMemberWhoseDiskHangsWhileTheLogIsIdleCanBeRemoved() {
+    hangDiskOfIdleLog();
+    assertEquals(
+        Reason.INVALID_ARGUMENT,
+        removeController(leaderId, followerId).awaitCompletion().getReason());
+    removeController(leaderId, otherFollowerId).awaitResponse();
+    assertEquals(2, deployment.readStatus(leaderId).getControllersCount());
+  }
+
+  @Test
+  void memberWhoseDiskHangsWhileTheLogIsIdleCanBeDrained() {
+    hangDiskOfIdleLog();
+    assertEquals(
+        DrainResponse.getDefaultInstance(), drainController(otherFollowerId).awaitResponse());
+  }
+
+  private void hangDiskOfIdleLog() {
+    advanceMillis(10_000);
+    deployment.getHost(otherFollowerId).degradeDisk(600_000);
+    advanceMillis(2_000);
+  }
+
+  @Test
   void memberWithAHungStateThreadIsUnready() {
     deployment.runUntil(10_000, "the follower is ready", deployment.getHost(followerId)::isReady);
     deployment.getHost(followerId).getThread(ControllerThread.STATE).pause();

@@ -99,6 +99,7 @@ public final class Administration {
         log.getCurrentTerm(),
         commitIndex,
         log.getLastIndex(),
+        log.getDurableIndex(),
         snapshots.getSnapshotIndex(),
         replica.confirmation().isConfirmed(),
         confirmedIds.stream().boxed().toList(),

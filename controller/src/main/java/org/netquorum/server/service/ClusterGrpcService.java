@@ -74,7 +74,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
         observer,
         () ->
             CompletableFuture.completedFuture(CallFences.getCurrent())
-                .thenApplyAsync(
+                .thenComposeAsync(
                     fence -> lifecycle.setDraining(fence, !request.getCancel()), stateThread));
   }
 

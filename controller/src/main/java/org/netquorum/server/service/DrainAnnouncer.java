@@ -1,8 +1,13 @@
 package org.netquorum.server.service;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
@@ -12,7 +17,7 @@ import org.netquorum.server.wire.DrainAnnouncement;
 
 /**
  * Tells the members whether this controller is draining and which of them it cannot reach, and
- * records their announcements. State thread only.
+ * records their announcements, which also carry each {@link DiskProbe}. State thread only.
  */
 public final class DrainAnnouncer {
   /** Repetition repairs lost messages. */
@@ -24,14 +29,16 @@ public final class DrainAnnouncer {
   private final PeerChannel channel;
   private final PeerHealth health;
   private final BooleanSupplier draining;
+  private final DiskProbe diskProbe;
   private final Map<Integer, DrainAnnouncement> announcementsById = new HashMap<>();
 
   public DrainAnnouncer(
-      ReplicatedLog log, PeerChannel channel, PeerHealth health, BooleanSupplier draining) {
+      ConsensusModule log, PeerChannel channel, PeerHealth health, BooleanSupplier draining) {
     this.log = log;
     this.channel = channel;
     this.health = health;
     this.draining = draining;
+    diskProbe = new DiskProbe(log);
   }
 
   /** Callable from any thread. */
@@ -43,6 +50,7 @@ public final class DrainAnnouncer {
       scheduler.repeat(
           CHANGE_POLL_INTERVAL_NANOS,
           () -> {
+            diskProbe.poll(announcementsById);
             if (!createAnnouncement().equals(getAnnouncement(log.getLocalId()))) {
               announceState();
             }
@@ -56,6 +64,13 @@ public final class DrainAnnouncer {
             }
           });
     });
+  }
+
+  /** See {@link DiskProbe#startProbe}. */
+  CompletableFuture<Set<Integer>> probeDisks(Supplier<List<Integer>> awaitedIds) {
+    CompletableFuture<Set<Integer>> answeredIds = diskProbe.startProbe(awaitedIds);
+    announceState();
+    return answeredIds;
   }
 
   boolean isDraining(int id) {
@@ -75,6 +90,8 @@ public final class DrainAnnouncer {
   private DrainAnnouncement createAnnouncement() {
     return DrainAnnouncement.newBuilder()
         .setDraining(draining.getAsBoolean())
+        .setDiskProbeId(diskProbe.getProbeId())
+        .addAllAnsweredProbeIds(diskProbe.getAnsweredProbeIds())
         .addAllUnreachableIds(
             log.getMembers().stream().map(Member::id).filter(id -> !health.isAlive(id)).toList())
         .build();

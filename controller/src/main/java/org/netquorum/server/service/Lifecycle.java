@@ -1,6 +1,7 @@
 package org.netquorum.server.service;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -51,11 +52,11 @@ public final class Lifecycle {
 
   /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
   CompletableFuture<Void> addMember(WriteFence fence, Member added) {
-    return changeMembers(fence, () -> computeMembersWith(added));
+    return changeMembers(() -> administration.withFence(fence).changeMembers(computeMembersWith(added)));
   }
 
   CompletableFuture<Void> removeMember(WriteFence fence, int id) {
-    return changeMembers(fence, () -> computeMembersWithout(id))
+    return changeMembers(() -> startRemoval(fence, id))
         .exceptionallyCompose(failure -> {
           CompletableFuture<Void> refusal = CompletableFuture.failedFuture(failure);
           // A delayed addition must not undo a removal that found nothing to remove.
@@ -69,14 +70,27 @@ public final class Lifecycle {
         });
   }
 
+  /** Throws if the removal is refused whatever the probe would find. */
+  private CompletableFuture<Void> startRemoval(WriteFence fence, int id) {
+    checkRemoval(id, log.getVoterIds());
+    return drains
+        .probeDisks(() -> listWorkingIdsWithout(id))
+        .thenCompose(storingIds -> {
+          checkRemoval(id, storingIds);
+          return administration
+              .withFence(fence)
+              .changeMembers(log.getMembers().stream().filter(member -> member.id() != id).toList());
+        });
+  }
+
   /**
    * The leader rejects a change that is based on outdated members. A refusal does not reach the
    * leader, so it stands only after a linearizable read.
    */
   private CompletableFuture<Void> changeMembers(
-      WriteFence fence, Supplier<List<Member>> computeMembers) {
+      Supplier<CompletableFuture<Void>> startChange) {
     try {
-      return administration.withFence(fence).changeMembers(computeMembers.get());
+      return startChange.get();
     } catch (ApiException _) {
       CompletableFuture<Boolean> read = new CompletableFuture<>();
       log.read(StateClass.OWNERSHIP, ReplicatedLog.MEMBERS_KEY, read::complete);
@@ -85,7 +99,7 @@ public final class Lifecycle {
           throw new ApiException(
               Reason.NO_QUORUM, "no quorum confirmed the members; retry on another controller");
         }
-        return administration.withFence(fence).changeMembers(computeMembers.get());
+        return startChange.get();
       });
     }
   }
@@ -115,33 +129,45 @@ public final class Lifecycle {
     return members;
   }
 
-  private List<Member> computeMembersWithout(int id) {
-    List<Member> remaining = log.getMembers().stream().filter(member -> member.id() != id).toList();
-    if (remaining.size() == log.getMembers().size()) {
+  private void checkRemoval(int id, Collection<Integer> storingIds) {
+    if (log.getMembers().stream().noneMatch(member -> member.id() == id)) {
       throw new ApiException(
           Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
     requireMajorityWithout(
-        id, (int) log.getVoterIds().stream().filter(voterId -> voterId != id).count());
-    return remaining;
+        id, (int) log.getVoterIds().stream().filter(voterId -> voterId != id).count(), storingIds);
   }
 
   CompletableFuture<Void> acceptDisks(WriteFence fence) {
     return administration.withFence(fence).acceptDisks();
   }
 
-  DrainResponse setDraining(WriteFence fence, boolean draining) {
+  /** An empty response to a drain says that the controller can be stopped. */
+  CompletableFuture<DrainResponse> setDraining(WriteFence fence, boolean draining) {
+    if (draining && getRemainingRoles().equals(DrainResponse.getDefaultInstance())) {
+      return drains
+          .probeDisks(() -> listWorkingIdsWithout(log.getLocalId()))
+          .thenApply(storingIds -> applyDrainRequest(fence, draining, storingIds));
+    }
+    return CompletableFuture.completedFuture(applyDrainRequest(fence, draining, log.getVoterIds()));
+  }
+
+  private DrainResponse getRemainingRoles() {
+    return DrainResponse.newBuilder()
+        .setLeader(log.getLeaderId() == log.getLocalId())
+        .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
+        .build();
+  }
+
+  private DrainResponse applyDrainRequest(
+      WriteFence fence, boolean draining, Collection<Integer> storingIds) {
     if (fence.nanos() < (draining ? lastCancellationNanos : lastDrainNanos)) {
       throw fence.createRefusal("the drain of " + Member.formatId(log.getLocalId()));
     }
-    DrainResponse remaining =
-        DrainResponse.newBuilder()
-            .setLeader(log.getLeaderId() == log.getLocalId())
-            .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
-            .build();
+    DrainResponse remaining = getRemainingRoles();
     boolean isComplete = remaining.equals(DrainResponse.getDefaultInstance());
     if (draining && (!ownership.isDraining() || isComplete)) {
-      long remainingCount = requireMajorityWithout(log.getLocalId(), log.getVoterIds().size());
+      long remainingCount = requireMajorityWithout(log.getLocalId(), log.getVoterIds().size(), storingIds);
       // A drained controller still counts for a pinned quorum; only a stopped one does not.
       if (isComplete) {
         requirePinnedQuorums(remainingCount);
@@ -172,10 +198,9 @@ public final class Lifecycle {
     }
   }
 
-  /** Returns the number of working members without {@code id}. */
-  private long requireMajorityWithout(int id, int memberCount) {
+  private List<Integer> listWorkingIdsWithout(int id) {
     List<Integer> stalledIds = administration.getStalledIds();
-    List<Integer> workingIds =
+    return
         log.getVoterIds().stream()
             .filter(voterId ->
                 voterId != id
@@ -183,6 +208,12 @@ public final class Lifecycle {
                     && !stalledIds.contains(voterId)
                     && !drains.isDraining(voterId))
             .toList();
+  }
+
+  /** Returns the number of working members among {@code storingIds}, without {@code id}. */
+  private long requireMajorityWithout(int id, int memberCount, Collection<Integer> storingIds) {
+    List<Integer> workingIds =
+        listWorkingIdsWithout(id).stream().filter(storingIds::contains).toList();
     // The next leader must reach a majority itself.
     long liveCount =
         workingIds.stream()
