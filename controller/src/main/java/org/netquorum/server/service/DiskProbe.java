@@ -18,8 +18,8 @@ import org.netquorum.server.wire.DrainAnnouncement;
 
 /**
  * Finds the members that can store a log entry now; an idle log reveals no hung disk. A member
- * answers a probe once it is confirmed and has stored an entry that it appended after receiving the probe. Probes
- * and answers are fields of {@link DrainAnnouncement}. State thread only.
+ * answers a probe once it is confirmed and has stored an entry that it appended after receiving the
+ * probe. Probes and answers are fields of {@link DrainAnnouncement}. State thread only.
  */
 final class DiskProbe {
   /** 3 s of calls of {@link #poll}, so that a pause of this process is no timeout. */
@@ -113,7 +113,8 @@ final class DiskProbe {
             .result()
             .completeExceptionally(
                 new ApiException(
-                    Reason.NO_QUORUM, "the members' disks cannot be probed without a leader; retry"));
+                    Reason.NO_QUORUM,
+                    "the members' disks cannot be probed without a leader; retry"));
       }
     }
   }

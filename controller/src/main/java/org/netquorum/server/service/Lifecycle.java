@@ -52,7 +52,8 @@ public final class Lifecycle {
 
   /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
   CompletableFuture<Void> addMember(WriteFence fence, Member added) {
-    return changeMembers(() -> administration.withFence(fence).changeMembers(computeMembersWith(added)));
+    return changeMembers(
+        () -> administration.withFence(fence).changeMembers(computeMembersWith(added)));
   }
 
   CompletableFuture<Void> removeMember(WriteFence fence, int id) {
@@ -79,7 +80,8 @@ public final class Lifecycle {
           checkRemoval(id, storingIds);
           return administration
               .withFence(fence)
-              .changeMembers(log.getMembers().stream().filter(member -> member.id() != id).toList());
+              .changeMembers(
+                  log.getMembers().stream().filter(member -> member.id() != id).toList());
         });
   }
 
@@ -87,8 +89,7 @@ public final class Lifecycle {
    * The leader rejects a change that is based on outdated members. A refusal does not reach the
    * leader, so it stands only after a linearizable read.
    */
-  private CompletableFuture<Void> changeMembers(
-      Supplier<CompletableFuture<Void>> startChange) {
+  private CompletableFuture<Void> changeMembers(Supplier<CompletableFuture<Void>> startChange) {
     try {
       return startChange.get();
     } catch (ApiException _) {
@@ -167,7 +168,8 @@ public final class Lifecycle {
     DrainResponse remaining = getRemainingRoles();
     boolean isComplete = remaining.equals(DrainResponse.getDefaultInstance());
     if (draining && (!ownership.isDraining() || isComplete)) {
-      long remainingCount = requireMajorityWithout(log.getLocalId(), log.getVoterIds().size(), storingIds);
+      long remainingCount =
+          requireMajorityWithout(log.getLocalId(), log.getVoterIds().size(), storingIds);
       // A drained controller still counts for a pinned quorum; only a stopped one does not.
       if (isComplete) {
         requirePinnedQuorums(remainingCount);
@@ -200,14 +202,13 @@ public final class Lifecycle {
 
   private List<Integer> listWorkingIdsWithout(int id) {
     List<Integer> stalledIds = administration.getStalledIds();
-    return
-        log.getVoterIds().stream()
-            .filter(voterId ->
-                voterId != id
-                    && health.isAlive(voterId)
-                    && !stalledIds.contains(voterId)
-                    && !drains.isDraining(voterId))
-            .toList();
+    return log.getVoterIds().stream()
+        .filter(voterId ->
+            voterId != id
+                && health.isAlive(voterId)
+                && !stalledIds.contains(voterId)
+                && !drains.isDraining(voterId))
+        .toList();
   }
 
   /** Returns the number of working members among {@code storingIds}, without {@code id}. */
