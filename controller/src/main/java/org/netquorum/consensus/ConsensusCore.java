@@ -86,6 +86,7 @@ final class ConsensusCore {
         recovery,
         () -> {
           restored = true;
+          replica.floor().recreateIfMissing(replica.configurations(), replica.commitTracker().getCommitIndex(), replica.log());
           resumeCommit(replica.confirmation().resumeRecord(replica.log(), recovery.condition()));
           resumeCommit(replica.floor().getPosition());
           updateMembers();
@@ -284,6 +285,7 @@ final class ConsensusCore {
         ElectionDiagnosis.getKnownConfiguration(replica).stored().getMembersList().stream()
             .map(MemberRecord::getId)
             .toList(),
+        replica.containsFloor() ? replica.log().getLastPosition() : replica.floor().getPosition(),
         replica.containsFloor() ? replica.floor().getPosition() : LogPosition.getDefaultInstance(),
         administration.getStalledIds(),
         Arrays.stream(StateClass.values()).map(administration::getQuorum).toList(),

@@ -135,6 +135,11 @@ public final class ConsensusModule implements ReplicatedLog {
     return applier.getView().membershipPosition();
   }
 
+  /** Returns the entry as of which {@link #getVoterIds} are known. */
+  public LogPosition getVotersPosition() {
+    return applier.getView().votersPosition();
+  }
+
   /** Returns the former members that this controller keeps telling of their removal. */
   public List<Member> getRemovedMembers() {
     return applier.getView().removedMembers();

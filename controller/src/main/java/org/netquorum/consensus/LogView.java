@@ -11,6 +11,7 @@ import org.netquorum.model.Member;
  * to.
  *
  * @param visibleIndexes per strong class
+ * @param votersPosition the entry as of which {@code voterIds} are known
  * @param membershipPosition the vote floor, or the default instance if the local log lacks it
  * @param quorums per class
  */
@@ -22,6 +23,7 @@ public record LogView(
     List<Member> members,
     List<Member> removedMembers,
     List<Integer> voterIds,
+    LogPosition votersPosition,
     LogPosition membershipPosition,
     List<Integer> stalledIds,
     List<QuorumSetting> quorums,

@@ -14,7 +14,7 @@ import org.netquorum.quorum.QuorumRules;
  * Decides which controllers this one exchanges messages with. A certificate does not decide that,
  * since it outlives the removal of its controller.
  *
- * <p>The replicas of the local log and the members of the vote floor are admitted. So are those
+ * <p>The replicas of the local log are admitted, or the members of a vote floor that it lacks. So are those
  * that a peer with a newer log names, since a controller whose addition this one has missed may be
  * the only one that can lead.
  */
@@ -98,11 +98,14 @@ final class MemberFilter {
   private BitSet collectReplicaIds() {
     MembershipFloor floor = replica.floor();
     BitSet ids = new BitSet();
-    floor.getMembership().getMembersList().forEach(member -> ids.set(member.getId()));
     if (replica.containsFloor()) {
       long commitIndex =
           Math.max(floor.getPosition().getIndex(), replica.commitTracker().getCommitIndex());
-      replica.configurations().getReplicas(commitIndex).stream().map(Member::id).forEach(ids::set);
+      // A leader appends a secret only after the departures before it are committed.
+      long secretIndex = floor.getMembership().getMemberSecret().getPosition().getIndex();
+      replica.configurations().getReplicas(Math.max(commitIndex, secretIndex)).stream().map(Member::id).forEach(ids::set);
+    } else {
+      floor.getMembership().getMembersList().forEach(member -> ids.set(member.getId()));
     }
     if (ids.isEmpty()) {
       replica.options().members().stream().map(Member::id).forEach(ids::set);

@@ -37,6 +37,11 @@ public final class OwnershipTokenLog implements TokenLog {
   }
 
   @Override
+  public LogPosition getVotersPosition() {
+    return log.getVotersPosition();
+  }
+
+  @Override
   public List<Integer> getMemberIds() {
     return log.getMembers().stream().map(Member::id).toList();
   }

@@ -2,6 +2,7 @@ package org.netquorum.token;
 
 import java.util.List;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.token.wire.TokenCommand;
 import org.netquorum.token.wire.TokenHistory;
 
@@ -11,6 +12,9 @@ public interface TokenLog {
 
   /** Returns the voters of the newest membership that this controller knows, which may be old. */
   List<Integer> getVoterIds();
+
+  /** Returns the entry as of which {@link #getVoterIds} are known. */
+  LogPosition getVotersPosition();
 
   /** Returns the voters and the controllers that are joining or leaving. */
   List<Integer> getMemberIds();

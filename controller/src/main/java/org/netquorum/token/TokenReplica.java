@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
@@ -294,7 +296,7 @@ public final class TokenReplica implements TokenSource {
         ? reportsById.getOrDefault(id, Report.getDefaultInstance())
         : Report.newBuilder()
             .setHasTokens(hasTokens(id))
-            .setCurrent(isCurrent())
+            .setCurrent(isCurrent()).addAllVoterIds(log.getVoterIds()).setVotersPosition(log.getVotersPosition())
             .setStoredHistory(storedVersion.history())
             .setStoredTerm(storedVersion.term())
             .setStoredRevision(storedVersion.revision())
@@ -321,7 +323,9 @@ public final class TokenReplica implements TokenSource {
   private String describeMissingTables() {
     List<String> silentIds = new ArrayList<>();
     List<String> emptyIds = new ArrayList<>();
-    for (int id : log.getVoterIds()) {
+    Set<Integer> voterIds = new TreeSet<>(log.getVoterIds());
+    log.getVoterIds().forEach(id -> voterIds.addAll(getNewerVoterIds(id)));
+    for (int id : voterIds) {
       if (!hasTokens(id)) {
         (isMerged(id) ? emptyIds : silentIds).add(Member.formatId(id));
       }
@@ -340,14 +344,31 @@ public final class TokenReplica implements TokenSource {
 
   /**
    * A majority stores each change before it returns, so the tables of half of the voters include
-   * it. A majority must have answered, so that half of a split cluster does not count.
+   * it. A majority must have answered, so that half of a split cluster does not count. Later voters
+   * may have stored further changes, so a peer that knows them counts only with their majority.
    */
   private boolean hasEnoughTables(IntPredicate isCounted) {
-    List<Integer> voterIds = log.getVoterIds();
-    List<Integer> answeredIds =
-        voterIds.stream()
-            .filter(id -> (id == localId || reportsById.containsKey(id)) && isCounted.test(id))
-            .toList();
+    Set<Integer> countedIds = new HashSet<>(reportsById.keySet());
+    countedIds.add(localId);
+    countedIds.removeIf(id -> !isCounted.test(id));
+    List<Integer> excludedIds;
+    do {
+      excludedIds =
+          countedIds.stream().filter(id -> !isQuorum(countedIds, getNewerVoterIds(id))).toList();
+    } while (countedIds.removeAll(excludedIds));
+    return isQuorum(countedIds, log.getVoterIds());
+  }
+
+  /** Returns the voters that {@code id} has reported if its log is newer, and else the local ones. */
+  private List<Integer> getNewerVoterIds(int id) {
+    Report report = reportsById.getOrDefault(id, Report.getDefaultInstance());
+    return LogPositions.isAfter(report.getVotersPosition(), log.getVotersPosition())
+        ? report.getVoterIdsList()
+        : log.getVoterIds();
+  }
+
+  private boolean isQuorum(Set<Integer> countedIds, List<Integer> voterIds) {
+    List<Integer> answeredIds = voterIds.stream().filter(countedIds::contains).toList();
     return answeredIds.size() > voterIds.size() / 2
         && 2 * answeredIds.stream().filter(this::hasTokens).count() >= voterIds.size();
   }

@@ -17,12 +17,14 @@ import org.netquorum.model.Member;
  */
 public final class MembershipFloor {
   private final HostRecords records;
+  private final boolean wasMissing;
   private CommittedMembership membership;
   private int pendingWriteCount;
 
   public MembershipFloor(HostRecords records) {
     this.records = records;
     membership = records.getMembership();
+    wasMissing = membership.getMembersCount() == 0;
   }
 
   public CommittedMembership getMembership() {
@@ -79,6 +81,17 @@ public final class MembershipFloor {
         && membership.getMembersCount() > 0
         && !LogPositions.isAfter(recorded.getPosition(), log.getPosition(commitIndex))) {
       storeMembership(replaceMemberSecret(membership, newest));
+    }
+  }
+
+  /**
+   * Writes a record that was missing at the start, with the newest secret of the recovered log. A
+   * reboot loses the commit index, and controllers that have left know the earlier secrets.
+   */
+  public void recreateIfMissing(ConfigurationHistory configurations, long commitIndex, LocalLog log) {
+    if (wasMissing) {
+      raiseTo(configurations.getAt(commitIndex).stored(), log);
+      recordMemberSecret(configurations.getNewest().stored(), log.getLastIndex(), log);
     }
   }
 

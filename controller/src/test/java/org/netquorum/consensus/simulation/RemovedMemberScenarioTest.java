@@ -122,6 +122,26 @@ class RemovedMemberScenarioTest {
     assertMembershipIgnored(scenario, createForgedMembership(scenario));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void departedControllerCannotForgeAMembershipAfterTheRecordWasDeleted(boolean wasMember) {
+    Scenario scenario = new Scenario(ClusterSettings.create(wasMember ? 4 : 3).withSpares(2));
+    if (wasMember) {
+      scenario.changeMembers(1, FOUNDER_IDS);
+      scenario.runFor(300);
+    } else {
+      failAddition(scenario);
+    }
+    PeerMessage.Builder forged = createForgedMembership(scenario);
+    scenario.cluster.getControllers().forEach(SimulatedController::crash);
+    scenario.getController(1).getRecords().restoreMembership(CommittedMembership.getDefaultInstance());
+    scenario.getController(1).start();
+    scenario.runFor(300);
+
+    assertMembershipIgnored(scenario, forged);
+    scenario.assertRecovers();
+  }
+
   @Test
   void controllerWhoseAdditionFailedCannotForgeAMembership() {
     Scenario scenario = new Scenario(ClusterSettings.create(3).withSpares(2));
