@@ -69,7 +69,7 @@ public final class LeaderRole implements Role {
   private final long electedNanos;
   private List<Member> replicas = List.of();
   private int toleratedRollbacks;
-  private boolean removalPending;
+  private boolean replicaChangePending;
   private long round;
   private long lastBroadcastNanos;
 
@@ -296,7 +296,7 @@ public final class LeaderRole implements Role {
     if (MemberSecrets.isSecretDue(newest.stored())
         && newest.voters().contains(replica.getLocalId())
         && replica.hasCommittedInTerm()
-        && !removalPending
+        && !replicaChangePending
         && !membership.isActive()
         && !transfer.isLogClosed()) {
       LocalLog log = replica.log();
@@ -333,7 +333,7 @@ public final class LeaderRole implements Role {
     replica.lease().update(replica.log().getCurrentTerm(), header);
     recordOwnAck();
     replicator.broadcast(header);
-    if (removalPending) {
+    if (replicaChangePending) {
       // Removed controllers are dropped only after a broadcast has told them of the commit.
       updateReplicas();
     }
@@ -389,7 +389,7 @@ public final class LeaderRole implements Role {
 
   private void updateReplicas() {
     replicas = replica.configurations().getReplicas(replica.commitTracker().getCommitIndex());
-    removalPending = replicas.size() > replica.configurations().getNewest().replicas().size();
+    replicaChangePending = replicas.size() != replica.configurations().getNewest().replicas().size();
     replicator.setReplicas(replicas);
   }
 

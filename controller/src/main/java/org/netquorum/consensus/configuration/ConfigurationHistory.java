@@ -24,9 +24,16 @@ public final class ConfigurationHistory implements EntryObserver {
     return entry == null ? Configuration.NONE : entry.getValue();
   }
 
-  /** Returns the replicas of the newest configuration and of the one at {@code commitIndex}. */
+  /**
+   * Returns the voters of the newest configuration and the replicas of the one at {@code
+   * commitIndex}. A joining member whose entry may be truncated must not learn the secrets, since
+   * no later leader would know that they are exposed.
+   */
   public List<Member> getReplicas(long commitIndex) {
-    return MemberCodec.mergeMembers(List.of(getNewest().replicas(), getAt(commitIndex).replicas()));
+    Configuration newest = getNewest();
+    List<Member> voters =
+        newest.replicas().stream().filter(member -> newest.voters().contains(member.id())).toList();
+    return MemberCodec.mergeMembers(List.of(voters, getAt(commitIndex).replicas()));
   }
 
   /** Replaces the history through {@code index} with the configuration of a snapshot. */

@@ -151,6 +151,34 @@ class RemovedMemberScenarioTest {
     assertMembershipIgnored(scenario, createForgedMembership(scenario));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllerWhoseAdditionWasTruncatedCannotForgeAMembership(boolean wasMember) {
+    Scenario scenario = new Scenario(ClusterSettings.create(3).withSpares(1));
+    if (wasMember) {
+      scenario.changeMembers(1, listIds(1, 4));
+      scenario.changeMembers(1, FOUNDER_IDS);
+    }
+    scenario.await(scenario.getAdministration(1).transferLeadership(2));
+    scenario.write(2);
+    scenario.runFor(3000);
+    scenario.network.partition(List.of(2, 4));
+    var _ =
+        scenario
+            .getAdministration(2)
+            .changeMembers(scenario.cluster.getSettings().createMembers(listIds(1, 4)));
+    scenario.runFor(3000);
+    scenario.getController(4).killProcess();
+    scenario.network.heal();
+    scenario.runFor(3000);
+    if (wasMember) {
+      // Only an isolated member listens to a removed controller.
+      List.of(2, 3).forEach(id -> scenario.getController(id).killProcess());
+    }
+
+    assertMembershipIgnored(scenario, createForgedMembership(scenario));
+  }
+
   /** c3 knows only the failed addition of c4, and two later secrets exist. */
   @Test
   void laggingControllerFollowsAMemberWhoseFirstAdditionFailed() {
