@@ -267,6 +267,20 @@ class RemovedMemberScenarioTest {
   }
 
   @Test
+  void restoredHostsBelieveAMemberThatWasAddedAgain() {
+    Scenario scenario = new Scenario(4);
+    scenario.changeMembers(1, FOUNDER_IDS);
+    scenario.runFor(1000);
+    scenario.cluster.getControllers().forEach(SimulatedController::takeBackup);
+    scenario.changeMembers(1, List.of(4));
+    scenario.write(scenario.awaitLeader(List.of(4)));
+    scenario.restartControllers(FOUNDER_IDS, host -> host.restoreHost(1));
+    scenario.assertNoLeader(FOUNDER_IDS);
+    assertTrue(scenario.getStatus(1).noLeaderReason().contains("not a member"));
+    scenario.write(4);
+  }
+
+  @Test
   void restoredHostsThatForkedBehindAPartitionAreReportedAndStop() {
     Scenario scenario = replaceFounders();
     long version = scenario.write(4);
