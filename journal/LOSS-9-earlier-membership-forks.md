@@ -18,6 +18,14 @@ have already forked exit, and the status names them for a minute.
 **Failed attempt.** The first version judged a peer by the alarm, which lasts until it has caught up. When the losers rejoined with empty disks and received the membership entry, the winners took them
 for a forked majority and exited. The comparison now uses the incarnation.
 
+## A fork with a member secret of its own
+
+Such a fork reports survivors that it does not know, but does not exit for them, since they cannot prove that secret. No fix was implemented. Two designs remain:
+
+- Asking for the proof only from ids that have left this history. Any unused key together with any old disk could then forge a membership, and images of 0.2.0 or 0.1.0 have no log secret to check instead.
+- Each member gives its peers an HMAC of their common membership under its private key, and they return it in announcements. A restored host could then verify that it has lost that membership.
+  This needs a new stored record and the key in consensus. It does not stop a fork whose own removal has the higher position, since that membership counts as the newest.
+
 ## Why the remaining cases cannot be detected
 
 Each has a legal twin in which the same controllers have the same bytes and get the same messages, and in which a promise obliges them to serve.

@@ -6,6 +6,6 @@
 
 **Fix.** The failing program is released, so the changelog now has the missing step: move the old files away first.
 
-**Test.** None in CI. The tester's scenario passes with that step.
+**Test.** CI has no program of 0.2.0. `CompatibilityTest` checks that an upgraded controller changes and adds no file other than those that the step moves away. The tester's scenario passes with that step.
 
 **Cost.** One step for the operator.

@@ -8,6 +8,7 @@ import static org.netquorum.operations.Polling.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +84,7 @@ class CompatibilityTest {
       CommandResult.runCommand("verify", fixtureDirectory.resolve(id + "/data")).assertSuccess();
     }
     installControllers();
+    Map<Path, String> installedFiles = readFilesKeptByADowngrade();
     // The second start reads what this version has appended to the files of the release.
     for (int startCount = 0; startCount < 2; startCount++) {
       if (startCount > 0) {
@@ -100,6 +103,20 @@ class CompatibilityTest {
     sendRetries();
     assertContentsMatch("c1");
     assertOperationsSucceed(MEMBER_IDS);
+    assertEquals(installedFiles, readFilesKeptByADowngrade());
+  }
+
+  /** Returns the files that a release reads after the changelog's steps for a return to it. */
+  private Map<Path, String> readFilesKeptByADowngrade() throws IOException {
+    Map<Path, String> contentsByPath = new TreeMap<>();
+    for (String id : MEMBER_IDS) {
+      for (File file : clusterDirectory.resolve(id).toFile().listFiles()) {
+        if (!Set.of("data", "membership.json").contains(file.getName())) {
+          contentsByPath.put(file.toPath(), Files.readString(file.toPath()));
+        }
+      }
+    }
+    return contentsByPath;
   }
 
   @Test

@@ -25,8 +25,8 @@ final class MemberFilter {
   /** Never modified after it is assigned. */
   private volatile BitSet admittedIds = new BitSet();
 
-  /** Whether no majority of the known members has been heard from. */
-  private boolean isolated;
+  /** Whether a removed controller may report that it was added again. */
+  private boolean acceptsRemoved;
 
   MemberFilter(Replica replica) {
     this.replica = replica;
@@ -40,14 +40,14 @@ final class MemberFilter {
 
   /**
    * Returns whether {@code id} may report a newer membership. A removed controller may have been
-   * added again, but then any majority of the known members includes one that reports a change.
+   * added again, and be the only one that knows it if the others were restored from images.
    */
   boolean canReportMembers(int id, Announcement announcement) {
     return isAdmitted(id) || mayHaveBeenAdded(id, announcement);
   }
 
   private boolean mayHaveBeenAdded(int id, Announcement announcement) {
-    return (isolated || !replica.floor().isRemoved(id))
+    return (acceptsRemoved || !replica.floor().isRemoved(id))
         && mayHaveHeldLog(id, announcement)
         && replica.floor().acceptsMemberProof(id, announcement.getMemberSecretProof());
   }
@@ -74,9 +74,10 @@ final class MemberFilter {
             .map(MemberRecord::getId)
             .filter(id -> id == replica.getLocalId() || announcementsById.containsKey(id))
             .count();
-    isolated =
-        reachableCount < QuorumRules.getMajority(members.size())
-            && !replica.confirmation().isDiscovering();
+    // A controller that is catching up may have no secret to check yet, and cannot lead a fork.
+    acceptsRemoved =
+        replica.containsFloor() || (reachableCount < QuorumRules.getMajority(members.size())
+            && !replica.confirmation().isDiscovering());
     replicaIds = collectReplicaIds();
     BitSet ids = (BitSet) replicaIds.clone();
     ids.set(leaderId);

@@ -163,7 +163,7 @@ class MutationTest {
           ~ || hasAwaitedPreVotes(preVote) ~ || true \
           ~ AcceptedDisksScenarioTest.intactMemberWinsTheElection ~ CommittedLogAgreement
           never believe a removed controller ~ MemberFilter \
-          ~ reachableCount < QuorumRules.getMajority(members.size()) ~ false \
+          ~ acceptsRemoved || ~ false || \
           ~ RemovedMemberScenarioTest.laggingControllerFollowsAMemberThatWasAddedAgain ~ timed out
           keep leading with a hung disk ~ replication/StallDetector \
           ~ appendLag.lateIds.get(localId) ~ false \

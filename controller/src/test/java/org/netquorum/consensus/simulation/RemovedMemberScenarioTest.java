@@ -171,10 +171,7 @@ class RemovedMemberScenarioTest {
     scenario.getController(4).killProcess();
     scenario.network.heal();
     scenario.runFor(3000);
-    if (wasMember) {
-      // Only an isolated member listens to a removed controller.
-      List.of(2, 3).forEach(id -> scenario.getController(id).killProcess());
-    }
+    List.of(2, 3).forEach(id -> scenario.getController(id).killProcess());
 
     assertMembershipIgnored(scenario, createForgedMembership(scenario));
   }

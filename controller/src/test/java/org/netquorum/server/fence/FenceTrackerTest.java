@@ -26,7 +26,10 @@ class FenceTrackerTest {
         Reflection.newProxy(
             ReplicatedLog.class,
             (_, method, arguments) -> switch (method.getName()) {
-              case "addListener" -> listener = (ReplicatedLog.Listener) arguments[0];
+              case "addListener" -> {
+ listener = (ReplicatedLog.Listener) arguments[0];
+ yield null;
+ }
               case "getAppliedIndex" -> RECOVERY_INDEX;
               default -> throw new UnsupportedOperationException(method.getName());
             });
