@@ -24,7 +24,7 @@ prove nothing behind a proxy. Wall-clock timestamps compare the clocks of contro
 
 **Tests.** `AbandonedWriteTest`, `WriteScenariosTest` and `WriteQueueTest` cover writes with an old fence, and the controller simulator runs
 the renewal. The reproduction of LOSS-7 with a 350 ms pause gave 0 of 8 overwritten. Those of LOSS-3 to 6 pass too. One of LOSS-4 fills its links exactly,
-and met `NO_CAPACITY` in its set-up; it passed with 10% more capacity. `WriteGuardTest` covers the client's cancellation.
+and met `NO_CAPACITY` in its set-up; it passed with 10% more capacity. `WriteGuardTest` covers the client's cancellation, and fails if the call ignores its caller's future.
 `PausedWriteTest` and `ArrivalTrackerTest` cover the fence of a caller that sends none.
 
 **Cost,** not measured. A unary write of the Java client takes one more round trip, and a stale fence one more commit. A superseded write that is not
