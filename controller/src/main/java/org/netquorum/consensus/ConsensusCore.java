@@ -86,7 +86,12 @@ final class ConsensusCore {
         recovery,
         () -> {
           restored = true;
-          replica.floor().recreateIfMissing(replica.configurations(), replica.commitTracker().getCommitIndex(), replica.log());
+          replica
+              .floor()
+              .recreateIfMissing(
+                  replica.configurations(),
+                  replica.commitTracker().getCommitIndex(),
+                  replica.log());
           resumeCommit(replica.confirmation().resumeRecord(replica.log(), recovery.condition()));
           resumeCommit(replica.floor().getPosition());
           updateMembers();

@@ -389,7 +389,8 @@ public final class LeaderRole implements Role {
 
   private void updateReplicas() {
     replicas = replica.configurations().getReplicas(replica.commitTracker().getCommitIndex());
-    replicaChangePending = replicas.size() != replica.configurations().getNewest().replicas().size();
+    replicaChangePending =
+        replicas.size() != replica.configurations().getNewest().replicas().size();
     replicator.setReplicas(replicas);
   }
 

@@ -14,9 +14,9 @@ import org.netquorum.quorum.QuorumRules;
  * Decides which controllers this one exchanges messages with. A certificate does not decide that,
  * since it outlives the removal of its controller.
  *
- * <p>The replicas of the local log are admitted, or the members of a vote floor that it lacks. So are those
- * that a peer with a newer log names, since a controller whose addition this one has missed may be
- * the only one that can lead.
+ * <p>The replicas of the local log are admitted, or the members of a vote floor that it lacks. So
+ * are those that a peer with a newer log names, since a controller whose addition this one has
+ * missed may be the only one that can lead.
  */
 final class MemberFilter {
   private final Replica replica;
@@ -76,8 +76,9 @@ final class MemberFilter {
             .count();
     // A controller that is catching up may have no secret to check yet, and cannot lead a fork.
     acceptsRemoved =
-        replica.containsFloor() || (reachableCount < QuorumRules.getMajority(members.size())
-            && !replica.confirmation().isDiscovering());
+        replica.containsFloor()
+            || (reachableCount < QuorumRules.getMajority(members.size())
+                && !replica.confirmation().isDiscovering());
     replicaIds = collectReplicaIds();
     BitSet ids = (BitSet) replicaIds.clone();
     ids.set(leaderId);
@@ -104,7 +105,9 @@ final class MemberFilter {
           Math.max(floor.getPosition().getIndex(), replica.commitTracker().getCommitIndex());
       // A leader appends a secret only after the departures before it are committed.
       long secretIndex = floor.getMembership().getMemberSecret().getPosition().getIndex();
-      replica.configurations().getReplicas(Math.max(commitIndex, secretIndex)).stream().map(Member::id).forEach(ids::set);
+      replica.configurations().getReplicas(Math.max(commitIndex, secretIndex)).stream()
+          .map(Member::id)
+          .forEach(ids::set);
     } else {
       floor.getMembership().getMembersList().forEach(member -> ids.set(member.getId()));
     }

@@ -296,7 +296,9 @@ public final class TokenReplica implements TokenSource {
         ? reportsById.getOrDefault(id, Report.getDefaultInstance())
         : Report.newBuilder()
             .setHasTokens(hasTokens(id))
-            .setCurrent(isCurrent()).addAllVoterIds(log.getVoterIds()).setVotersPosition(log.getVotersPosition())
+            .setCurrent(isCurrent())
+            .addAllVoterIds(log.getVoterIds())
+            .setVotersPosition(log.getVotersPosition())
             .setStoredHistory(storedVersion.history())
             .setStoredTerm(storedVersion.term())
             .setStoredRevision(storedVersion.revision())
@@ -359,7 +361,9 @@ public final class TokenReplica implements TokenSource {
     return isQuorum(countedIds, log.getVoterIds());
   }
 
-  /** Returns the voters that {@code id} has reported if its log is newer, and else the local ones. */
+  /**
+   * Returns the voters that {@code id} has reported if its log is newer, and else the local ones.
+   */
   private List<Integer> getNewerVoterIds(int id) {
     Report report = reportsById.getOrDefault(id, Report.getDefaultInstance());
     return LogPositions.isAfter(report.getVotersPosition(), log.getVotersPosition())

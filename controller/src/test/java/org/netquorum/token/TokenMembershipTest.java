@@ -33,7 +33,14 @@ class TokenMembershipTest {
   private final SimulatedDeployment deployment =
       new SimulatedDeployment(
           new DeploymentSettings(
-              3, 2, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, Topology.getDefaultInstance(), FlowCacheLag.DEFAULT),
+              3,
+              2,
+              1,
+              0,
+              100,
+              ConsensusOptions.Limits.DEFAULT,
+              Topology.getDefaultInstance(),
+              FlowCacheLag.DEFAULT),
           new SplittableRandom(1));
 
   /** The configuration file of c3 names only the founders. */

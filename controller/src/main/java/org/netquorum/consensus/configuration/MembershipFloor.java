@@ -88,7 +88,8 @@ public final class MembershipFloor {
    * Writes a record that was missing at the start, with the newest secret of the recovered log. A
    * reboot loses the commit index, and controllers that have left know the earlier secrets.
    */
-  public void recreateIfMissing(ConfigurationHistory configurations, long commitIndex, LocalLog log) {
+  public void recreateIfMissing(
+      ConfigurationHistory configurations, long commitIndex, LocalLog log) {
     if (wasMissing) {
       raiseTo(configurations.getAt(commitIndex).stored(), log);
       recordMemberSecret(configurations.getNewest().stored(), log.getLastIndex(), log);

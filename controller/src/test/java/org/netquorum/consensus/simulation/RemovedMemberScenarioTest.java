@@ -134,7 +134,10 @@ class RemovedMemberScenarioTest {
     }
     PeerMessage.Builder forged = createForgedMembership(scenario);
     scenario.cluster.getControllers().forEach(SimulatedController::crash);
-    scenario.getController(1).getRecords().restoreMembership(CommittedMembership.getDefaultInstance());
+    scenario
+        .getController(1)
+        .getRecords()
+        .restoreMembership(CommittedMembership.getDefaultInstance());
     scenario.getController(1).start();
     scenario.runFor(300);
 

@@ -25,14 +25,15 @@ class FenceTrackerTest {
     ReplicatedLog log =
         Reflection.newProxy(
             ReplicatedLog.class,
-            (_, method, arguments) -> switch (method.getName()) {
-              case "addListener" -> {
- listener = (ReplicatedLog.Listener) arguments[0];
- yield null;
- }
-              case "getAppliedIndex" -> RECOVERY_INDEX;
-              default -> throw new UnsupportedOperationException(method.getName());
-            });
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "addListener" -> {
+                    listener = (ReplicatedLog.Listener) arguments[0];
+                    yield null;
+                  }
+                  case "getAppliedIndex" -> RECOVERY_INDEX;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
     tracker =
         new FenceTracker(
             "cluster",
