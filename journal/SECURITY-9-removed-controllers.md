@@ -40,7 +40,7 @@ The objection above still holds in one case: a fork that appends a secret of its
 | Member | Twin |
 |---|---|
 | It has no log and no membership record | The sender has replaced the controllers of its configuration file |
-| Its log ends before the secret of that removal | The sender is still a member, or was added again before any secret committed |
+| It has not recorded the secret of that removal | The sender is still a member, or was added again before any secret committed |
 
 `outsiderCannotForgeAMembershipForAnEmptyHost` is an expected failure. The assumptions exclude such forgeries.
 
