@@ -210,6 +210,25 @@ class FullTableTest {
     assertTrue(blockedBySlot.get(slot).areHopsConfirmed());
   }
 
+  /** Asserts the symptom of the known issue OUTAGE-64. */
+  @Test
+  void unusedRulesOfBlockedMovesDisplaceConfirmedPathsAfterARestart() {
+    for (int count = 0; count < 20; count++) {
+      fixture.reserve(null, 1, 0, 1, 2);
+    }
+    awaitConvergence();
+    limitTable(fixture.getSwitch(3), 0);
+    for (int slot = 0; slot < 10; slot++) {
+      fixture.reroute(slot, 2, 0, 3, 2);
+    }
+    fixture.events.runFor(1000);
+    assertEquals(10, collectSettledCookies().size());
+    limitTable(fixture.getSwitch(2), 20);
+    restartSwitch(fixture.getSwitch(2));
+    fixture.events.runFor(5000);
+    assertTrue(collectSettledCookies().size() < 10, "OUTAGE-64 is fixed");
+  }
+
   @Test
   void pathWhoseLostMeterIsRefusedIsUnconfirmed() {
     int slot = fixture.reserve(null, 1, 0, 1);

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowRule;
 
 /** Meters that another writer shares, replaces or attaches to our rules, in virtual time. */
@@ -81,6 +82,35 @@ class MeterOwnershipTest {
     fixture.events.runFor(changesOwner ? 5000 : 125_000);
     assertEquals(3, source.listRules().stream().map(FlowRule::meterId).distinct().count());
     assertEquals(3, source.meterRates.size());
+    awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 100000", "false, 1000", "false, 200000"})
+  void ruleWhoseMoveIsBlockedGetsItsOwnRateBack(boolean sharesMeter, long rateKbps) {
+    int otherSlot = fixture.reserve(null, 100, 0, 1);
+    awaitConvergence();
+    fixture.getSwitch(2).refusal = command -> command instanceof AddRule;
+    fixture.reroute(slot, 200, 0, 2, 1);
+    fixture.reroute(otherSlot, 200, 0, 2, 1);
+    fixture.events.runFor(1000);
+    source.meterRates.put(101, rateKbps);
+    if (sharesMeter) {
+      attachMeterToAllRules(101);
+    }
+    fixture.events.runFor(125_000);
+    assertEquals(
+        List.of(100_000L, 100_000L),
+        source.listRules().stream()
+            .map(FlowRule::meterId)
+            .distinct()
+            .map(source.meterRates::get)
+            .toList());
+    source.executed.clear();
+    fixture.events.runFor(10_000);
+    assertEquals(List.of(), source.executed);
+    fixture.getSwitch(2).refusal = _ -> false;
+    fixture.events.runFor(5000);
     awaitConvergence();
   }
 

@@ -408,15 +408,24 @@ public class IngressEntry extends TableEntry {
       }
       return meterChange;
     }
-    if (actualKbps == rateKbps) {
+    boolean hopsConfirmed = awaitHops(claim, path);
+    PathVersion earlierPath = findInstalledPath(record);
+    long bookedKbps = earlierPath == null ? Long.MAX_VALUE : earlierPath.bookedMbps() * 1000;
+    long earlierRateKbps = Math.min(rateKbps, bookedKbps);
+    if (earlierPath != null
+        && earlierPath.revision() != path.revision()
+        && !hopsConfirmed
+        && gate.isOverdue(record.slot())
+        && (actualKbps < earlierRateKbps || actualKbps > bookedKbps)) {
+      setBlocked(claim, true);
+      return getMeterRepairCommand(record, earlierPath, earlierRateKbps);
+    }
+    if (actualKbps == rateKbps && rateKbps <= bookedKbps) {
       releaseNextMeter();
     } else {
       // This meter carries no traffic yet, so it is written while the hops are being installed.
-      nextMeterId =
-          nextMeterId == 0 || meters.isReleased(nextMeterId) ? meters.allocate() : nextMeterId;
-      meterId = nextMeterId;
+      meterId = reserveNextMeter();
     }
-    boolean hopsConfirmed = awaitHops(claim, path);
     Command meterChange = getMeterCommand(meterId, rateKbps);
     // Any rate within the booking is safe, and resizes could keep the newest one out of reach.
     long preparedKbps = table.getMeters().getRate(meterId);
@@ -435,6 +444,26 @@ public class IngressEntry extends TableEntry {
     }
     return getAddCommand(
         RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
+  }
+
+  /** Returns the next step of giving a new meter to the rule that leads to {@code earlierPath}. */
+  private @Nullable Command getMeterRepairCommand(
+      ReservationRecord record, PathVersion earlierPath, long rateKbps) {
+    int meterId = reserveNextMeter();
+    Command meterChange = getMeterCommand(meterId, rateKbps);
+    if (meterChange != null
+        || !context.ingressGate().awaitVisibility(record.modifiedIndex(), this)) {
+      return meterChange;
+    }
+    return getAddCommand(
+        RuleLayout.getIngressRule(context.inventory().get(), record, earlierPath, meterId));
+  }
+
+  private int reserveNextMeter() {
+    if (nextMeterId == 0 || table.getMeters().isReleased(nextMeterId)) {
+      nextMeterId = table.getMeters().allocate();
+    }
+    return nextMeterId;
   }
 
   /**
