@@ -6,7 +6,10 @@
 
 **Fix.** The I/O thread puts messages into `TopologyChangeBuffer`.
 
-**Remaining.** Time in the network or in the socket of a paused client is not measured; the controller's clock cannot be compared with the client's.
+**Second fix.** Time in the socket of a paused client was still not measured: after pauses of 2 s, messages that had waited up to 2 s had an `age_ms` below 200. The buffer now compares the interval between two arrivals
+with that of their `watch_elapsed_ms`, and counts the excess as age (`TopologyChangeBufferTest.ageIncludesTheDelayBeyondTheShortestOfTheStream`).
+
+**Remaining.** The shortest delay of a stream is not measured, like that of a unary reply. Bounding it by the start of the call would add the round trip to every age, and would need the whole scope again every 35 s.
 
 **Test.** `ClientProgressTest.topologyWatchMeasuresAgesWhileAllVirtualThreadsAreBusy`.
 

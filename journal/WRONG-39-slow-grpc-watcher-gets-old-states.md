@@ -26,7 +26,7 @@ Only the client's clock can measure the wait.
 `age_ms` plus the client's time since the call, minus `watch_elapsed_ms`, is an upper bound on the true age. No clocks are compared. docs/view.md has the recipe,
 and no longer says that nothing is queued for a slow client.
 
-**Remaining.** A client that trusts `age_ms` alone. The Java client does not use the field, so the remainder of WRONG-37 stays too.
+**Remaining.** A client that trusts `age_ms` alone.
 
 **Test.** `TopologyWatchTest.everyMessageHasTheTimeSinceItsOwnWatchStarted`. `known-issues/run WRONG-39` expects old states by `age_ms` (14 in one run), and none with the recipe.
 

@@ -16,13 +16,22 @@ final class TopologyChangeBuffer {
   private static final double MAX_AGE_MILLIS = 500;
   private static final int MAX_LINKS_PER_MESSAGE = 20_000;
 
+  /** The bound on the ratio of the client's and the controller's clock rates. */
+  private static final double MAX_CLOCK_RATE_RATIO = 1.01;
+
   private final LongSupplier nanoClock;
 
   /** By the link without its state. */
   private final Map<LinkStatus, LinkStatus> changedLinks = new LinkedHashMap<>();
 
   private @Nullable TopologyView lastMessage;
+
+  /** When the last message would have arrived with the shortest delay of its stream. */
   private long receivedNanos;
+
+  /** The {@code watch_elapsed_ms} of the stream's last message, or 0 before its first. */
+  private double elapsedMillis;
+
   private boolean isReset;
   private boolean isClosed;
 
@@ -30,8 +39,19 @@ final class TopologyChangeBuffer {
     this.nanoClock = nanoClock;
   }
 
+  synchronized void startStream() {
+    elapsedMillis = 0;
+  }
+
   synchronized void addMessage(TopologyView message) {
-    receivedNanos = nanoClock.getAsLong();
+    long nowNanos = nanoClock.getAsLong();
+    long intervalNanos =
+        (long) ((message.getWatchElapsedMs() - elapsedMillis) * MAX_CLOCK_RATE_RATIO * 1e6);
+    receivedNanos =
+        elapsedMillis == 0
+            ? nowNanos
+            : receivedNanos + Math.min(nowNanos - receivedNanos, intervalNanos);
+    elapsedMillis = message.getWatchElapsedMs();
     lastMessage = message;
     if (message.getReset()) {
       isReset = true;

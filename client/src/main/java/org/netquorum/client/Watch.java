@@ -67,7 +67,10 @@ public final class Watch implements AutoCloseable {
                     ? request
                     : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
             buffer::addMessage,
-            Watch::readOnIoThread));
+            (call, request, handler) -> {
+              buffer.startStream();
+              return readOnIoThread(call, request, handler);
+            }));
     receiver.termination.whenComplete((_, _) -> buffer.close());
     Watch watch = new Watch(settings);
     watch.context.addListener(_ -> receiver.close(), Runnable::run);

@@ -32,6 +32,29 @@ class TopologyChangeBufferTest {
   }
 
   @Test
+  void ageIncludesTheDelayBeyondTheShortestOfTheStream() throws InterruptedException {
+    assertEquals(100, receiveAgeMillis(1_000, 10));
+    assertEquals(298, receiveAgeMillis(1_400, 210), 0.01);
+    assertEquals(100, receiveAgeMillis(1_401, 410));
+    // The clock rates differ by 0.9%.
+    assertEquals(100, receiveAgeMillis(1_010_401, 1_000_410));
+    buffer.startStream();
+    assertEquals(100, receiveAgeMillis(1_020_000, 10));
+
+    nowMillis += 2_000;
+    buffer.addMessage(createMessage().setWatchElapsedMs(210).build());
+    buffer.close();
+    assertNull(buffer.takeMessage());
+  }
+
+  private double receiveAgeMillis(long arrivalMillis, double elapsedMillis)
+      throws InterruptedException {
+    nowMillis = arrivalMillis;
+    buffer.addMessage(createMessage().setWatchElapsedMs(elapsedMillis).build());
+    return buffer.takeMessage().getAgeMs();
+  }
+
+  @Test
   void changeAboveTheAgeBoundIsNotDelivered() throws InterruptedException {
     buffer.addMessage(createMessage(createLink(1, State.UP)).build());
     nowMillis += 401;
