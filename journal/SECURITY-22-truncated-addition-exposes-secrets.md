@@ -10,3 +10,6 @@ of that controller raised the vote floor of all members, and no leader was elect
 **Test.** `RemovedMemberScenarioTest.controllerWhoseAdditionWasTruncatedCannotForgeAMembership` failed before, also for the second addition of a removed controller. The tester's script passes.
 
 **Cost.** An addition takes one commit and up to two heartbeats longer.
+
+**A changed test.** The simulator's seed 182 then reached a joint configuration from three members to two, one of which had an empty disk. That needs `accept-disks` by design,
+but `Liveness` ran it only if half of the committed members were damaged. It now also counts among the new members, if every undamaged member's log has them.

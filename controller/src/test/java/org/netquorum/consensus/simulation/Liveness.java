@@ -89,13 +89,24 @@ final class Liveness {
                     && log.getAppliedIndex() == ConsensusInspector.getStatus(log).lastIndex());
   }
 
+  /** A change that the logs of all undamaged members hold needs a quorum of its members too. */
   private static boolean isHalfDamaged(SimulatedCluster cluster) {
-    long damagedCount =
+    List<Integer> damagedIds =
         cluster.getMembers().stream()
             .filter(SimulatedController::isRolledBack)
             .filter(member -> member.getRecords().getRuntimeRecord().getStatus().getDamaged())
-            .count();
-    return 2 * damagedCount == cluster.getMembers().size();
+            .map(SimulatedController::getId)
+            .toList();
+    List<List<Integer>> voterLists =
+        cluster.getMembers().stream()
+            .filter(member -> !damagedIds.contains(member.getId()))
+            .map(member -> ConsensusInspector.getVoterIds(member.getLog()))
+            .distinct()
+            .toList();
+    return 2 * damagedIds.size() == cluster.getMembers().size()
+        || (voterLists.size() == 1
+            && 2 * voterLists.getFirst().stream().filter(damagedIds::contains).count()
+                == voterLists.getFirst().size());
   }
 
   private static String describeControllers(SimulatedCluster cluster) {
