@@ -11,6 +11,6 @@
 **What remains.** The tester's script sends only an age, and still fails. Nothing that survives a restart says how old the newest evicted outcome is, except the wall clocks of earlier leaders.
 A wrong clock would let a write take effect twice, which is worse than an unknown outcome, so that was not tried.
 
-**Test.** `CallFencesTest`, with an expected failure for the remainder.
+**Test.** `CallFencesTest`. `RetryScenariosTest.recentRetryThatHasOnlyAnAge*` is the expected failure for the remainder, and asserts its `OUTCOME_UNKNOWN`.
 
 **Cost.** One byte per fence.

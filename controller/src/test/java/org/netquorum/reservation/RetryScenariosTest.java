@@ -8,14 +8,22 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.model.ExpectedFailures;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.request.WriteStart;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.WriteFence;
+import org.netquorum.server.api.CallFences;
+import org.netquorum.server.api.FenceSource;
 
 /** Writes whose attempts are delayed, repeated, or cannot succeed for a long time. */
 class RetryScenariosTest {
@@ -107,6 +115,44 @@ class RetryScenariosTest {
     cluster.await(cluster.resize("r", 300));
     cluster.await(cluster.submit(3, Request.Kind.RESIZE, "r", 11, 1100, 200, null));
     assertEquals(300, cluster.getState().findRecord("r").bandwidthMbps());
+  }
+
+  @Test
+  void recentRetryThatHasOnlyAnAgeTakesEffectAfterARestartOfAllControllers() {
+    cluster.await(cluster.reserve(1, "r", "a", "b", 100));
+    evictRequestHistory();
+    cluster.advanceMillis(20_000);
+    assertEquals("200 Mbit/s", retryResizeAfterRestart(11, 200, /* coversRetryAge= */ true));
+
+    String outcome = retryResizeAfterRestart(12, 300, /* coversRetryAge= */ false);
+    ExpectedFailures.expectFailure(
+        "MINOR-22", "but was: <OUTCOME_UNKNOWN>", () -> assertEquals("300 Mbit/s", outcome));
+  }
+
+  /**
+   * Retries a resize of "r" whose first attempt was lost 8 s ago, at a process that has no position
+   * from that time. Returns the bandwidth in the reply, or the reason of the error.
+   */
+  private String retryResizeAfterRestart(
+      long requestId, long bandwidthMbps, boolean coversRetryAge) {
+    var request =
+        new WriteRequest(
+            Request.Kind.RESIZE, "r", requestId, 8000, bandwidthMbps, null, 0, 0, true, () -> false);
+    WriteFence fence = cluster.takeFence();
+    long callId = requestId + 100;
+    long sequence =
+        new CallFences.Attempt(
+                fence, FenceSource.WITHOUT_LOG, callId, fence.nanos(), fence.nanos(), coversRetryAge)
+            .getSequenceBeforeRequest(request.retryAgeMillis());
+    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    ReservationManager manager = cluster.replicas.getFirst().manager;
+    manager.submitWrite(
+        ClientId.LOCAL, request, new WriteStart(fence, sequence, fence.nanos(), true, callId), reply);
+    try {
+      return cluster.await(reply).orElseThrow().record().bandwidthMbps() + " Mbit/s";
+    } catch (ApiException error) {
+      return error.getReason().name();
+    }
   }
 
   /** Fills the history with applied resizes of "r" that change nothing. */

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.FenceToken;
-import org.netquorum.model.ExpectedFailures;
 import org.netquorum.runtime.WriteFence;
 
 class CallFencesTest {
@@ -14,13 +13,8 @@ class CallFencesTest {
   }
 
   @Test
-  void retryThatHasOnlyAnAgeGetsARecentPositionFromANewProcess() {
-    ExpectedFailures.expectFailure(
-        "MINOR-22",
-        "but was: <0>",
-        () ->
-            assertEquals(
-                7, createAttempt(/* coversRetryAge= */ false).getSequenceBeforeRequest(8000)));
+  void retryThatHasOnlyAnAgeFromBeforeTheProcessStartedPrecedesAllWrites() {
+    assertEquals(0, createAttempt(/* coversRetryAge= */ false).getSequenceBeforeRequest(8000));
   }
 
   /** The source has no position of any earlier time. */
