@@ -15,13 +15,14 @@ After a full restart with an unmet pin, no controller can know whether an old re
 The leader now grants one only to a controller that has the inventory changes from before its request. So the replies wait until the removal is visible, or else for one lease duration, also after a boot.
 
 **Reservation replies.** An independent model tester of that fix showed that reads and listings of reservations revealed the releases of a removal too early. They now wait too, as do the refusals of writes (`repliesThatRevealTheReleases*`).
-Topology and load reads are not linearizable, and can still say `NOT_FOUND` for the switch up to 0.7 s before every owner read does.
+
+**Watches and views.** Another independent model tester showed that reservation watches, and topology and load reads, still revealed a removal early. The wait is now `RemovalBarrier`, which all of them use.
+A stream of changes stops before a pending removal; a full state, a resumption and a view read wait for it. The barrier covers both classes, since an owner watch could likewise precede an inventory read.
 
 **Rejected.** A reservation read in every owner read, which would make a small R of the ownership class useless.
+Also a delayed inventory for the whole view, which would delay the link states that routing uses, and fail reads with `STALE_VIEW`.
 
 **Tests.** `WriteScenariosTest.repliesThatRevealARemoval*` and `removalThatABootReplays*`, and `ResizingScenarioTest.leaseIsNotRenewedWithout*`.
+For watches and views, `ChangeFeedTest.watchesStopBeforeARemoval*` and `InventoryAgeTest.readsWaitWhileARemovalIsPending`.
 
-**Cost.** After a switch removal, those replies and backups wait for up to 0.7 s. A controller that lags by about 0.5 s behind an inventory change, or behind a block with too many keys to list, reads from a majority.
-
-**What remains,** shown by an independent model tester, and not attempted: reservation watches, and topology and load reads, do not wait until the removal is visible in both classes.
-`known-issues/run WRONG-49` is expected to fail.
+**Cost.** After a switch removal, those replies, backups, watches and view reads wait for up to 0.7 s. A view read also waits for the removals that arrive meanwhile. A controller that lags by about 0.5 s behind an inventory change, or behind a block with too many keys to list, reads from a majority.

@@ -4,13 +4,10 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.consensus.Timing;
-import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.ProposalChannel;
@@ -41,18 +38,14 @@ public final class ReservationLog {
   private final Supplier<Heap> smallestHeap;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private final HeldReplies heldReplies;
-  private final HeldReplies heldRemovals;
-  private Inventory lastInventory = Inventory.EMPTY;
-  private long lastRemovalIndex;
-
-  /** Completes once no ownership read can miss the entry at {@link #lastRemovalIndex}. */
-  private CompletableFuture<Boolean> lastRemoval = CompletableFuture.completedFuture(true);
+  private final RemovalBarrier removals;
 
   private long lastReadyNanos;
   private int heldReplyCount;
 
   ReservationLog(
       ReplicatedLog log,
+      RemovalBarrier removals,
       ProposalChannel proposals,
       Scheduler scheduler,
       Supplier<Heap> smallestHeap) {
@@ -60,7 +53,7 @@ public final class ReservationLog {
     this.proposals = proposals;
     this.log = log;
     heldReplies = new HeldReplies(log, StateClass.RESERVATION);
-    heldRemovals = new HeldReplies(log, StateClass.OWNERSHIP);
+    this.removals = removals;
     this.scheduler = scheduler;
     tracker = new ProposalTracker(scheduler);
     proposals.setShedListener(tracker::onProposalShed);
@@ -173,33 +166,8 @@ public final class ReservationLog {
     heldReplies.runWhenVisible(index, reply, action);
   }
 
-  /** Records the removal of a switch, also one that a boot replays. */
-  void recordInventory(Inventory inventory) {
-    Inventory previous = lastInventory;
-    lastInventory = inventory;
-    if (IntStream.range(0, inventory.getSwitchCount())
-        .filter(inventory::isSwitchRemoved)
-        .anyMatch(
-            index -> index >= previous.getSwitchCount() || !previous.isSwitchRemoved(index))) {
-      CompletableFuture<Boolean> removal = new CompletableFuture<>();
-      lastRemoval = removal;
-      lastRemovalIndex = inventory.getLogIndex();
-      scheduler.schedule(Timing.LEASE_TICKS * Timing.TICK_NANOS, () -> removal.complete(true));
-    }
-  }
-
-  /**
-   * For a reply that reveals the inventory. Its removals decide which switch an ownership read
-   * finds for an id. So they must be visible in that class too, or else the read leases of the
-   * controllers that lack them must have expired, which the leader does not renew.
-   */
+  /** For a reply that reveals the inventory; see {@link RemovalBarrier}. */
   public void runWhenVisibleInBothClasses(long index, CompletableFuture<?> reply, Runnable action) {
-    CompletableFuture<Boolean> removal = lastRemoval;
-    if (removal.isDone()) {
-      runWhenVisible(index, reply, action);
-    } else {
-      heldRemovals.runWhenVisible(lastRemovalIndex, removal, () -> removal.complete(true));
-      removal.thenRun(() -> runWhenVisible(index, reply, action));
-    }
+    removals.runAfterRemovals(() -> runWhenVisible(index, reply, action));
   }
 }

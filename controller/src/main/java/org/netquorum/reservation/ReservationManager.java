@@ -16,7 +16,6 @@ import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MissingRuleListener;
-import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PathSearch;
@@ -101,14 +100,9 @@ public final class ReservationManager {
       Supplier<Heap> smallestHeap,
       Executor backgroundPool,
       RandomGenerator random) {
-    ReservationLog log = new ReservationLog(replicatedLog, proposals, scheduler, smallestHeap);
-    state.addListener(
-        new ReservationTable.Listener() {
-          @Override
-          public void onInventoryChanged(Inventory inventory) {
-            log.recordInventory(inventory);
-          }
-        });
+    var removals = RemovalBarrier.trackRemovals(scheduler, replicatedLog, state);
+    ReservationLog log =
+        new ReservationLog(replicatedLog, removals, proposals, scheduler, smallestHeap);
     this.scheduler = scheduler;
     searches =
         new WorkScheduler<>(

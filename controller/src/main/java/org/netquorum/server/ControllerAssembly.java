@@ -18,6 +18,7 @@ import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.policy.CountingLog;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.MemberHeaps;
+import org.netquorum.reservation.RemovalBarrier;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.ProposalExchange;
@@ -132,6 +133,7 @@ public final class ControllerAssembly {
                 stateThread,
                 log,
                 reservationState::getInventory,
+                RemovalBarrier.trackRemovals(stateThread, log, reservationState),
                 ownershipState),
             health,
             network.openChannel(switchThread, VIEW_TOPIC),

@@ -5,6 +5,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.StateClass;
+import org.netquorum.reservation.RemovalBarrier;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.view.ReplicatedState;
 
@@ -14,6 +15,7 @@ record LogBackedState(
     Scheduler stateThread,
     ReplicatedLog log,
     Supplier<Inventory> inventory,
+    RemovalBarrier removals,
     OwnerTable owners)
     implements ReplicatedState {
   /** An inventory change has all keys, so any one key covers it and few other writes. */
@@ -42,6 +44,16 @@ record LogBackedState(
   @Override
   public void verifyEpochs(Runnable callback) {
     verifyKey(StateClass.OWNERSHIP, ReplicatedLog.ALL_KEYS, callback);
+  }
+
+  @Override
+  public boolean hasPendingRemoval() {
+    return removals.hasPendingRemoval();
+  }
+
+  @Override
+  public void runAfterRemovals(Runnable callback) {
+    stateThread.execute(() -> removals.runAfterRemovals(callback));
   }
 
   private void verifyKey(StateClass stateClass, long key, Runnable callback) {

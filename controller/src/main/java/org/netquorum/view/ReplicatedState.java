@@ -19,4 +19,16 @@ public interface ReplicatedState {
 
   /** As {@link #verifyInventory}, for the epochs. */
   void verifyEpochs(Runnable callback);
+
+  /**
+   * Returns whether an inventory from before this call may lack a switch that a linearizable read
+   * can still find.
+   */
+  boolean hasPendingRemoval();
+
+  /**
+   * Runs {@code callback}, on any thread, once the removals from before this call are no longer
+   * pending. That takes at most the duration of a read lease, also without a quorum.
+   */
+  void runAfterRemovals(Runnable callback);
 }

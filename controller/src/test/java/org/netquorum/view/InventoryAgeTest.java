@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.TopologyViewTest.assertRefused;
 import static org.netquorum.view.TopologyViewTest.createRequest;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,28 @@ class InventoryAgeTest {
     assertEquals(Reason.NOT_FOUND, notFound.getReason());
     link.setSessionToken(notFound.getSessionToken());
     assertRefused(Reason.STALE_VIEW, () -> cluster.readTopology(1, link));
+  }
+
+  @Test
+  void readsWaitWhileARemovalIsPending() {
+    cluster.removalCompletion = new CompletableFuture<>();
+    cluster.committedInventory = removeLink(cluster.inventories[1], 1);
+    network.runMillis(300);
+    NetworkView view = cluster.getView(4);
+    ViewRequest link = createRequest().setSwitch("s1").setPort(1).build();
+    var topology = view.readTopology(link);
+    var load = view.readLoad(link);
+    var watch =
+        view.readLocalTopology(createRequest().build(), /* allowsMissingScope= */ true)
+            .thenApply(ViewReplies::toTopologyView);
+    network.runMillis(700);
+    assertEquals(
+        List.of(false, false, false), List.of(topology.isDone(), load.isDone(), watch.isDone()));
+
+    cluster.removalCompletion.complete(true);
+    assertEquals(35, cluster.awaitResult(watch).getLinksCount());
+    assertRefused(Reason.NOT_FOUND, () -> cluster.awaitResult(topology));
+    assertRefused(Reason.NOT_FOUND, () -> cluster.awaitResult(load));
   }
 
   @Test

@@ -52,6 +52,9 @@ final class SimulatedViews {
   /** A controller with an older inventory gets this one with its next confirmed read of the log. */
   Inventory committedInventory = Inventory.EMPTY;
 
+  /** The removal of a switch is pending on every controller until this completes. */
+  CompletableFuture<Boolean> removalCompletion = CompletableFuture.completedFuture(true);
+
   private final int switchesPerController;
   private final NetworkView[] views;
   private final int[] ownerIds;
@@ -310,6 +313,16 @@ final class SimulatedViews {
     @Override
     public void verifyEpochs(Runnable callback) {
       readLog(callback);
+    }
+
+    @Override
+    public boolean hasPendingRemoval() {
+      return !removalCompletion.isDone();
+    }
+
+    @Override
+    public void runAfterRemovals(Runnable callback) {
+      var _ = removalCompletion.thenRun(callback);
     }
 
     private void readLog(Runnable callback) {

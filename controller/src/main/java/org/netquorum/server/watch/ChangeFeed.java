@@ -18,7 +18,9 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
+import org.netquorum.reservation.RemovalBarrier;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
 
@@ -56,14 +58,20 @@ public abstract class ChangeFeed<T, M> {
   private final ChangeBuffer<T> buffer;
 
   private final HeldReplies heldUpdates;
+  private final RemovalBarrier removals;
   private final StateTransfers transfers = new StateTransfers(HEAP_BYTES / 16);
   private boolean hasGap;
 
   /** {@code decoder} is that of the {@link ChangeBuffer}. */
   ChangeFeed(
-      Scheduler stateThread, ReplicatedLog log, StateClass stateClass, Function<int[], T> decoder) {
+      Scheduler stateThread,
+      ReplicatedLog log,
+      ReservationTable table,
+      StateClass stateClass,
+      Function<int[], T> decoder) {
     buffer = new ChangeBuffer<>(BUFFER_CAPACITY, BUFFER_BYTES, decoder, this::getWeight);
     heldUpdates = new HeldReplies(log, stateClass);
+    removals = RemovalBarrier.trackRemovals(stateThread, log, table);
     this.stateThread = stateThread;
     this.log = log;
     this.stateClass = stateClass;
@@ -241,7 +249,7 @@ public abstract class ChangeFeed<T, M> {
               : buffer.readChanges(
                   afterIndex,
                   cursor.partialCount(),
-                  log.getVisibleIndex(stateClass),
+                  removals.limitIndex(log.getVisibleIndex(stateClass)),
                   MESSAGE_WEIGHT);
       if (batch == null) {
         runAfterRead(result, () -> readFullState(result));
@@ -268,7 +276,7 @@ public abstract class ChangeFeed<T, M> {
   private void readBacklog(long afterIndex, CompletableFuture<Update<T>> result) {
     Resumption<T> resumption =
         new Resumption<>(buffer.findBacklog(afterIndex, log.getAppliedIndex(), this::decodeKey));
-    heldUpdates.runWhenVisible(log.getAppliedIndex(), result, () -> result.complete(resumption));
+    completeWhenVisible(result, resumption);
   }
 
   private void readFullState(CompletableFuture<Update<T>> result) {
@@ -286,7 +294,13 @@ public abstract class ChangeFeed<T, M> {
             state.close();
           }
         });
-    heldUpdates.runWhenVisible(log.getAppliedIndex(), result, () -> result.complete(state));
+    completeWhenVisible(result, state);
+  }
+
+  private void completeWhenVisible(CompletableFuture<Update<T>> result, Update<T> update) {
+    long index = log.getAppliedIndex();
+    removals.runAfterRemovals(
+        () -> heldUpdates.runWhenVisible(index, result, () -> result.complete(update)));
   }
 
   /**

@@ -47,7 +47,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
       OwnerTable owners,
       ReservationTable reservations,
       LongSupplier positionOffset) {
-    super(stateThread, log, StateClass.OWNERSHIP, Change::decode);
+    super(stateThread, log, reservations, StateClass.OWNERSHIP, Change::decode);
     this.owners = owners;
     this.positionOffset = positionOffset;
     this.reservations = reservations;

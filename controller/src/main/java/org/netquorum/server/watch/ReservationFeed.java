@@ -61,7 +61,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       ReservationTable table,
       LongSupplier positionOffset,
       Function<ReservationView, Reservation> encoder) {
-    super(stateThread, log, StateClass.RESERVATION, Change::decode);
+    super(stateThread, log, table, StateClass.RESERVATION, Change::decode);
     this.table = table;
     this.positionOffset = positionOffset;
     this.encoder = encoder;

@@ -92,6 +92,11 @@ public final class ReadAdmission {
   }
 
   private <T> void startRead(Request<T> request, int attemptNumber, boolean mayWait) {
+    Inventory inventory = inventorySupplier.get();
+    if (verifier.hasPendingRemoval()) {
+      verifier.runAfterRemovals(() -> startAttempt(request, attemptNumber));
+      return;
+    }
     long verifiedNanos = verification.getVerifiedNanos();
     try {
       if (verifiedNanos == ViewClock.NEVER) {
@@ -99,7 +104,7 @@ public final class ReadAdmission {
             Reason.STALE_VIEW,
             "no quorum has verified this controller's inventory since it started");
       }
-      ViewScope scope = resolveScope(request);
+      ViewScope scope = resolveScope(request, inventory);
       boolean isPartial = request.message().getPartial();
       if (!isPartial && !clock.isFresh(verifiedNanos)) {
         throw createStaleError(verifiedNanos);
@@ -163,9 +168,8 @@ public final class ReadAdmission {
             .formatted(clock.getAgeNanos(verifiedNanos) / ViewClock.MILLISECOND_NANOS));
   }
 
-  private ViewScope resolveScope(Request<?> request) {
+  private ViewScope resolveScope(Request<?> request, Inventory inventory) {
     SessionToken token = request.token();
-    Inventory inventory = inventorySupplier.get();
     if (token.getInventoryRevision() > inventory.getRevision()) {
       throw new ApiException(
           Reason.STALE_VIEW,

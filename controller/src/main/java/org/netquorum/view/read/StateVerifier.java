@@ -84,6 +84,15 @@ public final class StateVerifier {
         : earlierNanos;
   }
 
+  /** See {@link ReplicatedState#hasPendingRemoval}. */
+  boolean hasPendingRemoval() {
+    return state.hasPendingRemoval();
+  }
+
+  void runAfterRemovals(Runnable action) {
+    state.runAfterRemovals(() -> switchThread.execute(action));
+  }
+
   /** Starts a verification in the next tick. */
   void requestVerification() {
     requestedNanos = ViewClock.NEVER;

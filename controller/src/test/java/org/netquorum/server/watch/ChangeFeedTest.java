@@ -2,6 +2,7 @@ package org.netquorum.server.watch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.reflect.Reflection;
 import io.grpc.BindableService;
@@ -13,6 +14,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +38,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiServer;
 
@@ -46,6 +51,8 @@ class ChangeFeedTest {
   /** Makes a change about as large as a reservation with a long id. */
   private static final String SWITCH_ID = "s".repeat(300);
 
+  private final List<Runnable> timers = new ArrayList<>();
+
   private final Scheduler scheduler =
       Reflection.newProxy(
           Scheduler.class,
@@ -53,7 +60,13 @@ class ChangeFeedTest {
               switch (method.getName()) {
                 case "getNanos" -> 0L;
                 case "execute" -> {
-                  ((Runnable) arguments[0]).run();
+                  synchronized (this) {
+                    ((Runnable) arguments[0]).run();
+                  }
+                  yield null;
+                }
+                case "schedule" -> {
+                  timers.add((Runnable) arguments[1]);
                   yield null;
                 }
                 default -> throw new UnsupportedOperationException(method.getName());
@@ -65,7 +78,10 @@ class ChangeFeedTest {
   /** The index that a linearizable read reaches. */
   private volatile long clusterIndex = ENTRY_INDEX;
 
-  private ReservationTable.Listener listener;
+  /** The reservation class has no visible entry above this index. */
+  private volatile long reservationVisibleLimit = Long.MAX_VALUE;
+
+  private final List<ReservationTable.Listener> listeners = new ArrayList<>();
   private Inventory inventory = createInventory(10, 1);
 
   private final ReplicatedLog log =
@@ -74,7 +90,12 @@ class ChangeFeedTest {
           (_, method, arguments) ->
               switch (method.getName()) {
                 case "isReady" -> true;
-                case "getAppliedIndex", "getVisibleIndex" -> localIndex;
+                case "getAppliedIndex" -> localIndex;
+                case "getVisibleIndex" ->
+                    arguments[0] == StateClass.RESERVATION
+                        ? Math.min(localIndex, reservationVisibleLimit)
+                        : localIndex;
+                case "runWhenVisible" -> null;
                 case "read" -> {
                   localIndex = clusterIndex;
                   ((ReplicatedLog.ReadCallback) arguments[2]).onComplete(true);
@@ -84,7 +105,7 @@ class ChangeFeedTest {
               });
 
   private final ChangeFeed<Integer, OwnerEvents> feed =
-      new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
+      new ChangeFeed<>(scheduler, log, createTable(), StateClass.OWNERSHIP, data -> data[0]) {
         @Override
         long getPositionOffset() {
           return 0;
@@ -152,7 +173,7 @@ class ChangeFeedTest {
             view -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
     for (int step = 0; step < 2; step++) {
       inventory = createInventory(20 + 10 * step, ENTRY_INDEX + step);
-      listener.onInventoryChanged(inventory);
+      listeners.forEach(listener -> listener.onInventoryChanged(inventory));
     }
     var service =
         new ReservationServiceGrpc.ReservationServiceImplBase() {
@@ -174,6 +195,39 @@ class ChangeFeedTest {
             assertEquals(20 + 10 * step, events.getChanged(0).getDelayUs());
             localIndex = ENTRY_INDEX + 1;
           }
+        });
+  }
+
+  @Test
+  void watchesStopBeforeARemovalThatTheOtherClassLacksUntilTheLeasesExpire() throws Exception {
+    localIndex = ENTRY_INDEX - 1;
+    clusterIndex = localIndex;
+    reservationVisibleLimit = localIndex;
+    callServer(
+        createOwnerService(),
+        channel -> {
+          Iterator<OwnerEvents> watch = watchOwners(channel);
+          assertEquals(List.of(), readEpochsThrough(watch, ENTRY_INDEX - 1));
+          long removalIndex = ENTRY_INDEX + 1;
+          scheduler.execute(() -> {
+            feed.addChange(ENTRY_INDEX, new int[] {1});
+            feed.addChange(removalIndex, new int[] {2});
+            var removal = InventoryChange.newBuilder().addRemovedSwitches(1).addRemovedLinks(0);
+            inventory = InventoryChanges.applyChange(inventory, removal.build(), removalIndex, removalIndex);
+            listeners.forEach(listener -> listener.onInventoryChanged(inventory));
+            localIndex = removalIndex;
+            clusterIndex = removalIndex;
+          });
+          assertEquals(List.of(1), readEpochsThrough(watch, ENTRY_INDEX));
+          CompletableFuture<List<Integer>> resumedWatch =
+              CompletableFuture.supplyAsync(
+                  () -> readEpochsThrough(watchOwners(channel), removalIndex),
+                  Thread::startVirtualThread);
+          assertThrows(TimeoutException.class, () -> resumedWatch.get(300, TimeUnit.MILLISECONDS));
+
+          scheduler.execute(() -> timers.forEach(Runnable::run));
+          assertEquals(List.of(2), readEpochsThrough(watch, removalIndex));
+          assertEquals(List.of(1, 2), resumedWatch.join());
         });
   }
 
@@ -205,7 +259,7 @@ class ChangeFeedTest {
               case "usesAny" -> true;
               case "getRecord" -> record;
               case "addListener" -> {
-                listener = (ReservationTable.Listener) arguments[0];
+                listeners.add((ReservationTable.Listener) arguments[0]);
                 yield null;
               }
               default -> throw new UnsupportedOperationException(method.getName());

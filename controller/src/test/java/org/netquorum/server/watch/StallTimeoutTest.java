@@ -28,6 +28,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.WatchOwnersRequest;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiServer;
@@ -73,9 +74,12 @@ class StallTimeoutTest {
                 default -> throw new UnsupportedOperationException(method.getName());
               });
 
+  private final ReservationTable table =
+      Reflection.newProxy(ReservationTable.class, (_, _, _) -> null);
+
   /** Its full state exceeds every flow control window. */
   private final ChangeFeed<Integer, OwnerEvents> feed =
-      new ChangeFeed<>(scheduler, log, StateClass.OWNERSHIP, data -> data[0]) {
+      new ChangeFeed<>(scheduler, log, table, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
         Object decodeKey(int[] encodedChange) {
           return encodedChange[0];
