@@ -137,17 +137,34 @@ class RetryScenariosTest {
       long requestId, long bandwidthMbps, boolean coversRetryAge) {
     var request =
         new WriteRequest(
-            Request.Kind.RESIZE, "r", requestId, 8000, bandwidthMbps, null, 0, 0, true, () -> false);
+            Request.Kind.RESIZE,
+            "r",
+            requestId,
+            8000,
+            bandwidthMbps,
+            null,
+            0,
+            0,
+            true,
+            () -> false);
     WriteFence fence = cluster.takeFence();
     long callId = requestId + 100;
     long sequence =
         new CallFences.Attempt(
-                fence, FenceSource.WITHOUT_LOG, callId, fence.nanos(), fence.nanos(), coversRetryAge)
+                fence,
+                FenceSource.WITHOUT_LOG,
+                callId,
+                fence.nanos(),
+                fence.nanos(),
+                coversRetryAge)
             .getSequenceBeforeRequest(request.retryAgeMillis());
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
     ReservationManager manager = cluster.replicas.getFirst().manager;
     manager.submitWrite(
-        ClientId.LOCAL, request, new WriteStart(fence, sequence, fence.nanos(), true, callId), reply);
+        ClientId.LOCAL,
+        request,
+        new WriteStart(fence, sequence, fence.nanos(), true, callId),
+        reply);
     try {
       return cluster.await(reply).orElseThrow().record().bandwidthMbps() + " Mbit/s";
     } catch (ApiException error) {

@@ -213,7 +213,9 @@ class ChangeFeedTest {
             feed.addChange(ENTRY_INDEX, new int[] {1});
             feed.addChange(removalIndex, new int[] {2});
             var removal = InventoryChange.newBuilder().addRemovedSwitches(1).addRemovedLinks(0);
-            inventory = InventoryChanges.applyChange(inventory, removal.build(), removalIndex, removalIndex);
+            inventory =
+                InventoryChanges.applyChange(
+                    inventory, removal.build(), removalIndex, removalIndex);
             listeners.forEach(listener -> listener.onInventoryChanged(inventory));
             localIndex = removalIndex;
             clusterIndex = removalIndex;
