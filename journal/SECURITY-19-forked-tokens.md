@@ -27,3 +27,6 @@ A cluster that stops for good in the milliseconds between a membership change an
 **Failed attempt.** Token messages were dropped until consensus had compared the sender's history. A restarted controller then learned no tokens while only the log's messages were lost, which `TokenReplicationTest` requires. A fork that raises no alarm would also pass that check.
 
 **Rejected.** Setting the membership when its entry is applied needs no command. But replicas that start from different snapshots of 0.2.0 would then have different versions, and an older table could win.
+
+**Regression.** An independent model tester followed the documented return to old directories, after one of them had stored a peer's table of the newer membership. No member became ready, since the log's table could never be newer.
+A controller whose log has a quorum now gives such a table the log's membership, and reconciles it like any other (`returnToOldDirectoriesDiscardsTheMembershipOfAStoredTable`).

@@ -103,6 +103,13 @@ public final class TokenTable {
     return state.getHistory();
   }
 
+  TokenTable withMembershipOf(TokenHistory history) {
+    return new TokenTable(
+        state.toBuilder()
+            .setHistory(history.toBuilder().setRecoveryOffset(getHistory().getRecoveryOffset()))
+            .build());
+  }
+
   TokenVersion getVersion() {
     return new TokenVersion(getHistory(), state.getTerm(), getRevision());
   }

@@ -391,6 +391,27 @@ class TokenReplicationTest {
     assertResults("a", "UNAUTHENTICATED");
   }
 
+  /** The operator has deleted the membership records, but a directory keeps a peer's newer table. */
+  @Test
+  void returnToOldDirectoriesDiscardsTheMembershipOfAStoredTable() {
+    startCluster();
+    Runnable restoreImages = captureImages();
+    deployment
+        .startCall(
+            1,
+            ClusterServiceGrpc.getRemoveControllerMethod(),
+            RemoveControllerRequest.newBuilder().setId("c2").build())
+        .awaitResponse();
+    advanceMillis(1_000);
+    TokenTable newerTable = getDisk(1).table;
+    restoreImages.run();
+    getDisk(1).table = newerTable;
+    restartControllers(1, 2, 3);
+    awaitReadiness();
+    assertEquals("[]", awaitOutcome(createToken(1, "new")));
+    assertResults("new", "operator");
+  }
+
   @Test
   void lostTableOfAHigherTermDoesNotReplaceChangesAfterAcceptDisks() {
     startCluster();
