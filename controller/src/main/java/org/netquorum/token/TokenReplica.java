@@ -37,8 +37,9 @@ import org.slf4j.LoggerFactory;
  * revocation. It merges the tables of its peers into its own, and is <em>verified</em> once it has
  * those of a majority, or that of a current peer. That needs no leader, and suffices for requests
  * that need no quorum. It is <em>current</em> while its {@link TokenLease} is valid and it knows no
- * newer table than that of its log, and then serves all. It never returns to an older version of its log's history. If
- * the log lacks a newer table, a command imports that table or gives the log's a higher version.
+ * newer table than that of its log, and then serves all. It never returns to an older version of
+ * its log's history. If the log lacks a newer table, a command imports that table or gives the
+ * log's a higher version.
  *
  * <p>Until the log has tokens, each controller's table is its {@code tokens.json}. The same merge
  * then yields the tokens that all files have, and the first command imports those.
@@ -418,7 +419,8 @@ public final class TokenReplica implements TokenSource {
   private void proposeLocalChanges() {
     if (knownTable != null
         && TokenHistories.hasNewerMembership(knownTable.getHistory(), log.getHistory())) {
-      // This log has a quorum without that membership. Its tokens must not get the membership, since
+      // This log has a quorum without that membership. Its tokens must not get the membership,
+      // since
       // it may be the losing side of a fork, and could otherwise never become the newest.
       knownTable = knownTable.withMembershipOf(log.getHistory());
       useAppliedTable();

@@ -391,7 +391,9 @@ class TokenReplicationTest {
     assertResults("a", "UNAUTHENTICATED");
   }
 
-  /** The operator has deleted the membership records, but a directory keeps a peer's newer table. */
+  /**
+   * The operator has deleted the membership records, but a directory keeps a peer's newer table.
+   */
   @Test
   void returnToOldDirectoriesDiscardsTheMembershipOfAStoredTable() {
     startCluster();
