@@ -41,3 +41,13 @@ A teardown by the hop's owner was rejected, since only the ingress knows whether
 **Test.** Both cases of `PathRenewalTest.refusedResizeIsNotTornDown*` fail without it. This reproduction and the previous one deliver.
 
 **Cost.** A loss that would have healed still causes the teardown if the paths share a full table.
+
+## A second regression
+
+**Found by** another independent model tester. Two refused moves lost their ingress rules, and each old path held the entry that the other reservation needed. Neither was torn down any more.
+
+**Fix.** The shared table is required only for a path with a reported lost hop, which can recover. All other cases have the earlier condition again.
+
+**Test.** `PathRenewalTest.refusedResizeIsNotTornDownForAnotherFullTableUnlessItsIngressRuleIsLost`.
+
+**Limit.** By reading, two such moves that each lost a transit rule wait until one of those rules is accepted again.

@@ -11,7 +11,7 @@
 **Test.** `UnknownLabelTest` fails without the fix, and `DatapathContract.unknownLabelReachesOnlyAForeignRuleThatNamesMpls` checks real packets. Both reproductions deliver 0 of 20 packets.
 `TableRepairTest.foreignRulesAreListedInShortReplies` now expects exactly that one command instead of none.
 
-**Cost.** One table entry on such switches. Other writers' MPLS traffic needs a rule in table 0 that names MPLS, and is dropped until the owner has listed that rule.
+**Cost.** One table entry on such switches, which a reservation can lose to it ([OUTAGE-65](OUTAGE-65-drop-rule-takes-freed-entry.md)). Other writers' MPLS traffic needs a rule in table 0 that names MPLS, and is dropped until the owner has listed that rule.
 
 **What remains.** OpenFlow 1.3 does not announce a new foreign rule, so it is uncovered until the next listing. A full table refuses the drop rule, which then competes for free entries like the rule of a confirmed path.
 A foreign rule that names MPLS is trusted, and a rule without an Ethernet type that is not below all of those is only reported. `UnknownLabelTest` asserts both reports.

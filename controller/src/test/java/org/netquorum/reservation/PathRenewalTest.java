@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
@@ -195,8 +197,9 @@ class PathRenewalTest {
     assertEquals(ReservationRecord.Phase.ACTIVE, getRecord().phase());
   }
 
-  @Test
-  void refusedResizeIsNotTornDownIfItsPathsShareNoFullTable() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedResizeIsNotTornDownForAnotherFullTableUnlessItsIngressRuleIsLost(boolean isIngressLost) {
     ScriptedCluster diamond = new ScriptedCluster("a x 10 1", "x b 10 1", "a y 100 5", "y b 100 5");
     diamond.await(diamond.reserve(1, "r", "a", "b", 10));
     long installedRevision = diamond.getState().findRecord("r").revision();
@@ -214,9 +217,11 @@ class PathRenewalTest {
         .manager
         .getBlockedIngressListener()
         .onBlockedIngressChanged(
-            resized.slot(), new BlockedIngress(resized, installedRevision, false, List.of(0)));
+            resized.slot(), isIngressLost ? new BlockedIngress(resized, 0, true, List.of()) : new BlockedIngress(resized, installedRevision, false, List.of(0)));
     diamond.advanceMillis(3000);
-    assertEquals(resized.revision(), diamond.getState().findRecord("r").revision());
+    ReservationRecord actual = diamond.getState().findRecord("r");
+    assertEquals(isIngressLost, actual.phase() == ReservationRecord.Phase.DOWN);
+    assertEquals(isIngressLost, actual.revision() != resized.revision());
   }
 
   @Test

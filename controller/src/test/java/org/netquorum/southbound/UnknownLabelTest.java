@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMplsDropRule;
 import org.netquorum.southbound.openflow.ForeignRule;
 
@@ -86,6 +88,21 @@ class UnknownLabelTest {
     addForeignRule(1, MPLS, /* isDropRule= */ false);
     assertPrioritiesAfterAudit();
     assertConditions(SwitchCondition.FOREIGN_RULE);
+  }
+
+  /** Asserts the symptom of the known issue OUTAGE-65. */
+  @Test
+  void refusedDropRuleTakesTheEntryThatATeardownFrees() {
+    int slot = fixture.reserve(null, 1, 1, 0);
+    fixture.events.runFor(100);
+    target.refusal = command -> (command instanceof AddRule || command instanceof AddMplsDropRule) && target.rules.size() + target.mplsDropPriorities.size() > 0;
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit();
+    fixture.deactivate(slot, Phase.DOWN);
+    fixture.events.runFor(5500); // Covers the deletion and the next retry.
+    fixture.reroute(slot, 1, 1, 2, 0);
+    assertPrioritiesAfterAudit(39_999);
+    assertEquals(List.of(), target.listRules(), "OUTAGE-65 is fixed");
   }
 
   @Test

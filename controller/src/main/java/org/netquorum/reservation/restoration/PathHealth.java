@@ -90,13 +90,18 @@ public final class PathHealth {
   }
 
   /**
-   * Returns whether the record's current path is intact and needs a full table in which an earlier
-   * path may hold an entry. Otherwise a teardown frees nothing that the current path needs.
+   * Returns whether the record's current path is intact and uses a full table, and an earlier path
+   * may occupy one. The tables may differ, since two records can block each other. An earlier path
+   * with a lost hop delivers again after its repair, so it must occupy a table of the current path.
    */
   boolean mayBlockOwnPath(ReservationRecord record, BlockedIngress blocked) {
     PathVersion current = record.getCurrentPath();
     if (current == null || record.paths().size() == 1 || isFreshlyBroken(record, current)) {
       return false;
+    }
+    if (blocked.lostHops().isEmpty()) {
+      return usesFullTable(record, current)
+          && record.paths().stream().filter(path -> usesFullTable(record, path)).count() > 1;
     }
     Inventory inventory = state.getInventory();
     BitSet occupiedSwitches = new BitSet();
