@@ -199,7 +199,8 @@ class PathRenewalTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusedResizeIsNotTornDownForAnotherFullTableUnlessItsIngressRuleIsLost(boolean isIngressLost) {
+  void refusedResizeIsNotTornDownForAnotherFullTableUnlessItsIngressRuleIsLost(
+      boolean isIngressLost) {
     ScriptedCluster diamond = new ScriptedCluster("a x 10 1", "x b 10 1", "a y 100 5", "y b 100 5");
     diamond.await(diamond.reserve(1, "r", "a", "b", 10));
     long installedRevision = diamond.getState().findRecord("r").revision();
@@ -217,7 +218,10 @@ class PathRenewalTest {
         .manager
         .getBlockedIngressListener()
         .onBlockedIngressChanged(
-            resized.slot(), isIngressLost ? new BlockedIngress(resized, 0, true, List.of()) : new BlockedIngress(resized, installedRevision, false, List.of(0)));
+            resized.slot(),
+            isIngressLost
+                ? new BlockedIngress(resized, 0, true, List.of())
+                : new BlockedIngress(resized, installedRevision, false, List.of(0)));
     diamond.advanceMillis(3000);
     ReservationRecord actual = diamond.getState().findRecord("r");
     assertEquals(isIngressLost, actual.phase() == ReservationRecord.Phase.DOWN);

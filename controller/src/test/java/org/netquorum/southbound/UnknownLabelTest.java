@@ -95,7 +95,10 @@ class UnknownLabelTest {
   void refusedDropRuleTakesTheEntryThatATeardownFrees() {
     int slot = fixture.reserve(null, 1, 1, 0);
     fixture.events.runFor(100);
-    target.refusal = command -> (command instanceof AddRule || command instanceof AddMplsDropRule) && target.rules.size() + target.mplsDropPriorities.size() > 0;
+    target.refusal =
+        command ->
+            (command instanceof AddRule || command instanceof AddMplsDropRule)
+                && target.rules.size() + target.mplsDropPriorities.size() > 0;
     target.foreignRules.add(DEFAULT_RULE);
     assertPrioritiesAfterAudit();
     fixture.deactivate(slot, Phase.DOWN);
