@@ -117,3 +117,32 @@ These tests had never been seen to fail. None needed a change.
 | `DeploymentIT.archiveHasEveryFileThatItsManualLinksTo` | The additions to `assembly.xml` |
 
 Two new cases of `ClientOverloadTest` depend on real time. One is the expected failure of OUTAGE-46, which fails CI if its read takes at most 500 ms. Both passed twice on busy cores.
+
+## Review of the changes after d2d1fcd1
+
+Another independent model reviewer read them, and found none that had to be restored. Changes that are not listed are mechanical, or add cases.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Liveness` | It also runs `accept-disks` if half of the new members of a change are damaged | More permissive, but the test was wrong. Seed 182 changes three members to two, one of which has an empty disk, and the guarantees already required `accept-disks` for half of the members. Run: the old check fails 1 of 500 seeds; in seed 182, both intact members' status names that command, and the new check passes |
+| `AuditTest` | The timeout doubles below 4 cores | A raised limit, but no promise depends on it, and it is unchanged from 4 cores. The self-test gains a timeout. Not run |
+| `InventoryRequestLimiterTest` | It awaits a task of the event loop | The test had a race. It has no retry or sleep, and the same assertions |
+| `MemberHeapsTest` | A replaced process cannot send | The fake was wrong. Run: the old test passes on the new code, and both new cases fail on the old code |
+| `ClientOverloadTest`: blocked writes | The expected failure of OUTAGE-46 became a regression test, and the other case sends a resize | Stricter: no attempt may time out first. Run: the resize fails without the allowance. `CallQueueTest` asserts the remainder |
+| `ClientOverloadTest`: shedding | It repeats the call that starts the shedding | Only the setup changed. Run: it fails without the batches |
+| `TableRepairTest` | It expects one command instead of none | Outdated by SECURITY-23. The comparison is still exact |
+| `CallFencesTest` | The expected failure of MINOR-22 moved to `RetryScenariosTest` | Stricter: it asserts the caller's error |
+| `MutationTest` | The mutant of `MemberFilter` has another source text | It is the same bug, and the same scenario must find it |
+| `MembershipTest` | A failed addition prints the log | The same assertion |
+| `CompatibilityTest`, `TokenReplicationTest`, `RemovedMemberScenarioTest` | Only additions | Stricter |
+| `ChangeFeedTest`, `FakeSwitch`, `SwitchTables` | The fakes gain timers and the MPLS drop rule | The existing cases keep their assertions |
+
+Each deleted script left a regression test. None of those runs real processes, and this review did not rerun the scripts.
+
+| Script | Regression test |
+|---|---|
+| SECURITY-18, SECURITY-19, MINOR-33 | `TokenReplicationTest` |
+| WRONG-49 | `ChangeFeedTest`, `InventoryAgeTest` |
+| OUTAGE-57 | `FullTableTest`, `PathRenewalTest` |
+| MINOR-31 | `IsolationDetectorTest` |
+| MINOR-32 | `MemberHeapsTest` |
