@@ -133,6 +133,7 @@ Another independent model reviewer read them, and found none that had to be rest
 | `TableRepairTest` | It expects one command instead of none | Outdated by SECURITY-23. The comparison is still exact |
 | `CallFencesTest` | The expected failure of MINOR-22 moved to `RetryScenariosTest` | Stricter: it asserts the caller's error |
 | `MutationTest` | The mutant of `MemberFilter` has another source text | It is the same bug, and the same scenario must find it |
+| `PathRenewalTest` | A case gains a variant with a lost ingress rule | The original variant keeps its assertion |
 | `MembershipTest` | A failed addition prints the log | The same assertion |
 | `CompatibilityTest`, `TokenReplicationTest`, `RemovedMemberScenarioTest` | Only additions | Stricter |
 | `ChangeFeedTest`, `FakeSwitch`, `SwitchTables` | The fakes gain timers and the MPLS drop rule | The existing cases keep their assertions |
