@@ -10,6 +10,7 @@
 with that of their `watch_elapsed_ms`, and counts the excess as age (`TopologyChangeBufferTest.ageIncludesTheDelayBeyondTheShortestOfTheStream`).
 
 **Remaining.** The shortest delay of a stream is not measured, like that of a unary reply. Bounding it by the start of the call would add the round trip to every age, and would need the whole scope again every 35 s.
+An independent model tester showed that a lasting delay becomes the shortest one at 10 ms per second, since it looks like the drift of a clock. The README lists both under WRONG-39.
 
 **Test.** `ClientProgressTest.topologyWatchMeasuresAgesWhileAllVirtualThreadsAreBusy`.
 

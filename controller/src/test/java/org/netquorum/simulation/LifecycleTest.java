@@ -109,6 +109,16 @@ class LifecycleTest {
         DrainResponse.getDefaultInstance(), drainController(otherFollowerId).awaitResponse());
   }
 
+  @Test
+  void leaderThatIsCutOffDuringTheProbeOfARemovalAnswersNoQuorum() {
+    advanceMillis(10_000);
+    var removal = removeController(leaderId, leaderId);
+    advanceMillis(5);
+    deployment.getHost(followerId).cutPower();
+    deployment.getHost(otherFollowerId).cutPower();
+    assertEquals(Reason.NO_QUORUM, removal.awaitCompletion().getReason());
+  }
+
   private void hangDiskOfIdleLog() {
     advanceMillis(10_000);
     deployment.getHost(otherFollowerId).degradeDisk(600_000);

@@ -60,10 +60,10 @@ public final class KeyIndex implements EntryObserver {
       Arrays.fill(allKeysIndex, index);
       Arrays.fill(anyCommandIndex, index);
     }
-    if (!payload.hasCommand()) {
+    Command command = payload.getCommand();
+    if (command.getKeysCount() == 0 && command.getBody().isEmpty()) {
       return;
     }
-    Command command = payload.getCommand();
     int stateClass = command.getStateClass();
     anyCommandIndex[stateClass] = index;
     for (int position = 0; position < command.getKeysCount(); position++) {

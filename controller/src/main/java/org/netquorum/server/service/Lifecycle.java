@@ -76,13 +76,14 @@ public final class Lifecycle {
     checkRemoval(id, log.getVoterIds());
     return drains
         .probeDisks(() -> listWorkingIdsWithout(id))
-        .thenCompose(storingIds -> {
-          checkRemoval(id, storingIds);
-          return administration
-              .withFence(fence)
-              .changeMembers(
-                  log.getMembers().stream().filter(member -> member.id() != id).toList());
-        });
+        .thenCompose(storingIds -> changeMembers(() -> requestRemoval(fence, id, storingIds)));
+  }
+
+  private CompletableFuture<Void> requestRemoval(WriteFence fence, int id, Collection<Integer> storingIds) {
+    checkRemoval(id, storingIds);
+    return administration
+        .withFence(fence)
+        .changeMembers(log.getMembers().stream().filter(member -> member.id() != id).toList());
   }
 
   /**

@@ -39,6 +39,15 @@ class KeyIndexTest {
   }
 
   @Test
+  void emptyCommandDelaysNoRead() {
+    KeyIndex index = new KeyIndex(16);
+    index.onAppended(5, createEntry(OWNERSHIP, 1));
+    index.onAppended(
+        6, EntryPayload.newBuilder().setCommand(Command.newBuilder().setStateClass(OWNERSHIP)).build());
+    assertEquals(5, index.getNewestIndex(OWNERSHIP, ReplicatedLog.ALL_KEYS));
+  }
+
+  @Test
   void onlyAMembershipChangeTouchesTheMembersKey() {
     KeyIndex index = new KeyIndex(16);
     EntryPayload configuration =
