@@ -15,5 +15,5 @@ No test shows that an unconfirmed member does not answer.
 
 **Cost.** A drain or removal waits for a few polls of 100 ms, and adds empty entries to an idle log. If there is still no leader after 3 s, it gets `NO_QUORUM`. `DrainAnnouncement` has two more fields.
 
-**Regressions.** An independent model tester of this fix found two, and both are fixed. Under an unmet ownership pin, the empty command made class-wide reads fail; it now delays no read (`KeyIndexTest.emptyCommandDelaysNoRead`).
+**Regressions.** An independent model tester of this fix found two, and both are fixed. Under an unmet ownership pin, the empty command made class-wide reads fail; it now delays no read (`KeyIndexTest.emptyCommandDelaysNoRead`). New owner watches wait for any entry, so a drain now also runs its checks before the probe; only the tester's script checks that.
 A leader that lost its peers during the probe refused a valid removal with `INVALID_ARGUMENT`; that refusal now needs a linearizable read too (`LifecycleTest.leaderThatIsCutOffDuringTheProbeOfARemovalAnswersNoQuorum`).

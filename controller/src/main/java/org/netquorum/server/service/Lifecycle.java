@@ -147,6 +147,9 @@ public final class Lifecycle {
   /** An empty response to a drain says that the controller can be stopped. */
   CompletableFuture<DrainResponse> setDraining(WriteFence fence, boolean draining) {
     if (draining && getRemainingRoles().equals(DrainResponse.getDefaultInstance())) {
+      // A drain that is refused whatever the probe would find must append nothing.
+      requirePinnedQuorums(
+          requireMajorityWithout(log.getLocalId(), log.getVoterIds().size(), log.getVoterIds()));
       return drains
           .probeDisks(() -> listWorkingIdsWithout(log.getLocalId()))
           .thenApply(storingIds -> applyDrainRequest(fence, draining, storingIds));
