@@ -79,7 +79,8 @@ public final class Lifecycle {
         .thenCompose(storingIds -> changeMembers(() -> requestRemoval(fence, id, storingIds)));
   }
 
-  private CompletableFuture<Void> requestRemoval(WriteFence fence, int id, Collection<Integer> storingIds) {
+  private CompletableFuture<Void> requestRemoval(
+      WriteFence fence, int id, Collection<Integer> storingIds) {
     checkRemoval(id, storingIds);
     return administration
         .withFence(fence)

@@ -43,7 +43,10 @@ class KeyIndexTest {
     KeyIndex index = new KeyIndex(16);
     index.onAppended(5, createEntry(OWNERSHIP, 1));
     index.onAppended(
-        6, EntryPayload.newBuilder().setCommand(Command.newBuilder().setStateClass(OWNERSHIP)).build());
+        6,
+        EntryPayload.newBuilder()
+            .setCommand(Command.newBuilder().setStateClass(OWNERSHIP))
+            .build());
     assertEquals(5, index.getNewestIndex(OWNERSHIP, ReplicatedLog.ALL_KEYS));
   }
 
