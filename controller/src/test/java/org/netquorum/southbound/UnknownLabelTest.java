@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
@@ -88,6 +90,27 @@ class UnknownLabelTest {
     addForeignRule(1, MPLS, /* isDropRule= */ false);
     assertPrioritiesAfterAudit();
     assertConditions(SwitchCondition.FOREIGN_RULE);
+  }
+
+  @Test
+  void removedSwitchGetsNoDropRule() {
+    var removal = InventoryChange.newBuilder().addRemovedSwitches(0).build();
+    fixture.log.add(controller ->
+        controller.applyInventory(InventoryChanges.previewChange(fixture.inventory, removal)));
+    fixture.events.runFor(500);
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit();
+  }
+
+  /** Asserts a symptom of the known issue WRONG-63: the drop rule precedes the MPLS rule. */
+  @Test
+  void fullTableKeepsTheDropRuleAboveAForeignMplsRule() {
+    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit(39_999);
+    target.refusal = command -> command instanceof AddMplsDropRule;
+    addForeignRule(100, MPLS, /* isDropRule= */ false);
+    fixture.events.runFor(20_000);
+    assertPrioritiesAfterAudit(39_999);
   }
 
   /** Asserts the symptom of the known issue OUTAGE-65. */

@@ -81,6 +81,23 @@ class InventoryAgeTest {
     assertRefused(Reason.NOT_FOUND, () -> cluster.awaitResult(load));
   }
 
+  /** Asserts the symptom of the known issue OUTAGE-66. */
+  @Test
+  void overlappingRemovalsDelayAReadUntilTheLastOne() {
+    cluster.removalCompletion = new CompletableFuture<>();
+    var topology = cluster.getView(4).readTopology(createRequest().build());
+    for (int removalCount = 0; removalCount < 20; removalCount++) {
+      network.runMillis(500);
+      var previous = cluster.removalCompletion;
+      cluster.removalCompletion = new CompletableFuture<>();
+      previous.complete(true);
+    }
+    assertEquals(false, topology.isDone(), "OUTAGE-66 is fixed");
+    cluster.removalCompletion.complete(true);
+    network.runMillis(1000);
+    assertTrue(topology.isDone());
+  }
+
   @Test
   void readWhoseInventoryIsReplacedWhileItWaitsStartsAgain() {
     network.getNode(1).pause(1000 * SimulatedNetwork.MILLISECOND);

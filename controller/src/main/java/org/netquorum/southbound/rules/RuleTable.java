@@ -26,6 +26,7 @@ import org.netquorum.southbound.wire.HopId;
  * is known to hold. Nothing is written or confirmed without a writer.
  */
 public final class RuleTable {
+  private final int switchIndex;
   private final SwitchContext context;
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
@@ -40,7 +41,8 @@ public final class RuleTable {
   /** The listed rules of table 0 with our cookie and no entry, until they are deleted. */
   private long unrecognizedRuleCount;
 
-  public RuleTable(SwitchContext context) {
+  public RuleTable(int switchIndex, SwitchContext context) {
+    this.switchIndex = switchIndex;
     this.context = context;
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
   }
@@ -202,7 +204,8 @@ public final class RuleTable {
 
   /** {@code foreignRules} must include all those of table 0. */
   void updateMplsDrop(List<ForeignRule> foreignRules) {
-    mplsDrop.setForeignRules(foreignRules);
+    mplsDrop.setForeignRules(
+        context.inventory().get().isSwitchRemoved(switchIndex) ? List.of() : foreignRules);
     if (mplsDrop.getNextCommand() != null) {
       enqueue(mplsDrop);
     }

@@ -30,7 +30,7 @@ public final class OwnedSwitch {
     this.context = context;
     this.switchIndex = switchIndex;
     this.epoch = epoch;
-    rules = new RuleTable(context);
+    rules = new RuleTable(switchIndex, context);
   }
 
   public int getIndex() {
@@ -119,7 +119,7 @@ public final class OwnedSwitch {
     if (master != null) {
       master.onRulesUnloaded();
     }
-    rules = new RuleTable(context);
+    rules = new RuleTable(switchIndex, context);
     rules.copyEarlyRules(unloaded);
   }
 

@@ -16,6 +16,7 @@ class IngressOrderTest {
 
   private final RuleTable table =
       new RuleTable(
+          0,
           new SwitchContext(
               new ManualScheduler(),
               null,

@@ -1,0 +1,12 @@
+# OUTAGE-66: overlapping removals block view reads (open; a regression of the fix of WRONG-49)
+
+**Found by** an independent model tester of that fix.
+
+**How it shows.** Four callers removed switches for 16 s under an unmet ownership pin. Reads of an unrelated switch waited 17 s, against 0.24 s before that fix. With the pin met they waited 1.5 s, and without a pin 0.46 s.
+
+**Cause.** After its wait for one removal, `ReadAdmission` takes the newest inventory, which has the next.
+
+**Fix.** Not attempted. The inventory from before the wait can be 0.7 s old, which exceeds the bound on ages, and a limit on the attempts only turns the wait into a refusal.
+A read would have to wait only for removals within its scope. The fix of WRONG-49 stays, since a wrong answer is worse.
+
+**Test.** `InventoryAgeTest.overlappingRemovalsDelayAReadUntilTheLastOne` asserts the symptom.
