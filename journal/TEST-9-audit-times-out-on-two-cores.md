@@ -8,4 +8,6 @@
 
 **Fix.** The timeout, which only ends a hung audit, is doubled below 4 cores. The scenarios, their own timeouts and the checks are unchanged. SIGTERM takes the same exit as any failure.
 
+On 2 cores the same audit then passed in 25 minutes.
+
 **Cost.** None.
