@@ -2,6 +2,7 @@ package org.netquorum.reservation.request;
 
 import java.util.function.Supplier;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.SwitchState;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationLog;
@@ -32,5 +33,9 @@ public record WriteContext(
     ReservationCounters counters) {
   FlowCacheLag flowCacheLag() {
     return flowCacheLagSupplier.get();
+  }
+
+  boolean isUnreachable(int switchIndex) {
+    return planner.getSwitchStates().getSwitchState(switchIndex) == SwitchState.UNREACHABLE;
   }
 }

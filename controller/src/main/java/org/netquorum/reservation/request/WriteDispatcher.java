@@ -1,6 +1,5 @@
 package org.netquorum.reservation.request;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -11,13 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
-import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.Outcome;
-import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.WorkClass;
 
@@ -28,9 +23,6 @@ public final class WriteDispatcher implements DecisionListener {
 
   private static final int MIN_WINDOW_SIZE = 128;
 
-  /** A switch with a backlog gets this fraction of the base window, as a late window does. */
-  private static final int BACKLOG_LIMIT_DIVISOR = 8;
-
   private static final long CHECK_PERIOD_NANOS = 50_000_000L;
 
   private final WriteContext context;
@@ -40,8 +32,7 @@ public final class WriteDispatcher implements DecisionListener {
   /** Also holds the writes that are answered, but not yet installed. */
   private final List<Write> startedWrites = new ArrayList<>();
 
-  private final Int2ObjectOpenHashMap<BlockedReserves> blockedReservesBySwitch =
-      new Int2ObjectOpenHashMap<>();
+  private final SwitchLimits switchLimits;
 
   private volatile int windowSize = MIN_WINDOW_SIZE;
   private int lastAttemptId;
@@ -50,6 +41,7 @@ public final class WriteDispatcher implements DecisionListener {
   public WriteDispatcher(WriteContext context, IntSupplier memberCount, RandomGenerator random) {
     this.context = context;
     lastAttemptId = random.nextInt();
+    switchLimits = new SwitchLimits(context.planner().getSwitchStates(), () -> windowSize);
 
     // Releases relieve an overload, so other writes cannot take their window.
     context.searches().addWindow(WorkClass.RELEASE, () -> windowSize);
@@ -101,51 +93,8 @@ public final class WriteDispatcher implements DecisionListener {
     startedWrites.add(write);
   }
 
-  void addBlockedReserves(int switchIndex, ClientId client, int count) {
-    BlockedReserves blocked =
-        blockedReservesBySwitch.computeIfAbsent(switchIndex, _ -> new BlockedReserves());
-    blocked.addReserves(client, count);
-    if (blocked.isEmpty()) {
-      blockedReservesBySwitch.remove(switchIndex);
-    }
-  }
-
-  /**
-   * Returns an endpoint at which {@code client} has reached its limit of waiting reserves, or -1.
-   */
-  int findBlockedEndpoint(Demand demand, ClientId client) {
-    if (isAtLimit(demand.source(), client)) {
-      return demand.source();
-    }
-    return isAtLimit(demand.destination(), client) ? demand.destination() : -1;
-  }
-
-  /**
-   * Returns a switch of {@code route} with a backlog at which {@code client} has reached its limit,
-   * or -1.
-   */
-  int findBlockedHop(Route route, Inventory inventory, ClientId client) {
-    for (int hop = 0; hop < route.getLinksCount() && !blockedReservesBySwitch.isEmpty(); hop++) {
-      int switchIndex = inventory.getTarget(route.getLinks(hop));
-      if (isAtLimit(switchIndex, client) && hasBacklog(switchIndex)) {
-        return switchIndex;
-      }
-    }
-    return -1;
-  }
-
-  boolean hasBacklog(int switchIndex) {
-    return context
-        .planner()
-        .getSwitchStates()
-        .hasCondition(switchIndex, SwitchCondition.COMMAND_BACKLOG);
-  }
-
-  private boolean isAtLimit(int switchIndex, ClientId client) {
-    BlockedReserves blocked = blockedReservesBySwitch.get(switchIndex);
-    return blocked != null
-        && !blocked.canAddReserve(
-            client, hasBacklog(switchIndex) ? windowSize / BACKLOG_LIMIT_DIVISOR : windowSize);
+  SwitchLimits getSwitchLimits() {
+    return switchLimits;
   }
 
   private void checkWrites() {

@@ -12,6 +12,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.WorkClass;
 
 /**
  * A validated reserve, resize or release.
@@ -41,6 +42,10 @@ public record WriteRequest(
    */
   public long computeHistoryKey() {
     return hashBody(requestId);
+  }
+
+  WorkClass getWorkClass() {
+    return kind == Request.Kind.RELEASE ? WorkClass.RELEASE : WorkClass.REQUEST;
   }
 
   long hashBody(long seed) {
