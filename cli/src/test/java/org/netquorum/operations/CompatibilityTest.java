@@ -49,7 +49,7 @@ import org.netquorum.model.Member;
 @Tag("cluster")
 @Timeout(600)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
 class CompatibilityTest {
   private static final List<String> MEMBER_IDS = List.of("c1", "c2", "c4");
 
@@ -121,7 +121,7 @@ class CompatibilityTest {
 
   @Test
   void backupsAreRestoredWholeAndKeepOperating() throws Exception {
-    assertBackupIsRestored("format-2.backup", 101);
+    assertBackupIsRestored(version.equals("0.3.0") ? "format-3.backup" : "format-2.backup", 101);
     if (version.equals("0.1.0")) {
       cluster.close();
       clusterDirectory = Files.createDirectory(clusterDirectory.resolve("format-1"));
@@ -254,8 +254,8 @@ class CompatibilityTest {
                       || Set.of("", "0").contains(field.getValue().asText()))) {
         match.put("ipv4_destination", "0.0.0.0/0");
       }
-      // Faults are observed, not stored.
-      ((ObjectNode) expected).remove("faults");
+      // Faults and link states are observed, not stored.
+      ((ObjectNode) expected).remove(List.of("faults", "down"));
       expected.forEachEntry(
           (name, value) -> assertFieldsMatch(path + "." + name, value, actual.path(name)));
     } else if (expected.isArray()) {
