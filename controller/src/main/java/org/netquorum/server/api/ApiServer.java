@@ -1,7 +1,6 @@
 package org.netquorum.server.api;
 
 import com.google.common.base.Throwables;
-import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -16,13 +15,11 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.BindableService;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -196,15 +193,15 @@ public final class ApiServer implements AutoCloseable {
                     authorizer))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(maxBytes)
-            .exceptionHandler((context, status, cause, trailers) ->
-                convertGrpcFailure(status, cause, trailers, sizeError))
+            .exceptionHandler((_, status, cause, trailers) ->
+                GrpcProtocolErrors.convertFailure(status, cause, trailers, sizeError))
             .build();
     builder
         .route()
         // 0 lifts the limit on the total of a stream's messages.
         .maxRequestLength(isCallStream ? 0 : maxBytes)
         .path("/" + descriptor.getFullMethodName())
-        .build(new RequestStreamingService(service));
+        .build(new RequestStreamingService(new GrpcProtocolErrors(service, descriptor.getType())));
   }
 
   /** Answers a gRPC method that this version lacks with a reason, so that it is not retried. */
@@ -214,21 +211,6 @@ public final class ApiServer implements AutoCloseable {
         Status.Code.UNIMPLEMENTED,
         new ApiException(
             Reason.INVALID_ARGUMENT, "this controller has no method " + context.path()));
-  }
-
-  /** Gives a reason to a request that was too large to reach its service. */
-  private static @Nullable Status convertGrpcFailure(
-      Status status, Throwable cause, Metadata trailers, ApiException sizeError) {
-    if (ApiException.hasReason(trailers)) {
-      return status;
-    }
-    if (!(Throwables.getRootCause(cause) instanceof ContentTooLargeException)
-        && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
-      return null;
-    }
-    StatusRuntimeException refusal = sizeError.toStatusException();
-    trailers.merge(Objects.requireNonNull(refusal.getTrailers()));
-    return refusal.getStatus();
   }
 
   private static void addMonitoring(

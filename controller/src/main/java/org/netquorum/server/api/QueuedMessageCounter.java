@@ -38,6 +38,11 @@ final class QueuedMessageCounter {
     return bytesPerMessage * (messageCount - previousCount);
   }
 
+  /** Returns the number of messages that have started and are not yet delivered. */
+  int getMessageCount() {
+    return messageCount;
+  }
+
   /** Records the delivery of a message, and returns the memory of those that follow it. */
   long removeMessage() {
     messageCount--;
