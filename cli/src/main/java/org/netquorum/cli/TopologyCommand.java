@@ -5,6 +5,7 @@ import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 import org.netquorum.client.NetquorumClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "topology",
@@ -18,9 +19,16 @@ import picocli.CommandLine.Command;
       TopologyRemoveCommands.RemoveSwitch.class
     })
 final class TopologyCommand extends ViewCommand<TopologyView> {
+  @Option(
+      names = "--wait-for-change-ms",
+      paramLabel = "MS",
+      description = "Wait up to this long while the links are as in the reply of --session-token.")
+  private int waitForChangeMillis;
+
   @Override
   TopologyView sendRequest(NetquorumClient client) {
-    return client.getTopology(createRequest());
+    return client.getTopology(
+        createRequest().toBuilder().setWaitForChangeMs(waitForChangeMillis).build());
   }
 
   @Override

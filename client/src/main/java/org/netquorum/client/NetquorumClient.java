@@ -231,9 +231,17 @@ public final class NetquorumClient implements AutoCloseable {
     return await(getOwnerAsync(request));
   }
 
-  /** Reads link states, at least as new as those of the previous call. */
+  /**
+   * Reads link states, at least as new as those of the previous call. {@code wait_for_change_ms}
+   * extends the timeout, and applies only to a request with its own {@code session_token}.
+   */
   public CompletableFuture<TopologyView> getTopologyAsync(ViewRequest request) {
-    return readView(topologySession, ViewServiceGrpc.getGetTopologyMethod(), request);
+    return readView(
+        topologySession,
+        ViewServiceGrpc.getGetTopologyMethod(),
+        request.getSessionToken().isEmpty()
+            ? request.toBuilder().clearWaitForChangeMs().build()
+            : request);
   }
 
   public TopologyView getTopology(ViewRequest request) {

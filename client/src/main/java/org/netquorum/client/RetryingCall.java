@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ViewRequest;
 import org.netquorum.client.ConnectionPool.Timer;
 
 /**
@@ -62,6 +63,10 @@ final class RetryingCall<Q, R> {
   private final @Nullable ReadSession<Q, R> session;
   private final long startNanos = System.nanoTime();
   private final long deadlineNanos;
+
+  /** The time for which the request asks the controller to delay its reply. */
+  private final long longPollNanos;
+
   private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
 
   /** The future that the caller holds. It may complete it, to abandon the call. */
@@ -95,7 +100,11 @@ final class RetryingCall<Q, R> {
     this.method = method;
     this.request = request;
     this.kind = kind;
-    deadlineNanos = startNanos + settings.timeoutNanos();
+    longPollNanos =
+        request instanceof ViewRequest read
+            ? TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(read.getWaitForChangeMs()))
+            : 0;
+    deadlineNanos = startNanos + settings.timeoutNanos() + longPollNanos;
   }
 
   /** Returns {@code converter}'s value for the reply. Completing that future ends the attempts. */
@@ -385,7 +394,7 @@ final class RetryingCall<Q, R> {
     }
 
     private void send() {
-      lastProgressNanos = System.nanoTime();
+      lastProgressNanos = System.nanoTime() + longPollNanos;
       long remainingNanos = deadlineNanos - System.nanoTime();
       boolean canHaveLargeReply = !kind.isWrite() && !CallMultiplexer.canCarry(request);
       Q sessionRequest = session == null ? request : session.startRead(request);
@@ -403,7 +412,7 @@ final class RetryingCall<Q, R> {
               kind.isWrite() ? RetryingCall.this::encodeFence : null,
               kind == Kind.WRITE || canHaveLargeReply
                   ? remainingNanos
-                  : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
+                  : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS + longPollNanos),
               this);
     }
 

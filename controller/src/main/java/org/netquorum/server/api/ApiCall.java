@@ -76,6 +76,11 @@ public final class ApiCall {
     return eventLoop;
   }
 
+  /** Runs {@code task} on the event loop, with this call as the current one. */
+  public void runInContext(Runnable task) {
+    context.eventLoop().execute(task);
+  }
+
   /** Returns 0 if the request has no bearer token. */
   long getTokenId() {
     return token == null ? 0 : TokenTable.computeTokenId(token);

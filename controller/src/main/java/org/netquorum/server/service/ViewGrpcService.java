@@ -31,6 +31,7 @@ public final class ViewGrpcService implements BindableService {
   private final Executor watchExecutor;
   private final LongSupplier clock;
   private final WideViewReads wideReads;
+  private final TopologyLongPolls longPolls;
 
   /** {@code caughtUp} tells whether the inventory has caught up with the log since boot. */
   public ViewGrpcService(
@@ -40,6 +41,7 @@ public final class ViewGrpcService implements BindableService {
     this.watchExecutor = watchExecutor;
     this.clock = clock;
     wideReads = new WideViewReads(view::getInventory);
+    longPolls = new TopologyLongPolls(view, watchExecutor, clock);
   }
 
   @Override
@@ -70,10 +72,20 @@ public final class ViewGrpcService implements BindableService {
   }
 
   private void getTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
-    serveRead(request, observer, () -> view.readTopology(request));
+    Runnable read = () -> serveRead(request, observer, () -> view.readTopology(request));
+    if (request.getWaitForChangeMs() == 0 || !caughtUp.getAsBoolean()) {
+      read.run();
+      return;
+    }
+    // The reply is read after the wait, so it is as fresh as any other and holds no memory before.
+    ApiCall call = ApiCall.getCurrent();
+    CompletableFuture<Void> change = longPolls.waitForChange(request, call.getClient());
+    ((ServerCallStreamObserver<ViewReply>) observer).setOnCancelHandler(() -> change.cancel(false));
+    change.thenRunAsync(read, call::runInContext);
   }
 
   private void getLoad(ViewRequest request, StreamObserver<ViewReply> observer) {
+    requireNoWait(request);
     serveRead(request, observer, () -> view.readLoad(request));
   }
 
@@ -97,12 +109,20 @@ public final class ViewGrpcService implements BindableService {
   }
 
   public void watchTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
+    requireNoWait(request);
     if (!checkCaughtUp(observer)) {
       return;
     }
     new ViewWatch(
             view, request, (ServerCallStreamObserver<ViewReply>) observer, watchExecutor, clock)
         .start();
+  }
+
+  private static void requireNoWait(ViewRequest request) {
+    if (request.getWaitForChangeMs() != 0) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT, "wait_for_change_ms applies only to topology reads");
+    }
   }
 
   private boolean checkCaughtUp(StreamObserver<?> observer) {

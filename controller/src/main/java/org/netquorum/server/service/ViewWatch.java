@@ -29,7 +29,7 @@ final class ViewWatch {
   private static final int LINKS_PER_PERIOD_MILLISECOND = 1000;
 
   /** A message with no links renews the age label this often. */
-  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final NetworkView view;
   private final ServerCallStreamObserver<ViewReply> stream;
@@ -63,6 +63,11 @@ final class ViewWatch {
     startNanos = clock.getAsLong();
     readyNanos = startNanos;
     sentNanos = startNanos - HEARTBEAT_NANOS;
+  }
+
+  /** Returns the time between two snapshots of a scope with {@code linkCount} links. */
+  static long computePeriodMillis(int linkCount) {
+    return MINIMUM_PERIOD_MILLIS + linkCount / LINKS_PER_PERIOD_MILLISECOND;
   }
 
   void start() {
@@ -107,7 +112,7 @@ final class ViewWatch {
   }
 
   private void sendDifference(TopologySnapshot snapshot) {
-    periodMillis = MINIMUM_PERIOD_MILLIS + snapshot.getLinkCount() / LINKS_PER_PERIOD_MILLISECOND;
+    periodMillis = computePeriodMillis(snapshot.getLinkCount());
     TopologyChange change;
     try {
       change = difference.buildMessage(snapshot);

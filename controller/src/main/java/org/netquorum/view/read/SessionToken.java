@@ -22,6 +22,7 @@ public final class SessionToken {
   private final Map<Long, Session.Position.Builder> positionsByStream = new TreeMap<>();
   private final int clusterHash;
   private long inventoryRevision;
+  private long topologyDigest;
 
   private SessionToken(int clusterHash) {
     this.clusterHash = clusterHash;
@@ -51,6 +52,7 @@ public final class SessionToken {
       return token;
     }
     token.inventoryRevision = session.getInventoryRevision();
+    token.topologyDigest = session.getTopologyDigest();
     for (Session.Position position : session.getPositionsList()) {
       token.positionsByStream.put(position.getStream(), position.toBuilder());
     }
@@ -62,7 +64,8 @@ public final class SessionToken {
         Session.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setClusterHash(clusterHash)
-            .setInventoryRevision(inventoryRevision);
+            .setInventoryRevision(inventoryRevision)
+            .setTopologyDigest(topologyDigest);
     positionsByStream.values().forEach(session::addPositions);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
   }
@@ -93,6 +96,13 @@ public final class SessionToken {
   public void recordTopology(Feed feed) {
     Session.Position.Builder position = getOrCreatePosition(feed.stream);
     position.setTopologySequence(Math.max(position.getTopologySequence(), feed.sequence));
+  }
+
+  /** Returns the previous digest. */
+  public long replaceTopologyDigest(long digest) {
+    long previousDigest = topologyDigest;
+    topologyDigest = digest;
+    return previousDigest;
   }
 
   public void recordLoad(long stream, long sequence) {

@@ -73,9 +73,7 @@ public final class TopologyDifference {
     if (position < 0) {
       return REMOVED_CODE;
     }
-    byte flags = snapshot.getFlags(position);
-    return TopologyChange.computeCode(
-        TopologySnapshot.convertState(flags), (flags & PortFlags.DAMPED) != 0);
+    return TopologySnapshot.computeCode(snapshot.getFlags(position));
   }
 
   private void updatePositions(int[] scopeLinks) {

@@ -150,9 +150,11 @@ public final class TopologyReader {
           () -> retryRead(read, startTick, mayWait ? RetryMode.WAIT : RetryMode.NONE));
       return;
     }
+    long digest = TopologySnapshot.computeDigest(links, flags);
+    boolean isRepetition = read.token().replaceTopologyDigest(digest) == digest;
     ReplyLabel label = createLabel(read, sources, staleSwitches);
     if (complete || read.partial()) {
-      read.result().complete(new TopologySnapshot(scope, flags, label));
+      read.result().complete(new TopologySnapshot(scope, flags, label, digest, isRepetition));
     } else {
       read.result().completeExceptionally(label.createStaleError());
     }

@@ -1,5 +1,6 @@
 package org.netquorum.view.topology;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
@@ -15,11 +16,42 @@ public final class TopologySnapshot implements ViewReply {
   private final ViewScope scope;
   private final byte[] linkFlags;
   private final ReplyLabel label;
+  private final long digest;
+  private final boolean isRepetition;
 
-  TopologySnapshot(ViewScope scope, byte[] linkFlags, ReplyLabel label) {
+  TopologySnapshot(
+      ViewScope scope, byte[] linkFlags, ReplyLabel label, long digest, boolean isRepetition) {
     this.scope = scope;
     this.linkFlags = linkFlags;
     this.label = label;
+    this.digest = digest;
+    this.isRepetition = isRepetition;
+  }
+
+  /** Hashes what a reply states about each link. Link indexes are equal on all controllers. */
+  static long computeDigest(int[] links, byte[] linkFlags) {
+    long digest = 1;
+    for (int position = 0; position < links.length; position++) {
+      digest +=
+          HashCommon.murmurHash3(
+              (links[position] + 1L) << 8 | computeCode(linkFlags[position]) & 0xff);
+    }
+    return digest;
+  }
+
+  /** Returns the code that a watch sends for a link with {@code flags}. */
+  static byte computeCode(byte flags) {
+    return TopologyChange.computeCode(convertState(flags), (flags & PortFlags.DAMPED) != 0);
+  }
+
+  /** Returns a hash of the links and their states. */
+  public long getDigest() {
+    return digest;
+  }
+
+  /** Returns whether the last topology reply of the read's session had the same digest. */
+  public boolean isRepetition() {
+    return isRepetition;
   }
 
   @Override
