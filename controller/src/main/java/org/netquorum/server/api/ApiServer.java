@@ -188,7 +188,9 @@ public final class ApiServer implements AutoCloseable {
                 ServerInterceptors.intercept(
                     ServerServiceDefinition.builder(
                             Objects.requireNonNull(descriptor.getServiceName()))
-                        .addMethod(RequestMarshaller.adaptMethod(method))
+                        .addMethod(
+                            RequestMarshaller.adaptMethod(
+                                GrpcProtocolErrors.requireOneMessage(method)))
                         .build(),
                     authorizer))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)

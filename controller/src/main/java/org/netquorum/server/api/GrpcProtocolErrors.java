@@ -12,8 +12,10 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.grpc.DecompressorRegistry;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Objects;
@@ -46,7 +48,7 @@ final class GrpcProtocolErrors extends SimpleDecoratingHttpService {
           new ApiException(
               Reason.INVALID_ARGUMENT, "grpc-encoding must be identity or " + accepted));
     }
-    if (!type.clientSendsOneMessage()) {
+    if (type != MethodType.UNARY) {
       return unwrap().serve(context, request);
     }
     HttpRequest checkedRequest = requireOneMessage(request);
@@ -54,18 +56,16 @@ final class GrpcProtocolErrors extends SimpleDecoratingHttpService {
     return unwrap().serve(context, checkedRequest);
   }
 
-  /** Handlers start at the end of the request, so a request that fails here has no effect. */
-  private HttpRequest requireOneMessage(HttpRequest request) {
+  /**
+   * The library starts a unary handler at the end of the request, so a failure here precedes it.
+   */
+  private static HttpRequest requireOneMessage(HttpRequest request) {
     QueuedMessageCounter messages = new QueuedMessageCounter();
     return new FilteredHttpRequest(request, /* withPooledObjects= */ false) {
       @Override
       protected HttpObject filter(HttpObject object) {
         if (object instanceof HttpData data) {
           messages.addChunk(data.array());
-          // The library would pass a stream's second message on at once.
-          if (type == MethodType.SERVER_STREAMING && messages.getMessageCount() > 1) {
-            throw new MessageCountException(messages.getMessageCount());
-          }
         }
         return object;
       }
@@ -79,15 +79,57 @@ final class GrpcProtocolErrors extends SimpleDecoratingHttpService {
     };
   }
 
-  static final class MessageCountException extends RuntimeException {
+  /** Does the same for a server stream, to which the library passes each message. */
+  static <Q, R> ServerMethodDefinition<Q, R> requireOneMessage(
+      ServerMethodDefinition<Q, R> method) {
+    if (method.getMethodDescriptor().getType() != MethodType.SERVER_STREAMING) {
+      return method;
+    }
+    return method.withServerCallHandler((call, headers) ->
+        new SimpleForwardingServerCallListener<>(
+            method.getServerCallHandler().startCall(call, headers)) {
+          private int messageCount;
+
+          @Override
+          public void onMessage(Q request) {
+            if (++messageCount == 1) {
+              super.onMessage(request);
+            } else if (messageCount == 2) {
+              refuseCall();
+            }
+          }
+
+          @Override
+          public void onHalfClose() {
+            if (messageCount == 1) {
+              super.onHalfClose();
+            } else if (messageCount == 0) {
+              refuseCall();
+            }
+          }
+
+          private void refuseCall() {
+            StatusRuntimeException refusal =
+                new MessageCountException(messageCount).createRefusal();
+            call.close(refusal.getStatus(), Objects.requireNonNull(refusal.getTrailers()));
+          }
+        });
+  }
+
+  private static final class MessageCountException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     MessageCountException(int messageCount) {
       super("the method takes one request message, but got " + messageCount, null, false, false);
     }
 
-    ApiException createError() {
-      return new ApiException(Reason.INVALID_ARGUMENT, getMessage());
+    StatusRuntimeException createRefusal() {
+      return Status.UNIMPLEMENTED
+          .withDescription(getMessage())
+          .asRuntimeException(
+              new ApiException(Reason.INVALID_ARGUMENT, getMessage())
+                  .toStatusException()
+                  .getTrailers());
     }
   }
 
@@ -98,21 +140,20 @@ final class GrpcProtocolErrors extends SimpleDecoratingHttpService {
       return status;
     }
     Throwable rootCause = Throwables.getRootCause(cause);
-    ApiException error;
+    StatusRuntimeException failure;
     if (rootCause instanceof MessageCountException wrongCount) {
-      error = wrongCount.createError();
+      failure = wrongCount.createRefusal();
     } else if (rootCause instanceof TimeoutException) {
-      error = new ApiException(Reason.OUTCOME_UNKNOWN, "the timeout of the call has expired");
+      failure =
+          new ApiException(Reason.OUTCOME_UNKNOWN, "the timeout of the call has expired")
+              .toStatusException();
     } else if (rootCause instanceof ContentTooLargeException
         || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-      error = sizeError;
+      failure = sizeError.toStatusException();
     } else {
       return null;
     }
-    StatusRuntimeException failure = error.toStatusException();
     trailers.merge(Objects.requireNonNull(failure.getTrailers()));
-    return rootCause instanceof MessageCountException
-        ? Status.UNIMPLEMENTED.withDescription(error.getMessage())
-        : failure.getStatus();
+    return failure.getStatus();
   }
 }

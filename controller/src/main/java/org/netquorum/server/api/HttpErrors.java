@@ -71,12 +71,9 @@ final class HttpErrors implements ServerErrorHandler {
   @Override
   public @Nullable HttpResponse onServiceException(
       ServiceRequestContext context, Throwable failure) {
-    return switch (Exceptions.peel(failure)) {
-      case ApiException error -> createResponse(error).toHttpResponse();
-      case GrpcProtocolErrors.MessageCountException wrongCount ->
-          createGrpcResponse(Status.Code.UNIMPLEMENTED, wrongCount.createError());
-      default -> null;
-    };
+    return Exceptions.peel(failure) instanceof ApiException error
+        ? createResponse(error).toHttpResponse()
+        : null;
   }
 
   @Override

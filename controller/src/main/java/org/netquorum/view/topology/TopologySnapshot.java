@@ -34,7 +34,7 @@ public final class TopologySnapshot implements ViewReply {
     for (int position = 0; position < links.length; position++) {
       digest +=
           HashCommon.murmurHash3(
-              (links[position] + 1L) << 8 | computeCode(linkFlags[position]) & 0xff);
+              ((links[position] + 1L) << 8) | (computeCode(linkFlags[position]) & 0xff));
     }
     return digest;
   }
