@@ -22,8 +22,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
+    <test.forkCount>0.25C</test.forkCount>
     <picocli.version>4.7.7</picocli.version>
-    <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF</errorprone.arguments>
+    <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/checks/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF</errorprone.arguments>
   </properties>
 
   <dependencyManagement>
@@ -112,7 +113,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
-            <forkCount>0.16C</forkCount>
+            <forkCount>${test.forkCount}</forkCount>
             <!-- These would direct the tested commands to the user's own cluster. -->
             <excludedEnvironmentVariables>NETQUORUM_DIRECTORY,NETQUORUM_URL,NETQUORUM_TOKEN_FILE,NETQUORUM_AUTHORITY</excludedEnvironmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
@@ -163,10 +164,46 @@
   </build>
 
   <profiles>
-    <!-- Error Prone on all code and NullAway on source; bin/test activates this profile. -->
+    <!-- Runs tests that are already built, and writes no class. The jobs of bin/test share one build. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <maven.main.skip>true</maven.main.skip>
+        <protobuf.skip>true</protobuf.skip>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <!-- Tests named *IT need the distribution archive. -->
+              <includes>
+                <include>**/*Test.java</include>
+                <include>**/*IT.java</include>
+              </includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Error Prone on all code and NullAway on source. With its own output, it runs beside the tests. -->
     <profile>
       <id>checks</id>
       <build>
+        <directory>${project.basedir}/target/checks</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

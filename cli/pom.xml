@@ -134,24 +134,11 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- Tests named *IT need the distribution archive. -->
-          <execution>
-            <id>distribution-test</id>
-            <phase>integration-test</phase>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <includes>
-                <include>**/*IT.java</include>
-              </includes>
-              <systemPropertyVariables>
-                <netquorum.archive>${project.build.directory}/netquorum-${project.version}.tar.gz</netquorum.archive>
-              </systemPropertyVariables>
-            </configuration>
-          </execution>
-        </executions>
+        <configuration>
+          <systemPropertyVariables>
+            <netquorum.archive>${project.build.directory}/netquorum-${project.version}.tar.gz</netquorum.archive>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
     </plugins>
   </build>

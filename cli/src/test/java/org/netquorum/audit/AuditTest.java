@@ -7,6 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -14,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.operations.Prerequisites;
 
 /** Runs the independent audit in the audit directory, and its self-test. */
-@Tag("cluster")
+@Tag("audit")
 class AuditTest {
   private static final Path HOME = Path.of(System.getProperty("netquorum.home"));
 
@@ -28,7 +32,7 @@ class AuditTest {
     Prerequisites.requirePythonGrpc();
     List<String> command = new ArrayList<>(List.of(Prerequisites.PYTHON));
     command.addAll(List.of(arguments));
-    Path outputFile = directory.resolve("output.txt");
+    Path outputFile = Files.createTempFile(directory, "output", ".txt");
     Process process =
         new ProcessBuilder(command)
             .directory(HOME.toFile())
@@ -54,11 +58,24 @@ class AuditTest {
 
   @Test
   void everyPromiseHoldsThroughOneRoundOfFaults() throws Exception {
-    String output =
-        runPython(
-            ("audit/run --duration 0 --group faults mixed notices"
-                    + " --skip kill_owner_and_leader pause_owner_and_leader overload_origin")
-                .split(" "));
+    // Each group has a cluster of its own. The verdicts are those of the union of their histories.
+    List<String> checkArguments = new ArrayList<>(List.of("audit/run", "--check"));
+    List<Callable<String>> groupRuns = new ArrayList<>();
+    for (String group : List.of("faults", "mixed", "notices")) {
+      Path historyFile = directory.resolve(group + ".jsonl");
+      checkArguments.add(historyFile.toString());
+      String command =
+          "audit/run --duration 0 --group %s --history %s".formatted(group, historyFile)
+              + " --skip kill_owner_and_leader pause_owner_and_leader overload_origin";
+      groupRuns.add(() -> runPython(command.split(" ")));
+    }
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8))) {
+      for (Future<String> groupRun : executor.invokeAll(groupRuns)) {
+        assertTrue(groupRun.get().contains("Probes and final state"), groupRun.get());
+      }
+    }
+    String output = runPython(checkArguments.toArray(String[]::new));
     assertTrue(output.contains("Probes and final state"), output);
 
     assertEquals(

@@ -46,7 +46,7 @@ import org.netquorum.topologyfile.TopologyFixture;
 import org.netquorum.topologyfile.TopologyGenerator;
 
 /** Runs {@code bench} and the checker against controller and emulator processes. */
-@Tag("cluster")
+@Tag("timed")
 class BenchClusterTest {
   /** A direct link from a to b, and a slower detour through c. */
   private static final String TRIANGLE =

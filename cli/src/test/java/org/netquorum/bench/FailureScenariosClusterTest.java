@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code benchmarks/failure-scenario} at a size that fits two cores. */
-@Tag("cluster")
+@Tag("timed")
 class FailureScenariosClusterTest {
   @Test
   void promisesHoldThroughStormPartitionFailoverAndAttrition(@TempDir Path directory)

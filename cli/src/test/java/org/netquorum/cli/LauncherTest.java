@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ import org.netquorum.server.api.ApiServer;
 
 /** Runs {@code bin/netquorum}, which gives client commands their own class path and AOT cache. */
 @Timeout(600)
+@Tag("cluster")
 class LauncherTest {
   @TempDir static Path plaintextDirectory;
   @TempDir static Path tlsDirectory;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Drives the web page in headless Chromium. */
 @Timeout(120)
+@Tag("cluster")
 class WebPageTest {
   private final StubServices services = new StubServices();
   private ChromeDriver browser;

@@ -46,7 +46,7 @@ import org.netquorum.openvswitch.Testbed.FrameStream;
  * The guarantees that hold for real packets on each datapath. Three controller processes program
  * the Open vSwitch bridges of a {@link DiamondNetwork}.
  */
-@Tag("cluster")
+@Tag("datapath")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class DatapathContract {
   static final Match TO_H2 = Match.newBuilder().setInPort(H1_PORT).setEgressPort(H2_PORT).build();

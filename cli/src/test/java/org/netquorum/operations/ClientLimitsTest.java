@@ -43,6 +43,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,7 @@ import org.netquorum.model.Member;
  * if its heap is exhausted. The cluster is filled to its limit of reservations.
  */
 @Timeout(300)
+@Tag("cluster")
 class ClientLimitsTest {
   private static final int DESCRIPTOR_LIMIT = 512;
   private static final int HEAP_MEBIBYTES = 236;

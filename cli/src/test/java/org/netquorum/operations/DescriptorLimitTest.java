@@ -11,12 +11,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.local.FaultInjector.Fault;
 
 @Timeout(300)
+@Tag("cluster")
 class DescriptorLimitTest {
   private static final String PROBLEM = "out of file descriptors";
 

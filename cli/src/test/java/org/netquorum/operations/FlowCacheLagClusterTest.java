@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.ReservationState;
@@ -15,6 +16,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.local.FaultInjector.Fault;
 
+@Tag("cluster")
 class FlowCacheLagClusterTest {
   private static final int LAG_MILLIS = 2000;
 

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.Link;
@@ -21,6 +22,7 @@ import org.netquorum.topologyfile.ImportDefaults;
 import org.netquorum.topologyfile.TopologyFiles;
 
 /** Changes parts of a real cluster's inventory, through HTTP and the CLI. */
+@Tag("cluster")
 class InventoryLoadTest {
   @Test
   void defaultsReplaceNoValueThatWasStoredAfterTheRead(@TempDir Path directory) throws Exception {

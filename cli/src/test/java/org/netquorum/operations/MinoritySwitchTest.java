@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetOwnerRequest;
@@ -19,6 +20,7 @@ import org.netquorum.emulator.ClusterFile;
 import org.netquorum.local.FaultInjector;
 import org.netquorum.local.LocalCluster;
 
+@Tag("cluster")
 class MinoritySwitchTest {
   /** The first switch of a region has its first three controllers as targets. */
   private static final List<String> MINORITY = List.of("c1", "c2", "c3");

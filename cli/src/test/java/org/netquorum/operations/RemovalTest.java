@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetReservationRequest;
@@ -29,6 +30,7 @@ import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 
 /** Removes switches and links from a real cluster, through the CLI and HTTP. */
+@Tag("smoke")
 class RemovalTest {
   @Test
   void switchesAndLinksLeaveAndReturn(@TempDir Path directory) throws Exception {

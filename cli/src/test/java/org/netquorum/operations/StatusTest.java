@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.ClusterStatus;
@@ -21,6 +22,7 @@ import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.local.FaultInjector.Fault;
 
 /** Checks the status, metrics and log of each controller of a real cluster during faults. */
+@Tag("cluster")
 class StatusTest {
   @Test
   void everyControllerNamesTheFaults(@TempDir Path directory) throws Exception {

@@ -20,11 +20,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs Spin on every line of model/checks.txt, up to four lines at a time. */
+@Tag("model")
 class SpinModelTest {
   private static final Path MODEL_DIRECTORY =
       Path.of(System.getProperty("netquorum.home"), "model");

@@ -2,12 +2,14 @@ package org.netquorum.simulation;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.consensus.simulation.MutantLoader;
 
 /** Breaks the safety rules that few simulator seeds exercise, and requires a named test to fail. */
+@Tag("mutation")
 class SafetyRuleMutationTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import org.netquorum.consensus.simulation.MutantLoader;
  * Shows that each checker can fail: a bug is compiled into the controller, and the checker finds
  * it.
  */
+@Tag("mutation")
 class SeededBugTest {
   private static final int MAX_SEED = 20;
 

@@ -2,6 +2,7 @@ package org.netquorum.consensus.simulation;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -9,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Shows that the checks can fail: each protocol bug is compiled in, and a named test catches it.
  */
+@Tag("mutation")
 class MutationTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource(

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.simulation.FaultInjector.Fault;
 
 class SimulationTest {
   @Test
+  @Tag("simulation")
   void fixedSeedsKeepEveryInvariantAndRecover() {
     long completedCount = 0;
     for (long seed = 0; seed < 600; seed++) {
@@ -23,16 +25,19 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("simulation")
   void rollbacksAcrossMembershipChangesKeepEveryInvariant() {
     runSeedsWith(400, 3, Fault.ROLL_BACK_MEMBERSHIP, Fault.KILL_PROCESS);
   }
 
   @Test
+  @Tag("simulation")
   void clonedHostsKeepEveryInvariant() {
     runSeedsWith(100, 3, Fault.CLONE_HOST, Fault.KILL_PROCESS);
   }
 
   @Test
+  @Tag("simulation")
   void replacementsAcrossPartitionsKeepEveryInvariant() {
     runSeedsWith(100, 5, Fault.REPLACE_ACROSS_PARTITION, Fault.ROLL_BACK_DISK);
   }
@@ -55,6 +60,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("simulation")
   void referenceSizeKeepsEveryInvariantAndRecovers() {
     assertDoesNotThrow(() -> Simulation.runSeed(1, 48, new RegisterWorkload()));
   }
