@@ -1,4 +1,5 @@
 import com.google.protobuf.ByteString;
+import org.netquorum.model.LegRole;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import org.netquorum.admission.SequentialAdmission;
@@ -154,7 +155,7 @@ void endWrite(int number, int slot) {
   confirmations.add(new Confirmation(slot, sequence));
   if (confirmations.size() > UNCONFIRMED_WRITE_COUNT) {
     Confirmation oldest = confirmations.remove();
-    writer.addConfirm(oldest.slot(), oldest.revision());
+    writer.addConfirm(oldest.slot(), LegRole.FORWARD_PRIMARY, oldest.revision());
     leaderState.applyDecision(writer.endDecision(), 0);
   }
   if (writer.getDecisionCount() >= DECISIONS_PER_BLOCK) {

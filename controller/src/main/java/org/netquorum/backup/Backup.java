@@ -41,7 +41,10 @@ public record Backup(
   private static final int VERSION_WITHOUT_METER_ID = 1;
 
   /** Has revisions and labels that release 0.2.0 would misread. */
-  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_BURSTS = 2;
+
+  /** Version 4 has the layout of version 3, but records that release 0.3.0 would misread. */
+  private static final int VERSION = 4;
 
   public Backup {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
@@ -85,8 +88,8 @@ public record Backup(
       long maxEpoch = data.readLong();
       int firstMeterId =
           version > VERSION_WITHOUT_METER_ID ? data.readInt() : MeterIds.MIN_FIRST_ID;
-      int lowestMeterId = version == VERSION ? data.readInt() : firstMeterId;
-      int burstCount = version == VERSION ? data.readInt() : 0;
+      int lowestMeterId = version > VERSION_WITHOUT_BURSTS ? data.readInt() : firstMeterId;
+      int burstCount = version > VERSION_WITHOUT_BURSTS ? data.readInt() : 0;
       List<MeterBurst> meterBursts = new ArrayList<>();
       while (meterBursts.size() < burstCount) {
         meterBursts.add(new MeterBurst(data.readInt(), data.readInt()));

@@ -11,7 +11,9 @@ import org.netquorum.migration.wire.LegacyCommand.Request;
 import org.netquorum.migration.wire.LegacyCommand.Restore;
 import org.netquorum.migration.wire.LegacyCommand.Route;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -192,7 +194,7 @@ final class LegacyCommandReplay {
       if (change.getCandidatesCount() > 0) {
         writeMove(record, record.bandwidthMbps(), change.getCandidatesList());
       } else if (record.phase() == Phase.ACTIVE) {
-        writer.addMarkDown(record.slot());
+        writer.addMarkDown(record.slot(), DownReason.NONE);
       }
       applyOperations();
     }
@@ -203,7 +205,7 @@ final class LegacyCommandReplay {
       EncodedRecord record = state.viewRecord(confirmations.getSlots(itemIndex));
       long revision = confirmations.getRevisions(itemIndex);
       if (record != null && record.canConfirm(revision)) {
-        writer.addConfirm(record.getSlot(), revision);
+        writer.addConfirm(record.getSlot(), LegRole.FORWARD_PRIMARY, revision);
         applyOperations();
       }
     }

@@ -4,4 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What an application asked for, apart from the bandwidth. Switches are inventory indexes. */
 public record Demand(
-    int source, int destination, long maxDelayMicros, @Nullable TrafficMatch match) {}
+    int source,
+    int destination,
+    long maxDelayMicros,
+    @Nullable TrafficMatch match,
+    DemandOptions options) {
+  public Demand(int source, int destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+    this(source, destination, maxDelayMicros, match, DemandOptions.DEFAULT);
+  }
+}

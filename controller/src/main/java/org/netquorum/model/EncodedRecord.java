@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.ReservationRecord.Phase;
 
 /**
@@ -13,11 +14,12 @@ import org.netquorum.model.ReservationRecord.Phase;
  * garbage collector need not trace or copy (journal/flat-records.md). This form is never stored on
  * disk. Only {@link #toArray} and the {@code decode} methods allocate.
  *
- * <p>A {@code path} parameter is the offset of a path within the record. The paths lie between
- * {@link #getFirstPath} and {@link #getLength}, oldest first.
+ * <p>A {@code path} parameter is the offset of a path within the record. The paths of all legs lie
+ * between {@link #getFirstPath} and {@link #getLength}, those of one leg oldest first.
  */
 public sealed class EncodedRecord permits RecordBuffer {
-  // Offsets in the header. The id, the optional match and the paths follow it.
+  // Offsets in the header. The id, the optional match, the options, the optional fields of
+  // further legs and the paths follow it.
   static final int LENGTH = 0;
   static final int FLAGS = 1;
   static final int SOURCE = 2;
@@ -28,15 +30,21 @@ public sealed class EncodedRecord permits RecordBuffer {
   static final int CREATED_REVISION = 7;
   static final int MAX_DELAY = 9;
   static final int REVISION = 11;
-  static final int RETIRED_REVISION = 13;
+  static final int CONFIRMED_REVISION = 13;
   static final int SUPERSEDED_REVISION = 15;
   static final int MODIFIED_INDEX = 17;
   static final int AWAITED_REVISION = 19;
   static final int LAST_HOP_COUNT = 21;
-  static final int HEADER_LENGTH = 22;
+  static final int LEG_FLAGS = 22;
+  static final int CHANGED_AT = 23;
+  static final int HEADER_LENGTH = 25;
 
-  // Offsets in a path. The links and the labels follow them.
-  static final int PATH_HOP_COUNT = 0;
+  // Offsets in the fields of further legs: the confirmed revision of each role but the first.
+  static final int REVERSE_BINDING_LABEL = 2 * (LegRole.ALL.size() - 1);
+  static final int FURTHER_LEGS_LENGTH = REVERSE_BINDING_LABEL + 1;
+
+  // Offsets in a path. The links, the labels and the optional segments follow them.
+  static final int PATH_FLAGS = 0;
   static final int PATH_BOOKING = 1;
   static final int PATH_REVISION = 2;
   static final int PATH_HEADER_LENGTH = 4;
@@ -48,7 +56,24 @@ public sealed class EncodedRecord permits RecordBuffer {
   static final int PATH_COUNT_MASK = 0xff;
   static final int ID_SIZE_SHIFT = 11;
 
+  // LEG_FLAGS holds a bit per existing leg, a bit per active leg, the DownReason and the number of
+  // option fields.
+  static final int LEG_MASK = 0xf;
+  static final int ACTIVE_LEG_SHIFT = 4;
+  static final int DOWN_REASON_SHIFT = 8;
+  static final int DOWN_REASON_MASK = 7;
+  static final int OPTIONS_LENGTH_SHIFT = 11;
+
+  // PATH_FLAGS holds the role, HAS_SEGMENTS and the hop count.
+  static final int ROLE_MASK = 3;
+  static final int HAS_SEGMENTS = 4;
+  static final int HOP_COUNT_SHIFT = 3;
+
+  /** The result of a search for a path that the record lacks. */
+  public static final int NO_PATH = -1;
+
   private static final Phase[] PHASES = Phase.values();
+  private static final DownReason[] DOWN_REASONS = DownReason.values();
 
   int[] data = IntArrays.EMPTY_ARRAY;
   int offset;
@@ -113,8 +138,52 @@ public sealed class EncodedRecord permits RecordBuffer {
     return getLong(REVISION);
   }
 
-  public final long getRetiredRevision() {
-    return getLong(RETIRED_REVISION);
+  public final DownReason getDownReason() {
+    return DOWN_REASONS[(data[offset + LEG_FLAGS] >> DOWN_REASON_SHIFT) & DOWN_REASON_MASK];
+  }
+
+  public final long getChangedAtMillis() {
+    return getLong(CHANGED_AT);
+  }
+
+  public final boolean hasLeg(LegRole role) {
+    return (data[offset + LEG_FLAGS] & (1 << role.ordinal())) != 0;
+  }
+
+  /** See {@link Leg#isActive}. */
+  public final boolean isLegActive(LegRole role) {
+    return (data[offset + LEG_FLAGS] & (1 << (ACTIVE_LEG_SHIFT + role.ordinal()))) != 0;
+  }
+
+  public final int getLegCount() {
+    return Integer.bitCount(data[offset + LEG_FLAGS] & LEG_MASK);
+  }
+
+  /** Returns the switch at which the traffic of a leg enters. */
+  public final int getIngress(LegRole role) {
+    return role.isReverse() ? getDestination() : getSource();
+  }
+
+  /** Returns 0 without a reverse leg. */
+  public final int getReverseBindingLabel() {
+    return getLegCount() > 1 ? data[offset + getFurtherLegsOffset() + REVERSE_BINDING_LABEL] : 0;
+  }
+
+  /** Requires a leg with {@code role}. */
+  public final long getConfirmedRevision(LegRole role) {
+    return getLong(getConfirmedRevisionOffset(role));
+  }
+
+  /** Returns the last revision that all legs have confirmed, or 0. */
+  public final long getConfirmedRevision() {
+    long revision = getLong(CONFIRMED_REVISION);
+    for (int index = 1; getLegCount() > 1 && index < LegRole.ALL.size(); index++) {
+      LegRole role = LegRole.ALL.get(index);
+      if (hasLeg(role)) {
+        revision = Math.min(revision, getConfirmedRevision(role));
+      }
+    }
+    return revision;
   }
 
   public final long getSupersededRevision() {
@@ -129,19 +198,29 @@ public sealed class EncodedRecord permits RecordBuffer {
    * Returns whether the confirmation of the current revision frees a path or lowers its booking.
    */
   public final boolean hasRetiringBandwidth() {
-    return getPhase() == Phase.ACTIVE
-        ? getPathCount() > 1 || getBookedMbps(getFirstPath()) > getBandwidthMbps()
-        : getPathCount() > 0;
+    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
+      if (!isCurrentPath(path) || getBookedMbps(path) > getBandwidthMbps()) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  public final boolean isSettled() {
-    return getRetiredRevision() == getRevision();
+  /** Returns whether all legs have confirmed the current revision. */
+  public final boolean isConfirmed() {
+    return getConfirmedRevision() == getRevision();
   }
 
-  /** Returns whether {@code revision} is within the unconfirmed revisions of this record. */
+  /** Like {@link #canConfirm(LegRole, long)} for the forward primary leg. */
   public final boolean canConfirm(long revision) {
-    return revision >= getCreatedRevision()
-        && revision > getRetiredRevision()
+    return canConfirm(LegRole.FORWARD_PRIMARY, revision);
+  }
+
+  /** Returns whether {@code revision} is within the unconfirmed revisions of a leg. */
+  public final boolean canConfirm(LegRole role, long revision) {
+    return hasLeg(role)
+        && revision >= getCreatedRevision()
+        && revision > getConfirmedRevision(role)
         && revision <= getRevision();
   }
 
@@ -168,6 +247,22 @@ public sealed class EncodedRecord permits RecordBuffer {
     return data[offset + getMatchOffset() + TrafficMatch.SELECTOR_FIELD_COUNT];
   }
 
+  /** Returns the number of ints that the {@link DemandOptions} take. */
+  public final int getOptionsLength() {
+    return data[offset + LEG_FLAGS] >>> OPTIONS_LENGTH_SHIFT;
+  }
+
+  public final boolean allowsOverlap() {
+    return getOptionsLength() > 0
+        && data[offset + getOptionsOffset() + DemandOptions.ALLOW_OVERLAP_FIELD] != 0;
+  }
+
+  public final int getPriority() {
+    return getOptionsLength() > 0
+        ? data[offset + getOptionsOffset() + DemandOptions.PRIORITY_FIELD]
+        : DemandOptions.DEFAULT_PRIORITY;
+  }
+
   /** Returns a hash of the id for in-memory indexes. */
   public final long hashId() {
     return hashRange(getIdByteCount(), HEADER_LENGTH, getMatchOffset());
@@ -191,40 +286,124 @@ public sealed class EncodedRecord permits RecordBuffer {
             getMatchOffset(), other, other.getMatchOffset(), TrafficMatch.SELECTOR_FIELD_COUNT);
   }
 
-  /** Returns whether both records have the same phase, bandwidth and paths. */
+  /** Returns whether both records have the same phase, legs, bandwidth and paths. */
   public final boolean hasSameBookings(EncodedRecord other) {
     int pathsLength = getLength() - getFirstPath();
     return getPhase() == other.getPhase()
+        && data[offset + LEG_FLAGS] == other.data[other.offset + LEG_FLAGS]
         && getBandwidthMbps() == other.getBandwidthMbps()
         && pathsLength == other.getLength() - other.getFirstPath()
         && hasSameRange(getFirstPath(), other, other.getFirstPath(), pathsLength);
   }
 
+  /** Returns whether both records have the same paths, whatever those book. */
+  public final boolean hasSameLinks(EncodedRecord other) {
+    if (getPathCount() != other.getPathCount()) {
+      return false;
+    }
+    for (int path = getFirstPath(), otherPath = other.getFirstPath();
+        path < getLength();
+        path = getNextPath(path), otherPath = other.getNextPath(otherPath)) {
+      if (getHopCount(path) != other.getHopCount(otherPath)
+          || !hasSameRange(
+              path + PATH_HEADER_LENGTH,
+              other,
+              otherPath + PATH_HEADER_LENGTH,
+              getHopCount(path))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public final int getPathCount(LegRole role) {
+    int count = 0;
+    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
+      count += getPathRole(path) == role ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the number of paths of all legs. */
   public final int getPathCount() {
     return (data[offset + FLAGS] >> PATH_COUNT_SHIFT) & PATH_COUNT_MASK;
   }
 
   /** Returns the sum of the hop counts of all paths. */
   public final int getTotalHopCount() {
-    return (getLength() - getFirstPath() - PATH_HEADER_LENGTH * getPathCount()) / 2;
+    int hopCount = 0;
+    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
+      hopCount += getHopCount(path);
+    }
+    return hopCount;
   }
 
   public final int getFirstPath() {
-    return getMatchOffset() + (hasMatch() ? TrafficMatch.FIELD_COUNT : 0);
+    return getFurtherLegsOffset() + (getLegCount() > 1 ? FURTHER_LEGS_LENGTH : 0);
   }
 
   /** Returns the path after {@code path}, or {@link #getLength} after the last one. */
   public final int getNextPath(int path) {
-    return path + PATH_HEADER_LENGTH + 2 * getHopCount(path);
+    return path
+        + PATH_HEADER_LENGTH
+        + 2 * getHopCount(path)
+        + (hasSegments(path) ? SegmentStack.FIELD_COUNT : 0);
   }
 
-  /** Returns the newest path, which an {@code ACTIVE} record uses. Requires a path. */
+  /** Returns the newest path of the forward primary leg, or {@link #NO_PATH}. */
   public final int getLastPath() {
-    int path = getFirstPath();
-    for (int count = getPathCount(); count > 1; count--) {
-      path = getNextPath(path);
+    return getLastPath(LegRole.FORWARD_PRIMARY);
+  }
+
+  /** Returns the newest path of a leg, or {@link #NO_PATH}. */
+  public final int getLastPath(LegRole role) {
+    int lastPath = NO_PATH;
+    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
+      lastPath = getPathRole(path) == role ? path : lastPath;
+    }
+    return lastPath;
+  }
+
+  /** Returns the first path of a leg that is at or after {@code start}, or {@link #NO_PATH}. */
+  public final int findNextPath(LegRole role, int start) {
+    for (int path = start; path < getLength(); path = getNextPath(path)) {
+      if (getPathRole(path) == role) {
+        return path;
+      }
+    }
+    return NO_PATH;
+  }
+
+  /** Returns the path of a leg that has {@code pathRevision}, or {@link #NO_PATH}. */
+  public final int findPath(LegRole role, long pathRevision) {
+    int path = findNextPath(role, getFirstPath());
+    while (path != NO_PATH && getPathRevision(path) != pathRevision) {
+      path = findNextPath(role, getNextPath(path));
     }
     return path;
+  }
+
+  /** Returns whether {@code path} is the last one of an active leg. */
+  public final boolean isCurrentPath(int path) {
+    LegRole role = getPathRole(path);
+    return isLegActive(role) && findNextPath(role, getNextPath(path)) == NO_PATH;
+  }
+
+  public final LegRole getPathRole(int path) {
+    return LegRole.ALL.get(data[offset + path + PATH_FLAGS] & ROLE_MASK);
+  }
+
+  public final boolean hasSegments(int path) {
+    return (data[offset + path + PATH_FLAGS] & HAS_SEGMENTS) != 0;
+  }
+
+  public final boolean crossesLink(int path, int link) {
+    for (int hop = 0; hop < getHopCount(path); hop++) {
+      if (getLink(path, hop) == link) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public final boolean hasPath(long pathRevision) {
@@ -236,7 +415,7 @@ public sealed class EncodedRecord permits RecordBuffer {
   }
 
   public final int getHopCount(int path) {
-    return data[offset + path + PATH_HOP_COUNT];
+    return data[offset + path + PATH_FLAGS] >>> HOP_COUNT_SHIFT;
   }
 
   public final int getBookedMbps(int path) {
@@ -282,14 +461,20 @@ public sealed class EncodedRecord permits RecordBuffer {
         getSource(),
         getDestination(),
         getLong(MAX_DELAY),
-        hasMatch() ? TrafficMatch.fromFields(data, offset + getMatchOffset()) : null);
+        decodeMatch(),
+        DemandOptions.fromFields(data, offset + getOptionsOffset(), getOptionsLength()));
+  }
+
+  public final @Nullable TrafficMatch decodeMatch() {
+    return hasMatch() ? TrafficMatch.fromFields(data, offset + getMatchOffset()) : null;
   }
 
   public final ReservationRecord decode() {
-    PathVersion[] paths = new PathVersion[getPathCount()];
-    for (int index = 0, path = getFirstPath(); index < paths.length; index++) {
-      paths[index] = decodePath(path);
-      path = getNextPath(path);
+    Leg[] legs = new Leg[getLegCount()];
+    for (int ordinal = 0, index = 0; index < legs.length; ordinal++) {
+      if (hasLeg(LegRole.ALL.get(ordinal))) {
+        legs[index++] = decodeLeg(LegRole.ALL.get(ordinal));
+      }
     }
     return new ReservationRecord(
         decodeId(),
@@ -297,15 +482,27 @@ public sealed class EncodedRecord permits RecordBuffer {
         getCreatedRevision(),
         decodeDemand(),
         getBindingLabel(),
+        getReverseBindingLabel(),
         getPhase(),
+        getDownReason(),
         getBandwidthMbps(),
         getRevision(),
-        getRetiredRevision(),
         getModifiedIndex(),
-        List.of(paths),
+        getChangedAtMillis(),
+        List.of(legs),
         getAwaitedRevision(),
         getSupersededRevision(),
         getLastHopCount());
+  }
+
+  private Leg decodeLeg(LegRole role) {
+    PathVersion[] paths = new PathVersion[getPathCount(role)];
+    for (int index = 0, path = getFirstPath(); index < paths.length; path = getNextPath(path)) {
+      if (getPathRole(path) == role) {
+        paths[index++] = decodePath(path);
+      }
+    }
+    return new Leg(role, isLegActive(role), getConfirmedRevision(role), List.of(paths));
   }
 
   private PathVersion decodePath(int path) {
@@ -315,7 +512,22 @@ public sealed class EncodedRecord permits RecordBuffer {
         getPathRevision(path),
         Arrays.copyOfRange(data, linksOffset, labelsOffset),
         Arrays.copyOfRange(data, labelsOffset, labelsOffset + getHopCount(path)),
-        getBookedMbps(path));
+        getBookedMbps(path),
+        hasSegments(path) ? SegmentStack.fromFields(data, labelsOffset + getHopCount(path)) : null);
+  }
+
+  final int getConfirmedRevisionOffset(LegRole role) {
+    return role == LegRole.FORWARD_PRIMARY
+        ? CONFIRMED_REVISION
+        : getFurtherLegsOffset() + 2 * (role.ordinal() - 1);
+  }
+
+  final int getFurtherLegsOffset() {
+    return getOptionsOffset() + getOptionsLength();
+  }
+
+  private int getOptionsOffset() {
+    return getMatchOffset() + (hasMatch() ? TrafficMatch.FIELD_COUNT : 0);
   }
 
   private int getMatchOffset() {

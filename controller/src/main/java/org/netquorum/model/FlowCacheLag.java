@@ -30,7 +30,7 @@ public record FlowCacheLag(int millis) {
   public long getDelayNanos(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
     boolean changesRule =
-        path == null ? !record.isSettled() : path.revision() > record.retiredRevision();
+        path == null ? !record.isConfirmed() : path.revision() > record.confirmedRevision();
     return changesRule ? toNanos() : 0;
   }
 }

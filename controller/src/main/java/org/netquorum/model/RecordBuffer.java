@@ -7,7 +7,8 @@ import org.netquorum.model.ReservationRecord.Phase;
 
 /**
  * A mutable {@link EncodedRecord} in its own reused array. A new record is built in the order of
- * its encoding: {@link #startRecord}, the id, the optional match, and the paths.
+ * its encoding: {@link #startRecord}, the id, the optional match, the options, and the legs with
+ * their paths.
  */
 public final class RecordBuffer extends EncodedRecord {
   public RecordBuffer() {
@@ -33,21 +34,35 @@ public final class RecordBuffer extends EncodedRecord {
     if (demand.match() != null) {
       appendMatch(demand.match().toFields());
     }
-    for (PathVersion path : record.paths()) {
-      appendPath(
-          path.revision(), path.links(), path.labels(), path.links().length, path.bookedMbps());
+    int[] optionFields = demand.options().toFields();
+    appendOptions(optionFields, optionFields.length);
+    setPhase(record.phase());
+    for (Leg leg : record.legs()) {
+      addLeg(leg.role());
+      leg.paths().forEach(path -> appendPath(leg.role(), path));
+      setConfirmedRevision(leg.role(), leg.confirmedRevision());
+      if (leg.isActive()) {
+        activateLeg(leg.role());
+      }
+    }
+    if (record.reverseBindingLabel() != 0) {
+      setReverseBindingLabel(record.reverseBindingLabel());
     }
     setLastHopCount(record.lastHopCount());
-    setPhase(record.phase());
+    setDownReason(record.downReason());
+    setChangedAtMillis(record.changedAtMillis());
     setBandwidthMbps(record.bandwidthMbps());
     setRevision(record.revision(), record.supersededRevision());
     setAwaitedRevision(record.awaitedRevision());
-    setRetiredRevision(record.retiredRevision());
+
     setModifiedIndex(record.modifiedIndex());
     return this;
   }
 
-  /** Replaces the content by an {@code ACTIVE} record whose other fields are 0. */
+  /**
+   * Replaces the content by an {@code ACTIVE} record with an empty forward primary leg, whose other
+   * fields are 0.
+   */
   public void startRecord(
       int slot,
       long createdRevision,
@@ -57,6 +72,7 @@ public final class RecordBuffer extends EncodedRecord {
       int bindingLabel) {
     Arrays.fill(data, 0, HEADER_LENGTH, 0);
     data[LENGTH] = HEADER_LENGTH;
+    data[LEG_FLAGS] = 1 << LegRole.FORWARD_PRIMARY.ordinal();
     data[SOURCE] = source;
     data[DESTINATION] = destination;
     data[SLOT] = slot;
@@ -89,23 +105,112 @@ public final class RecordBuffer extends EncodedRecord {
     data[FLAGS] |= HAS_MATCH;
   }
 
-  public void appendPath(long revision, int[] links, int[] labels, int hopCount, long bookedMbps) {
-    int path = extendLength(PATH_HEADER_LENGTH + 2 * hopCount);
-    data[path + PATH_HOP_COUNT] = hopCount;
-    data[LAST_HOP_COUNT] = hopCount;
-    setBookedMbps(path, bookedMbps);
-    RecordCodec.writeLong(data, path + PATH_REVISION, revision);
-    System.arraycopy(links, 0, data, path + PATH_HEADER_LENGTH, hopCount);
-    System.arraycopy(labels, 0, data, path + PATH_HEADER_LENGTH + hopCount, hopCount);
-    data[FLAGS] += 1 << PATH_COUNT_SHIFT;
+  /** Appends the options, given as the {@code count} results of {@link DemandOptions#toFields}. */
+  public void appendOptions(int[] fields, int count) {
+    int start = extendLength(count);
+    System.arraycopy(fields, 0, data, start, count);
+    data[LEG_FLAGS] |= count << OPTIONS_LENGTH_SHIFT;
   }
 
-  public void removeFirstPath() {
-    int path = getFirstPath();
-    int nextPath = getNextPath(path);
-    System.arraycopy(data, nextPath, data, path, getLength() - nextPath);
-    data[LENGTH] -= nextPath - path;
+  /** Adds an inactive, unconfirmed leg without paths, unless the record has one with that role. */
+  public void addLeg(LegRole role) {
+    if (hasLeg(role)) {
+      return;
+    }
+    if (getLegCount() == 1) {
+      int start = getFurtherLegsOffset();
+      int end = extendLength(FURTHER_LEGS_LENGTH);
+      System.arraycopy(data, start, data, start + FURTHER_LEGS_LENGTH, end - start);
+      Arrays.fill(data, start, start + FURTHER_LEGS_LENGTH, 0);
+    }
+    data[LEG_FLAGS] |= 1 << role.ordinal();
+  }
+
+  /** Removes an inactive standby leg without paths. */
+  public void removeLeg(LegRole role) {
+    setConfirmedRevision(role, 0);
+    data[LEG_FLAGS] &= ~(1 << role.ordinal());
+    if (getLegCount() == 1) {
+      removeRange(getFurtherLegsOffset(), FURTHER_LEGS_LENGTH);
+    }
+  }
+
+  /** Makes the last path of a leg its current one. */
+  public void activateLeg(LegRole role) {
+    data[LEG_FLAGS] |= 1 << (ACTIVE_LEG_SHIFT + role.ordinal());
+  }
+
+  /** Requires a reverse leg. */
+  public void setReverseBindingLabel(int label) {
+    data[getFurtherLegsOffset() + REVERSE_BINDING_LABEL] = label;
+  }
+
+  /**
+   * Appends a path to an existing leg, and returns it. Its links and labels are the {@code
+   * hopCount} elements from {@code firstHop}.
+   */
+  public int appendPath(
+      LegRole role,
+      long revision,
+      int[] links,
+      int[] labels,
+      int firstHop,
+      int hopCount,
+      long bookedMbps) {
+    int path = extendLength(PATH_HEADER_LENGTH + 2 * hopCount);
+    data[path + PATH_FLAGS] = hopCount << HOP_COUNT_SHIFT | role.ordinal();
+    setBookedMbps(path, bookedMbps);
+    RecordCodec.writeLong(data, path + PATH_REVISION, revision);
+    System.arraycopy(links, firstHop, data, path + PATH_HEADER_LENGTH, hopCount);
+    System.arraycopy(labels, firstHop, data, path + PATH_HEADER_LENGTH + hopCount, hopCount);
+    data[FLAGS] += 1 << PATH_COUNT_SHIFT;
+    return path;
+  }
+
+  /** Gives the last appended {@code path} the {@link SegmentStack#toFields} from {@code start}. */
+  public void appendSegments(int path, int[] fields, int start) {
+    int end = extendLength(SegmentStack.FIELD_COUNT);
+    System.arraycopy(fields, start, data, end, SegmentStack.FIELD_COUNT);
+    data[path + PATH_FLAGS] |= HAS_SEGMENTS;
+  }
+
+  private void appendPath(LegRole role, PathVersion version) {
+    int path =
+        appendPath(
+            role,
+            version.revision(),
+            version.links(),
+            version.labels(),
+            0,
+            version.links().length,
+            version.bookedMbps());
+    if (version.segments() != null) {
+      appendSegments(path, version.segments().toFields(), 0);
+    }
+  }
+
+  /** The next path, if any, then has the offset {@code path}. */
+  public void removePath(int path) {
+    removeRange(path, getNextPath(path) - path);
     data[FLAGS] -= 1 << PATH_COUNT_SHIFT;
+  }
+
+  /** Keeps only the first link of {@code path}. */
+  public void truncatePath(int path) {
+    int hopCount = getHopCount(path);
+    int linksOffset = path + PATH_HEADER_LENGTH;
+    data[linksOffset + 1] = getLabel(path, 0);
+    removeRange(linksOffset + 2, 2 * (hopCount - 1));
+    data[path + PATH_FLAGS] -= (hopCount - 1) << HOP_COUNT_SHIFT;
+  }
+
+  /** Makes {@code path} the last one of its leg, with a new {@code revision}. */
+  public void movePathToEnd(int path, long revision) {
+    int length = getNextPath(path) - path;
+    int end = extendLength(length);
+    System.arraycopy(data, path, data, end, length);
+    RecordCodec.writeLong(data, end + PATH_REVISION, revision);
+    removeRange(path, length);
   }
 
   public void setBookedMbps(int path, long bookedMbps) {
@@ -116,7 +221,21 @@ public final class RecordBuffer extends EncodedRecord {
     data[LAST_HOP_COUNT] = hopCount;
   }
 
+  public void setDownReason(DownReason reason) {
+    data[LEG_FLAGS] =
+        (data[LEG_FLAGS] & ~(DOWN_REASON_MASK << DOWN_REASON_SHIFT))
+            | reason.ordinal() << DOWN_REASON_SHIFT;
+  }
+
+  public void setChangedAtMillis(long timeMillis) {
+    RecordCodec.writeLong(data, CHANGED_AT, timeMillis);
+  }
+
+  /** A phase other than {@code ACTIVE} deactivates all legs. */
   public void setPhase(Phase phase) {
+    if (phase != Phase.ACTIVE) {
+      data[LEG_FLAGS] &= ~(LEG_MASK << ACTIVE_LEG_SHIFT);
+    }
     data[FLAGS] = (data[FLAGS] & ~PHASE_MASK) | phase.ordinal();
   }
 
@@ -133,8 +252,17 @@ public final class RecordBuffer extends EncodedRecord {
     RecordCodec.writeLong(data, AWAITED_REVISION, revision);
   }
 
-  public void setRetiredRevision(long revision) {
-    RecordCodec.writeLong(data, RETIRED_REVISION, revision);
+  /** Requires a leg with {@code role}. */
+  public void setConfirmedRevision(LegRole role, long revision) {
+    RecordCodec.writeLong(data, getConfirmedRevisionOffset(role), revision);
+  }
+
+  /** Applies {@link ReservationRecord#getConfirmedRevisionAfterLoss} to each leg. */
+  public void discardConfirmations() {
+    ReservationRecord record = decode();
+    for (Leg leg : record.legs()) {
+      setConfirmedRevision(leg.role(), record.getConfirmedRevisionAfterLoss(leg));
+    }
   }
 
   public void setModifiedIndex(long logIndex) {
@@ -147,6 +275,11 @@ public final class RecordBuffer extends EncodedRecord {
     ensureCapacity(length + count);
     data[LENGTH] = length + count;
     return length;
+  }
+
+  private void removeRange(int start, int count) {
+    System.arraycopy(data, start + count, data, start, getLength() - start - count);
+    data[LENGTH] -= count;
   }
 
   private void ensureCapacity(int length) {

@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated state of one reservation; flow rules are a function of these records.
  *
- * <p>Every path in {@code paths} has transit and egress rules. An {@code ACTIVE} record's ingress
- * rule must move to the last path once its other hops are confirmed; any other record must have no
- * ingress rule. The ingress owner then retires {@code revision}, which removes the older paths, and
- * the record itself if it is released. A resize that fits the current path changes {@code revision}
- * and {@code bandwidthMbps} only.
+ * <p>Every path of every {@link Leg} has transit and egress rules. The ingress rule of an active
+ * leg must move to its last path once the other hops are confirmed; a record that is not {@code
+ * ACTIVE} has no active leg. The ingress owner then confirms {@code revision} for that leg, which
+ * retires its older paths. A released record is removed once all legs are confirmed. A resize that
+ * fits the current paths changes {@code revision} and {@code bandwidthMbps} only.
  *
  * <p>If the ingress does not confirm a {@code DOWN} or released record, the first hop of each path
  * deletes its rule instead. The path is then <em>truncated</em> to its first link, and has no
@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * @param createdRevision the sequence number of the decision that created the record
  * @param bindingLabel unique among the records of the source switch; selects traffic without a
  *     match
+ * @param reverseBindingLabel likewise at the destination, or 0 without a reverse leg
  * @param revision the sequence number of the last change that the ingress must reflect
- * @param retiredRevision the last revision that the ingress is known to reflect, or 0
  * @param modifiedIndex the log index of the last change of any field
- * @param paths the paths that are not retired, oldest first
+ * @param changedAtMillis the logged Unix time of the last change of {@code revision} or {@code
+ *     downReason}, or 0 if a release before 0.4.0 made it
+ * @param legs in the order of their roles; the first is the forward primary leg
  * @param awaitedRevision the last revision whose writer waits for its confirmation, or 0 if the
- *     record has been settled since
+ *     record has been confirmed since
  * @param supersededRevision the equivalent revision that {@code revision} superseded in a log of
  *     release 0.2.0 or at {@code accept-disks}, or 0
  * @param lastHopCount the length of the newest path, also after that is retired
@@ -40,23 +42,75 @@ public record ReservationRecord(
     long createdRevision,
     Demand demand,
     int bindingLabel,
+    int reverseBindingLabel,
     Phase phase,
+    DownReason downReason,
     long bandwidthMbps,
     long revision,
-    long retiredRevision,
     long modifiedIndex,
-    List<PathVersion> paths,
+    long changedAtMillis,
+    List<Leg> legs,
     long awaitedRevision,
     long supersededRevision,
     int lastHopCount) {
-  /** Bounds the paths of a record whose ingress confirms nothing. */
-  public static final int MAX_PATHS = 16;
-
   /** What the ingress must do with the reservation's traffic. Ordinals are stored on disk. */
   public enum Phase {
     ACTIVE,
     DOWN,
     RELEASED
+  }
+
+  /** Creates a record whose only leg is the forward primary one, without a time or a reason. */
+  public ReservationRecord(
+      String id,
+      int slot,
+      long createdRevision,
+      Demand demand,
+      int bindingLabel,
+      Phase phase,
+      long bandwidthMbps,
+      long revision,
+      long confirmedRevision,
+      long modifiedIndex,
+      List<PathVersion> paths,
+      long awaitedRevision,
+      long supersededRevision,
+      int lastHopCount) {
+    this(
+        id,
+        slot,
+        createdRevision,
+        demand,
+        bindingLabel,
+        /* reverseBindingLabel= */ 0,
+        phase,
+        DownReason.NONE,
+        bandwidthMbps,
+        revision,
+        modifiedIndex,
+        /* changedAtMillis= */ 0,
+        List.of(new Leg(LegRole.FORWARD_PRIMARY, phase == Phase.ACTIVE, confirmedRevision, paths)),
+        awaitedRevision,
+        supersededRevision,
+        lastHopCount);
+  }
+
+  public @Nullable Leg findLeg(LegRole role) {
+    return legs.stream().filter(leg -> leg.role() == role).findAny().orElse(null);
+  }
+
+  /** Returns the paths of the forward primary leg. */
+  public List<PathVersion> paths() {
+    return legs.getFirst().paths();
+  }
+
+  /** Returns the last revision that all legs have confirmed, or 0. */
+  public long confirmedRevision() {
+    long confirmedRevision = Long.MAX_VALUE;
+    for (Leg leg : legs) {
+      confirmedRevision = Math.min(confirmedRevision, leg.confirmedRevision());
+    }
+    return confirmedRevision;
   }
 
   /** Returns whether {@code expectedRevision} is the current revision or the one it superseded. */
@@ -67,23 +121,25 @@ public record ReservationRecord(
 
   /**
    * Returns whether this record had {@code earlierRevision}, and has since been at most resized on
-   * its current path.
+   * its current paths.
    */
   public boolean hasSamePathSince(long earlierRevision) {
     return matchesRevision(earlierRevision)
         || (phase == Phase.ACTIVE
-            && paths.getLast().revision() <= earlierRevision
-            && earlierRevision <= revision);
+            && earlierRevision <= revision
+            && legs.stream()
+                .allMatch(
+                    leg -> !leg.isActive() || leg.paths().getLast().revision() <= earlierRevision));
   }
 
-  /** Returns the path that the ingress must use, or null if it must forward nothing. */
+  /** Returns the path of the forward primary leg, or null if the ingress must forward nothing. */
   public @Nullable PathVersion getCurrentPath() {
-    return phase == Phase.ACTIVE ? paths.getLast() : null;
+    return legs.getFirst().getCurrentPath();
   }
 
   /** Returns false if a reroute must wait until the ingress has retired an older path. */
   public boolean canAddPath() {
-    return paths.size() < MAX_PATHS;
+    return legs.stream().allMatch(leg -> leg.paths().size() < Leg.MAX_PATHS);
   }
 
   /** Returns whether a resize to {@code newBandwidthMbps} succeeds even if no path fits. */
@@ -94,7 +150,7 @@ public record ReservationRecord(
   /** Returns whether the links after the first of that path can be freed without the ingress. */
   public boolean canTruncatePath(long pathRevision) {
     return phase != Phase.ACTIVE
-        && paths.stream()
+        && paths().stream()
             .anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
   }
 
@@ -107,7 +163,7 @@ public record ReservationRecord(
 
   /** Returns the path with {@code pathRevision} if it can carry this active record, or null. */
   public @Nullable PathVersion findRenewablePath(long pathRevision) {
-    for (PathVersion path : paths) {
+    for (PathVersion path : paths()) {
       if (path.revision() == pathRevision) {
         return phase == Phase.ACTIVE && path.bookedMbps() >= bandwidthMbps ? path : null;
       }
@@ -120,22 +176,26 @@ public record ReservationRecord(
    * confirmation of a {@code DOWN} record, which may have had a path since the backup.
    */
   public boolean hasRetiredAllPaths() {
-    return paths.isEmpty() && retiredRevision != 0;
+    return legs.stream().allMatch(leg -> leg.paths().isEmpty() && leg.confirmedRevision() != 0);
   }
 
   /**
-   * Returns the {@code retiredRevision} that still holds if later log entries were lost. They may
-   * have deleted the rules of the current path, or have given a {@code DOWN} record a path.
+   * Returns the {@code confirmedRevision} of {@code leg} that still holds if later log entries were
+   * lost. They may have deleted the rules of the current path, or have given a {@code DOWN} record
+   * a path.
    */
-  public long getRetiredRevisionAfterLoss() {
+  public long getConfirmedRevisionAfterLoss(Leg leg) {
     return switch (phase) {
-      case ACTIVE -> Math.min(retiredRevision, paths.getLast().revision() - 1);
+      case ACTIVE ->
+          leg.isActive()
+              ? Math.min(leg.confirmedRevision(), leg.paths().getLast().revision() - 1)
+              : 0;
       case DOWN -> 0;
-      case RELEASED -> retiredRevision;
+      case RELEASED -> leg.confirmedRevision();
     };
   }
 
-  public boolean isSettled() {
-    return retiredRevision == revision;
+  public boolean isConfirmed() {
+    return confirmedRevision() == revision;
   }
 }

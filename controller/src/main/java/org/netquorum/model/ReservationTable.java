@@ -48,6 +48,9 @@ public interface ReservationTable {
     return false;
   }
 
+  /** Returns the current index, which loading a snapshot replaces. */
+  ReservationIndex getIndex();
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

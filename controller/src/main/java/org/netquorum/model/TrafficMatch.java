@@ -2,7 +2,8 @@ package org.netquorum.model;
 
 /**
  * The IPv4 traffic of a reservation. A port, VLAN or prefix length of 0 matches all; an {@code
- * egressPort} of 0 is the LOCAL port. Host bits of the addresses are 0.
+ * egressPort} of 0 is the LOCAL port, and an {@code egressVlan} of 0 keeps the tag. Host bits of
+ * the addresses are 0.
  */
 public record TrafficMatch(
     int inPort,
@@ -11,11 +12,31 @@ public record TrafficMatch(
     int sourcePrefixLength,
     int destinationAddress,
     int destinationPrefixLength,
-    int egressPort) {
-  public static final int FIELD_COUNT = 7;
+    int egressPort,
+    int egressVlan) {
+  public static final int FIELD_COUNT = 8;
 
   /** The number of leading fields that select traffic at the ingress. */
   static final int SELECTOR_FIELD_COUNT = 6;
+
+  public TrafficMatch(
+      int inPort,
+      int vlan,
+      int sourceAddress,
+      int sourcePrefixLength,
+      int destinationAddress,
+      int destinationPrefixLength,
+      int egressPort) {
+    this(
+        inPort,
+        vlan,
+        sourceAddress,
+        sourcePrefixLength,
+        destinationAddress,
+        destinationPrefixLength,
+        egressPort,
+        /* egressVlan= */ 0);
+  }
 
   /** Reads the result of {@link #toFields}, which starts at {@code offset}. */
   public static TrafficMatch fromFields(int[] data, int offset) {
@@ -26,7 +47,8 @@ public record TrafficMatch(
         data[offset + 3],
         data[offset + 4],
         data[offset + 5],
-        data[offset + 6]);
+        data[offset + 6],
+        data[offset + 7]);
   }
 
   /** Returns the fields in the order of their declaration, which the log stores. */
@@ -38,7 +60,8 @@ public record TrafficMatch(
       sourcePrefixLength,
       destinationAddress,
       destinationPrefixLength,
-      egressPort
+      egressPort,
+      egressVlan
     };
   }
 }

@@ -33,7 +33,7 @@ public record ReservationView(
             ReservationRecord.Phase.RELEASED,
             /* bandwidthMbps= */ 0,
             revision,
-            /* retiredRevision= */ 0,
+            /* confirmedRevision= */ 0,
             /* modifiedIndex= */ 0,
             List.of(),
             /* awaitedRevision= */ 0,

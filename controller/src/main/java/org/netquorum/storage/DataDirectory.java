@@ -26,8 +26,8 @@ import org.netquorum.storage.wire.Manifest;
 
 /** An exclusively locked data directory: its file names, its manifest and its quarantine. */
 final class DataDirectory implements AutoCloseable {
-  /** Version 2 has the layout of version 1, but entries that release 0.1.0 would misread. */
-  static final int FORMAT_VERSION = 3;
+  /** Each version has the same layout, but entries that the previous release would misread. */
+  static final int FORMAT_VERSION = 4;
 
   static final String MANIFEST_NAME = "manifest";
   static final String LOCK_NAME = "lock";

@@ -18,7 +18,7 @@ record PeerSettings(
     PeerProcesses processes,
     HandshakeProblems problems) {
   /** Release 0.1.0 has version 1. */
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   static IOException createAddressError(int actualId, int expectedId) {
     return new IOException(

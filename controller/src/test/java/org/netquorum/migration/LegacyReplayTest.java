@@ -124,7 +124,7 @@ class LegacyReplayTest {
     recordsBySource.forEach((source, records) -> {
       if (!previousInventory.isSwitchRemoved(source)
           && machine.getInventory().isSwitchRemoved(source)) {
-        if (records.stream().anyMatch(record -> record.retiredRevision() != 0)) {
+        if (records.stream().anyMatch(record -> record.confirmedRevision() != 0)) {
           labelsBySwitch.removeAll(source);
         }
         records.stream()

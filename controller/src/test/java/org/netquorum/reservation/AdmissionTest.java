@@ -272,7 +272,7 @@ class AdmissionTest {
 
     assertOutcomes(Outcome.APPLIED);
     assertEquals(List.of(shedId), shedIds);
-    assertTrue(state.findRecord("decided").isSettled());
+    assertTrue(state.findRecord("decided").isConfirmed());
   }
 
   @Test
@@ -303,7 +303,7 @@ class AdmissionTest {
     sendProposal(WorkClass.RESTORATION, createRestoration(revision));
     leader.setWritable(true);
     leader.commitAllEntries();
-    assertEquals(revision, state.findRecord("moved").retiredRevision());
+    assertEquals(revision, state.findRecord("moved").confirmedRevision());
     assertNull(state.findRecord("released"));
     assertArrayEquals(new int[] {2}, state.findRecord("moved").getCurrentPath().links());
   }

@@ -46,7 +46,7 @@ final class EqualReplicas {
             record.phase(),
             record.bandwidthMbps(),
             record.revision(),
-            record.retiredRevision(),
+            record.confirmedRevision(),
             record.modifiedIndex());
     for (PathVersion path : record.paths()) {
       hash =

@@ -49,10 +49,10 @@ class IdentifierReuseTest {
     assertReserveGetsNewLabels();
     for (int seed = 1; seed <= 3; seed++) {
       restoreBackup(backup.toByteString(), seed);
-      assertFalse(cluster.getState().getRecord(0).isSettled());
+      assertFalse(cluster.getState().getRecord(0).isConfirmed());
       reportLostLabels();
       assertReserveGetsNewLabels();
-      assertEquals(revision, cluster.getState().getRecord(0).retiredRevision());
+      assertEquals(revision, cluster.getState().getRecord(0).confirmedRevision());
     }
   }
 
@@ -64,13 +64,13 @@ class IdentifierReuseTest {
     acceptDisks();
 
     ReservationRecord recovered = cluster.getState().getRecord(0);
-    assertFalse(recovered.isSettled());
-    assertTrue(recovered.retiredRevision() < recovered.getCurrentPath().revision());
+    assertFalse(recovered.isConfirmed());
+    assertTrue(recovered.confirmedRevision() < recovered.getCurrentPath().revision());
     assertTrue(recovered.revision() > confirmed.revision());
     assertTrue(recovered.matchesRevision(confirmed.revision()));
     cluster.confirmsIngress = true;
     cluster.advanceMillis(100);
-    assertTrue(cluster.getState().getRecord(0).isSettled());
+    assertTrue(cluster.getState().getRecord(0).isConfirmed());
   }
 
   @Test

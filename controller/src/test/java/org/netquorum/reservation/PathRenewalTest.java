@@ -64,7 +64,7 @@ class PathRenewalTest {
   private void assertConfirmedBookings(long transitMbps, long directMbps) {
     cluster.confirmsIngress = true;
     cluster.advanceMillis(100);
-    assertTrue(getRecord().isSettled());
+    assertTrue(getRecord().isConfirmed());
     assertEquals(
         List.of(transitMbps, directMbps),
         List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(2)));
@@ -79,7 +79,7 @@ class PathRenewalTest {
     reportMissingRule(revision);
     cluster.reloadSnapshots();
     assertEquals(revision, getRecord().revision());
-    assertFalse(getRecord().isSettled());
+    assertFalse(getRecord().isConfirmed());
     assertArrayEquals(installed.getCurrentPath().labels(), getRecord().getCurrentPath().labels());
     assertConfirmedBookings(10, 0);
   }

@@ -14,7 +14,7 @@ class ReservationViewTest {
   @ParameterizedTest
   @CsvSource({"5, true", "0, false"})
   void releaseWithoutPathsIsConfirmedOnlyIfTheIngressHadStopped(
-      long retiredRevision, boolean expected) {
+      long confirmedRevision, boolean expected) {
     ReservationRecord record =
         new ReservationRecord(
             "r",
@@ -25,7 +25,7 @@ class ReservationViewTest {
             ReservationRecord.Phase.RELEASED,
             100,
             6,
-            retiredRevision,
+            confirmedRevision,
             6,
             List.of(),
             0,

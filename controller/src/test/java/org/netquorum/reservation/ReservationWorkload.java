@@ -160,7 +160,7 @@ final class ReservationWorkload implements Workload {
       manager.getLostLabelListener().onLostLabelsListed(switchIndex, new int[0]);
     }
     for (ReservationRecord record : state.copyRecords().toList()) {
-      if (!record.isSettled()
+      if (!record.isConfirmed()
           && record.modifiedIndex() <= log.getVisibleIndex(StateClass.RESERVATION)) {
         manager.getInstallListener().onIngressConfirmed(record.slot(), record.revision());
       }

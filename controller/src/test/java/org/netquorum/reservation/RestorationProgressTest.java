@@ -325,7 +325,7 @@ class RestorationProgressTest {
     cluster.advanceMillis(100);
     cluster.reloadSnapshots();
     assertEquals(List.of(10L, 0L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
-    assertFalse(cluster.getState().getRecord(0).isSettled());
+    assertFalse(cluster.getState().getRecord(0).isConfirmed());
 
     cluster.confirmsIngress = true;
     cluster.advanceMillis(100);

@@ -342,7 +342,7 @@ final class ScriptedCluster {
       return;
     }
     for (ReservationRecord record : getState().copyRecords().toList()) {
-      if (!record.isSettled()) {
+      if (!record.isConfirmed()) {
         replicas
             .getLast()
             .manager

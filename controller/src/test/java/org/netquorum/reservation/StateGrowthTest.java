@@ -164,7 +164,7 @@ class StateGrowthTest {
 
   private long countInstalled(int hopCount) {
     return cluster.getState().findRecords(_ -> true, _ -> false).stream()
-        .filter(record -> record.phase() == Phase.ACTIVE && record.isSettled())
+        .filter(record -> record.phase() == Phase.ACTIVE && record.isConfirmed())
         .filter(record -> record.getCurrentPath().links().length == hopCount)
         .count();
   }

@@ -109,7 +109,7 @@ class WriteQueueTest {
   void writesThatNeverBecomeVisibleOccupyTheWindowOnlyUntilTheyTimeOut() {
     cluster.visibleLimit = cluster.getState().getLastIndex();
     var replies = submitBurst("a", "b");
-    assertTrue(cluster.getState().findRecord("r1").isSettled());
+    assertTrue(cluster.getState().findRecord("r1").isConfirmed());
     assertTrue(getQueuedCount() > 0);
 
     cluster.replicas.getFirst().ready = false;

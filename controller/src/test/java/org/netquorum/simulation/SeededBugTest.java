@@ -31,7 +31,7 @@ class SeededBugTest {
           Linearizability ~ LAGGING_REPLICA ~ read without a quorum ~ policy/CountingLog \
             ~ log.read(stateClass, key, callback); ~ callback.onComplete(true);
           MonotonicRevisions ~ LINK_FAILURE ~ read every record as not installed ~ reservation/request/ReservationReader \
-            ~ view = new ReservationView(record, state.getInventory(), record.isSettled()) ~ view = new ReservationView(record, state.getInventory(), false)
+            ~ view = new ReservationView(record, state.getInventory(), record.isConfirmed()) ~ view = new ReservationView(record, state.getInventory(), false)
           LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressEntry \
             ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \

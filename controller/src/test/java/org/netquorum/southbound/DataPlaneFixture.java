@@ -310,7 +310,7 @@ public final class DataPlaneFixture {
   void retire(int slot, long revision) {
     commitAppended();
     ReservationRecord record = records.get(slot);
-    if (record == null || record.revision() != revision || record.isSettled()) {
+    if (record == null || record.revision() != revision || record.isConfirmed()) {
       return;
     }
     PathVersion path = record.getCurrentPath();
@@ -346,7 +346,7 @@ public final class DataPlaneFixture {
     return record != null
         && record.getCurrentPath() != null
         && record.getCurrentPath().revision() == pathRevision
-        && pathRevision <= record.retiredRevision();
+        && pathRevision <= record.confirmedRevision();
   }
 
   private static PathVersion changeBooking(PathVersion path, long bookedMbps) {
@@ -362,7 +362,7 @@ public final class DataPlaneFixture {
             phase,
             bandwidthMbps,
             toSequence(log.size() + 1),
-            record.retiredRevision(),
+            record.confirmedRevision(),
             paths));
   }
 
@@ -371,7 +371,7 @@ public final class DataPlaneFixture {
       Phase phase,
       long bandwidthMbps,
       long revision,
-      long retiredRevision,
+      long confirmedRevision,
       List<PathVersion> paths) {
     return new ReservationRecord(
         record.id(),
@@ -382,7 +382,7 @@ public final class DataPlaneFixture {
         phase,
         bandwidthMbps,
         revision,
-        retiredRevision,
+        confirmedRevision,
         log.size() + 1,
         List.copyOf(paths),
         /* awaitedRevision= */ 0,

@@ -219,7 +219,7 @@ public final class DataPlaneInvariants {
     int ruleCount = 0;
     int meterCount = 0;
     for (ReservationRecord record : fixture.records.values()) {
-      require(record.isSettled(), "Convergence", record);
+      require(record.isConfirmed(), "Convergence", record);
       PathVersion path = record.getCurrentPath();
       if (path != null) {
         List<FlowRule> ingress = findIngressRules(record);

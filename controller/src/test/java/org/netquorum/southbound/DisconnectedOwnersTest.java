@@ -18,6 +18,6 @@ class DisconnectedOwnersTest {
     fixture.events.runFor(100);
     fixture.messageLoss = () -> false;
     fixture.events.runFor(2000);
-    assertTrue(fixture.records.get(slot).isSettled());
+    assertTrue(fixture.records.get(slot).isConfirmed());
   }
 }

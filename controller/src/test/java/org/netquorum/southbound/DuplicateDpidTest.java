@@ -28,7 +28,7 @@ class DuplicateDpidTest {
   private void assertNeitherIsProgrammed(FakeController reporter) {
     int slot = fixture.reserve(null, 100, 0, 1);
     fixture.events.runFor(30_000);
-    assertFalse(fixture.records.get(slot).isSettled());
+    assertFalse(fixture.records.get(slot).isConfirmed());
     assertEquals(List.of(), original.executed);
     assertEquals(List.of(), clone.executed);
     String detail = reporter.conditions.getOrDefault("s0 DUPLICATE_DPID", "");
@@ -222,6 +222,6 @@ class DuplicateDpidTest {
     int slot = fixture.reserve(null, 100, 0, 1);
     fixture.events.runFor(4000);
     assertEquals(Map.of(), owner.conditions);
-    assertTrue(fixture.records.get(slot).isSettled());
+    assertTrue(fixture.records.get(slot).isConfirmed());
   }
 }

@@ -30,6 +30,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.PortState;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
@@ -364,6 +365,15 @@ public final class FakeController
   @Override
   public int getSlotLimit() {
     return records.isEmpty() ? 0 : records.lastKey() + 1;
+  }
+
+  @Override
+  public ReservationIndex getIndex() {
+    ReservationIndex index = new ReservationIndex();
+    copyRecords()
+        .forEach(
+            record -> index.replaceRecord(record.slot(), null, new RecordBuffer().encode(record)));
+    return index;
   }
 
   @Override

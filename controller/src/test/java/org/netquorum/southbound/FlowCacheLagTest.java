@@ -20,7 +20,7 @@ class FlowCacheLagTest {
 
   private boolean isConfirmed() {
     ReservationRecord record = fixture.records.get(slot);
-    return record == null || record.isSettled();
+    return record == null || record.isConfirmed();
   }
 
   private void assertConfirmedAfterLag() {

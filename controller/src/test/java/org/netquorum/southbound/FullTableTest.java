@@ -46,7 +46,7 @@ class FullTableTest {
 
   private Set<Long> collectSettledCookies() {
     return fixture.records.values().stream()
-        .filter(ReservationRecord::isSettled)
+        .filter(ReservationRecord::isConfirmed)
         .map(ReservationRecord::createdRevision)
         .collect(Collectors.toSet());
   }
@@ -235,7 +235,7 @@ class FullTableTest {
     awaitConvergence();
     source.refusal = command -> command instanceof AddMeter;
     restartSwitch(source);
-    assertFalse(fixture.records.get(slot).isSettled());
+    assertFalse(fixture.records.get(slot).isConfirmed());
     source.refusal = _ -> false;
     awaitConvergence();
   }

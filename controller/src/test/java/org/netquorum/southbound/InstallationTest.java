@@ -31,7 +31,7 @@ class InstallationTest {
   }
 
   private boolean isSettled(int slot) {
-    return fixture.records.get(slot).isSettled();
+    return fixture.records.get(slot).isConfirmed();
   }
 
   @Test

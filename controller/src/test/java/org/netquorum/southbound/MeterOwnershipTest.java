@@ -51,7 +51,7 @@ class MeterOwnershipTest {
     source.foreignMeterIds.add(101);
     fixture.resize(slot, 20);
     fixture.events.runFor(50);
-    assertTrue(fixture.records.get(slot).isSettled());
+    assertTrue(fixture.records.get(slot).isConfirmed());
     awaitConvergence();
     assertEquals(Map.of(101, 100_000L, 102, 20_000L), source.meterRates);
   }

@@ -113,7 +113,7 @@ class OverlappingMatchesTest {
     int otherPort = fixture.reserve(new TrafficMatch(8, 0, 0, 0, 0, 0, 10), 100, 0, 2);
     fixture.events.runFor(1000);
     assertTrue(findRule(7).isDropRule());
-    assertTrue(fixture.records.get(otherPort).isSettled());
+    assertTrue(fixture.records.get(otherPort).isConfirmed());
     source.refusal = _ -> false;
     awaitConvergence();
   }
@@ -131,7 +131,7 @@ class OverlappingMatchesTest {
     }
     fixture.reroute(otherPort, 100, 0, 3, 2);
     fixture.events.runFor(1000);
-    assertTrue(fixture.records.get(otherPort).isSettled());
+    assertTrue(fixture.records.get(otherPort).isConfirmed());
   }
 
   @Test
@@ -179,7 +179,7 @@ class OverlappingMatchesTest {
       fixture.events.runFor(1);
     }
     assertHandledBy(middle, 7);
-    assertTrue(fixture.records.get(middle).isSettled());
+    assertTrue(fixture.records.get(middle).isConfirmed());
     awaitConvergence();
   }
 
@@ -260,7 +260,7 @@ class OverlappingMatchesTest {
             () -> fixture.reroute(narrow, 20, 0, 1))) {
       change.run();
       fixture.events.runFor(8000);
-      assertTrue(fixture.records.get(narrow).isSettled());
+      assertTrue(fixture.records.get(narrow).isConfirmed());
       assertHandledBy(narrow, 7);
     }
     source.refusal = _ -> false;

@@ -49,7 +49,7 @@ class ResizePacingTest {
       for (long bandwidthMbps : new long[] {3, 4, 2}) {
         fixture.resize(slot, bandwidthMbps);
         fixture.events.runFor(20);
-        assertTrue(fixture.records.get(slot).isSettled());
+        assertTrue(fixture.records.get(slot).isConfirmed());
       }
     }
   }

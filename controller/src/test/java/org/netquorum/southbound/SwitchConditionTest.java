@@ -178,7 +178,7 @@ class SwitchConditionTest {
     faulty.messageLoss = message -> message == Request.BARRIER || message instanceof Command;
     int slot = fixture.reserve(null, 100, 0, 2, 1);
     fixture.events.runFor(1000);
-    assertFalse(fixture.records.get(slot).isSettled());
+    assertFalse(fixture.records.get(slot).isConfirmed());
     faulty.messageLoss = _ -> false;
     assertConditionsAfter(1500);
     fixture.invariants.checkConverged();

@@ -183,7 +183,7 @@ class TableRepairTest {
     for (int bandwidthMbps = 200; bandwidthMbps <= 800; bandwidthMbps *= 2) {
       fixture.resize(slot, bandwidthMbps);
       fixture.events.runFor(1000);
-      assertTrue(fixture.records.get(slot).isSettled());
+      assertTrue(fixture.records.get(slot).isConfirmed());
     }
   }
 
@@ -198,7 +198,7 @@ class TableRepairTest {
     confirmedRules.forEach(rule -> destination.removeRule(rule.match()));
     fixture.events.runFor(1000);
     assertEquals(confirmedRules, Set.copyOf(destination.listRules()));
-    assertFalse(fixture.records.get(refusedSlots.getFirst()).isSettled());
+    assertFalse(fixture.records.get(refusedSlots.getFirst()).isConfirmed());
   }
 
   @ParameterizedTest

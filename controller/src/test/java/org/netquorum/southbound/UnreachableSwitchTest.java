@@ -59,7 +59,7 @@ class UnreachableSwitchTest {
         () -> fixture.getSwitch(0).setSilent(!fixture.getSwitch(0).rules.isEmpty());
     fixture.events.runFor(200);
     assertFalse(fixture.getSwitch(0).rules.isEmpty());
-    assertFalse(fixture.records.get(slot).isSettled());
+    assertFalse(fixture.records.get(slot).isConfirmed());
 
     fixture.getSwitch(0).commandListener = () -> {};
     fixture.getSwitch(1).restart();
@@ -67,11 +67,11 @@ class UnreachableSwitchTest {
     fixture.events.runFor(100);
     fixture.getSwitch(0).setSilent(false);
     fixture.events.runFor(5000);
-    assertFalse(fixture.records.get(slot).isSettled());
+    assertFalse(fixture.records.get(slot).isConfirmed());
 
     fixture.connectAll();
     fixture.events.runFor(5000);
-    assertTrue(fixture.records.get(slot).isSettled());
+    assertTrue(fixture.records.get(slot).isConfirmed());
   }
 
   @Test

@@ -91,7 +91,7 @@ class FileLogStorageTest {
       assertEquals(createEntries(11, 30, 3), harness.recovery.entries());
       assertArrayEquals(new byte[] {1, 2, 3}, harness.loadSnapshot());
       // Release 0.1.0 must refuse the directory before it can contain an entry of this version.
-      assertEquals(3, ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest"))).getInt(4));
+      assertEquals(4, ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest"))).getInt(4));
     }
   }
 

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.InstantSource;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.reservation.state.BlockWriter;
+import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.runtime.Scheduler;
 
@@ -60,7 +62,7 @@ final class DecisionLog {
   BlockWriter getWriter() {
     if (!hasOpenBlock) {
       hasOpenBlock = true;
-      writer.startBlock(nextSequence, clock.millis());
+      writer.startBlock(nextSequence, Math.max(state.getTimeMillis(), clock.millis()));
       scheduler.execute(this::appendBlock);
     }
     return writer;
@@ -71,8 +73,18 @@ final class DecisionLog {
     keys.add(key);
   }
 
+  /** Ends a decision of {@code pending}, whose origin and caller are its actor. */
+  void endDecision(DecisionCause cause, PendingProposal pending) {
+    endDecision(pending.createContext(cause, DecisionContext.NO_LINK));
+  }
+
+  /** Ends a decision that nobody proposed. */
   void endDecision() {
-    state.applyDecision(writer.endDecision(), UNKNOWN_LOG_INDEX);
+    endDecision(new DecisionContext(DecisionCause.MAINTENANCE, DecisionContext.NO_LINK, 0, 0));
+  }
+
+  void endDecision(DecisionContext context) {
+    state.applyDecision(writer.endDecision(context), UNKNOWN_LOG_INDEX);
     nextSequence++;
     if (writer.getByteCount() >= BLOCK_BYTES || keys.size() >= BLOCK_KEY_COUNT) {
       appendBlock();

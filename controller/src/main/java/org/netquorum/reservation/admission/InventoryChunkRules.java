@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
@@ -71,7 +72,7 @@ final class InventoryChunkRules {
       writeFences.recordWrite(sequence, /* previousPosition= */ 0, sequence, order);
     }
     log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
-    log.endDecision();
+    log.endDecision(DecisionCause.INVENTORY_CHANGE, pending);
     if (isAccepted) {
       fencesByIdKey.forEach((idKey, previous) ->
           idFences.recordWrite(idKey, previous, state.getFenceSequence(idKey), order));

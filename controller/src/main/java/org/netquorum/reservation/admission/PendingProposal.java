@@ -2,6 +2,8 @@ package org.netquorum.reservation.admission;
 
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ConnectionOrder;
@@ -41,6 +43,10 @@ final class PendingProposal {
    */
   boolean checkToken() {
     return authorizer.test(this);
+  }
+
+  DecisionContext createContext(DecisionCause cause, int link) {
+    return new DecisionContext(cause, link, origin.id(), proposal.getTokenId());
   }
 
   ConnectionOrder getConnectionOrder() {

@@ -1,7 +1,9 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
@@ -78,11 +80,14 @@ final class ProposalDecider {
     switch (proposal.getKindCase()) {
       case REQUEST -> requestRules.decideRequest(pending, proposal.getRequest());
       case RESTORE -> restorationRules.decideRestoration(pending);
-      case CONFIRMATIONS -> decideConfirmations(proposal.getConfirmations());
+      case CONFIRMATIONS -> decideConfirmations(pending, proposal.getConfirmations());
       case INVENTORY_CHUNK -> chunkRules.decideChunk(pending);
       case STOPPED_PATHS ->
-          proposal.getStoppedPaths().getPathsList().forEach(this::decideTruncation);
-      case LOST_LABELS -> decideLostLabels(proposal.getLostLabels());
+          proposal
+              .getStoppedPaths()
+              .getPathsList()
+              .forEach(path -> decideTruncation(pending, path));
+      case LOST_LABELS -> decideLostLabels(pending, proposal.getLostLabels());
       case KIND_NOT_SET -> {}
     }
   }
@@ -93,39 +98,40 @@ final class ProposalDecider {
   }
 
   /** An outdated or repeated confirmation gets no decision. */
-  private void decideConfirmations(Revisions confirmations) {
+  private void decideConfirmations(PendingProposal pending, Revisions confirmations) {
     for (int index = 0; index < confirmations.getSlotsCount(); index++) {
       EncodedRecord record = state.viewRecord(confirmations.getSlots(index));
       long revision = confirmations.getRevisions(index);
       if (record != null && record.canConfirm(revision)) {
         addKeyIfActive(record);
-        log.getWriter().addConfirm(record.getSlot(), revision);
+        log.getWriter().addConfirm(record.getSlot(), LegRole.FORWARD_PRIMARY, revision);
         long neededMbps = unconfirmedResizes.confirmRevision(record, revision);
         if (neededMbps > 0 && neededMbps < record.getBookedMbps(record.getLastPath())) {
-          log.getWriter().addLowerBooking(record.getSlot(), neededMbps);
+          log.getWriter().addLowerBooking(record.getSlot(), LegRole.FORWARD_PRIMARY, neededMbps);
         }
-        log.endDecision();
+        log.endDecision(DecisionCause.SWITCH_REPORT, pending);
       }
     }
   }
 
-  private void decideTruncation(StoppedPaths.Path path) {
+  private void decideTruncation(PendingProposal pending, StoppedPaths.Path path) {
     ReservationRecord record = state.getRecord(path.getSlot());
     if (record != null
         && record.revision() == path.getRevision()
         && record.canTruncatePath(path.getPathRevision())) {
-      log.getWriter().addTruncatePath(path.getSlot(), path.getPathRevision());
-      log.endDecision();
+      log.getWriter()
+          .addTruncatePath(path.getSlot(), LegRole.FORWARD_PRIMARY, path.getPathRevision());
+      log.endDecision(DecisionCause.SWITCH_REPORT, pending);
     }
   }
 
-  private void decideLostLabels(LostLabels labels) {
+  private void decideLostLabels(PendingProposal pending, LostLabels labels) {
     int switchIndex = labels.getSwitchIndex();
     if (switchIndex >= 0
         && switchIndex < state.getInventory().getSwitchCount()
         && state.awaitsLostLabels(switchIndex)) {
       log.getWriter().addLostLabels(labels);
-      log.endDecision();
+      log.endDecision(DecisionCause.SWITCH_REPORT, pending);
     }
   }
 

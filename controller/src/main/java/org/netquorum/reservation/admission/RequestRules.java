@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
@@ -118,7 +119,7 @@ final class RequestRules {
             request.getAttempt(),
             request.getCheckedSequence(),
             outcome);
-    log.endDecision();
+    log.endDecision(DecisionCause.REQUEST, pending);
   }
 
   /** Decides a request that was deferred. Its earlier searches no longer count. */

@@ -1,9 +1,13 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
@@ -32,12 +36,12 @@ final class RestorationRules {
     if (change.getRenewedPathRevision() == 0) {
       decideChange(pending, change.getCandidatesList());
     } else {
-      decideRenewal(change);
+      decideRenewal(pending, change);
     }
   }
 
   /** A path that is newer than the inventory counts as valid in it, so it is checked again. */
-  private void decideRenewal(Restore.Change change) {
+  private void decideRenewal(PendingProposal pending, Restore.Change change) {
     ReservationRecord record = state.getRecord(change.getSlot());
     if (record == null || !record.hasSamePathSince(change.getExpectedRevision())) {
       return;
@@ -45,8 +49,8 @@ final class RestorationRules {
     PathVersion path = record.findRenewablePath(change.getRenewedPathRevision());
     if (path != null && pathRules.isValidPath(path.links(), record.demand())) {
       log.addKey(ReservationKeys.hashId(record.id()));
-      log.getWriter().addRenewPath(record.slot(), path.revision());
-      log.endDecision();
+      log.getWriter().addRenewPath(record.slot(), LegRole.FORWARD_PRIMARY, path.revision());
+      log.endDecision(DecisionCause.SWITCH_FAULT, pending);
     }
   }
 
@@ -76,7 +80,7 @@ final class RestorationRules {
     } else if (candidates.isEmpty()) {
       outcome = Outcome.APPLIED;
       if (record.phase() == Phase.ACTIVE) {
-        log.getWriter().addMarkDown(record.slot());
+        log.getWriter().addMarkDown(record.slot(), DownReason.values()[change.getDownReason()]);
       }
     } else {
       outcome =
@@ -96,7 +100,10 @@ final class RestorationRules {
     log.getWriter()
         .addRestorationResult(
             pending.origin.id(), change.getSlot(), change.getExpectedRevision(), outcome);
-    log.endDecision();
+    log.endDecision(
+        pending.createContext(
+            DecisionCause.values()[change.getCause()],
+            change.hasCauseLink() ? change.getCauseLink() : DecisionContext.NO_LINK));
   }
 
   private boolean hasWorkingPath(ReservationRecord record) {

@@ -28,7 +28,7 @@ final class UnconfirmedResizes {
 
   /** {@code record} is the state before the resize that creates {@code revision}. */
   void addResize(ReservationRecord record, long revision, long bandwidthMbps) {
-    if (record.isSettled() || record.phase() != ReservationRecord.Phase.ACTIVE) {
+    if (record.isConfirmed() || record.phase() != ReservationRecord.Phase.ACTIVE) {
       return;
     }
     Series series = seriesBySlot.get(record.slot());

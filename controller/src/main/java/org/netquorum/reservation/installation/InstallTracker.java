@@ -84,8 +84,8 @@ public final class InstallTracker implements ReservationTable.Listener {
       long deadlineNanos,
       Callback callback) {
     Waiter waiter = new Waiter(record, index, deadlineNanos, callback);
-    if (!waitsForInstall || record.isSettled() || record.phase() == Phase.DOWN) {
-      completeWaiter(waiter, record.isSettled());
+    if (!waitsForInstall || record.isConfirmed() || record.phase() == Phase.DOWN) {
+      completeWaiter(waiter, record.isConfirmed());
     } else {
       waitersBySlot.computeIfAbsent(record.slot(), _ -> new ArrayList<>(1)).add(waiter);
     }
@@ -120,7 +120,7 @@ public final class InstallTracker implements ReservationTable.Listener {
     }
     // A confirmation keeps the confirmed path as the first. If a later resize created that path,
     // the ingress may never have used the waiter's.
-    return after.retiredRevision() >= waiter.record.revision()
+    return after.confirmedRevision() >= waiter.record.revision()
         && completeWaiter(waiter, after.paths().getFirst().revision() <= waiter.record.revision());
   }
 

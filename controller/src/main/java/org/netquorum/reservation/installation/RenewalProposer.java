@@ -42,7 +42,7 @@ public final class RenewalProposer implements MissingRuleListener {
   @Override
   public void onRuleMissing(int slot, long pathRevision) {
     EncodedRecord record = state.getState().viewRecord(slot);
-    if (record != null && pathRevision <= record.getRetiredRevision()) {
+    if (record != null && pathRevision <= record.getConfirmedRevision()) {
       renewPath(slot, pathRevision, pathRevision);
     }
   }

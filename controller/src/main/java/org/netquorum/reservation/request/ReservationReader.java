@@ -74,7 +74,8 @@ public final class ReservationReader {
               reply.completeExceptionally(
                   new ApiException(Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
     } else {
-      ReservationView view = new ReservationView(record, state.getInventory(), record.isSettled());
+      ReservationView view =
+          new ReservationView(record, state.getInventory(), record.isConfirmed());
       log.runWhenVisibleInBothClasses(
           Math.max(record.modifiedIndex(), view.inventory().getLogIndex()),
           reply,
@@ -107,7 +108,7 @@ public final class ReservationReader {
     for (; slot < state.getSlotLimit() && views.size() < pageSize && freeBytes > 0; slot++) {
       ReservationRecord record = state.getRecord(slot);
       if (record != null && record.phase() != Phase.RELEASED) {
-        views.add(new ReservationView(record, state.getInventory(), record.isSettled()));
+        views.add(new ReservationView(record, state.getInventory(), record.isConfirmed()));
         freeBytes -= estimateJsonBytes(record);
       }
     }

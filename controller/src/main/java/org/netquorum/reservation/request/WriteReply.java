@@ -125,7 +125,7 @@ final class WriteReply {
                 installDeadlineNanos,
                 (_, _) -> endInstallation());
       }
-    } else if (!record.isSettled()) {
+    } else if (!record.isConfirmed()) {
       permit.suspendSlot();
     }
     context

@@ -138,7 +138,7 @@ public final class FailureScanner implements ReservationTable.Listener {
     if (after != null
         && slot % share.count() == share.rank()
         && after.getPhase() == Phase.ACTIVE
-        && !after.isSettled()) {
+        && !after.isConfirmed()) {
       ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
       if (pathHealth.needsPath(record)) {
         linkCheckRanks.set(share.rank());

@@ -80,7 +80,7 @@ public final class PathHealth {
     for (PathVersion path : record.paths()) {
       if (isFreshlyBroken(record, path)) {
         occupiesFullTable |= usesFullTable(record, path);
-      } else if (path.revision() <= record.retiredRevision() || !usesFullTable(record, path)) {
+      } else if (path.revision() <= record.confirmedRevision() || !usesFullTable(record, path)) {
         return false;
       } else {
         occupiesFullTable |= path.revision() != current.revision();
@@ -145,7 +145,7 @@ public final class PathHealth {
     PathVersion current = record.paths().getLast();
     PathVersion path =
         record.findRenewablePath(
-            blocked.installedPathRevision() == 0 && firstRevision <= record.retiredRevision()
+            blocked.installedPathRevision() == 0 && firstRevision <= record.confirmedRevision()
                 ? firstRevision
                 : blocked.installedPathRevision());
     boolean shouldReturn =
@@ -251,7 +251,7 @@ public final class PathHealth {
     return isBroken(record)
         || isDeadlocked(record)
         || (path != null
-            && path.revision() > record.retiredRevision()
+            && path.revision() > record.confirmedRevision()
             && (hasLinkInState(path, linkStates::getReportedState, LinkState.UNREACHABLE)
                 || crossesAvoidedSwitch(record, path)));
   }

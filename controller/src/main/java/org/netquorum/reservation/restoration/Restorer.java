@@ -501,13 +501,13 @@ public final class Restorer
   @Override
   public void onRecordChanged(RecordChange change) {
     EncodedRecord after = change.getAfter();
-    if (expiredSlots.get(change.getSlot()) && (after == null || after.isSettled())) {
+    if (expiredSlots.get(change.getSlot()) && (after == null || after.isConfirmed())) {
       expiredSlots.clear(change.getSlot());
       long nowNanos = scheduler.getNanos();
       window.recordStart();
       window.recordEnd(nowNanos - INSTALL_TIMEOUT_NANOS, nowNanos, /* isCompleted= */ false);
     }
-    if (!installationsBySlot.isEmpty() && (after == null || after.isSettled())) {
+    if (!installationsBySlot.isEmpty() && (after == null || after.isConfirmed())) {
       endInstallation(change.getSlot(), /* isCompleted= */ true);
       requestBatches();
     }

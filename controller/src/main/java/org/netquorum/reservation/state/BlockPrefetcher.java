@@ -92,7 +92,7 @@ public final class BlockPrefetcher {
       EncodedRecord record = store.viewRecord(confirmedSlots.getInt(index), view);
       // The first confirmation of an active record usually frees nothing.
       if (record != null
-          && (record.getPhase() != Phase.ACTIVE || record.getRetiredRevision() != 0)) {
+          && (record.getPhase() != Phase.ACTIVE || record.getConfirmedRevision() != 0)) {
         collectLinks(record);
       }
     }

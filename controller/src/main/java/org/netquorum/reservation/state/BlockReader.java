@@ -7,9 +7,14 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LostLabels;
@@ -22,6 +27,9 @@ import org.netquorum.reservation.wire.LostLabels;
 public final class BlockReader {
   private static final Operation[] OPERATIONS = Operation.values();
   private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final DownReason[] DOWN_REASONS = DownReason.values();
+  private static final DecisionCause[] CAUSES = DecisionCause.values();
+  private static final int MAX_PATH_COUNT = LegRole.ALL.size();
 
   private byte[] data = ByteArrays.EMPTY_ARRAY;
   private int offset;
@@ -29,15 +37,26 @@ public final class BlockReader {
   private boolean inDecision;
   private long sequence;
   private long leaderTimeMillis;
+  private boolean isSingleLegVersion;
+
+  private DecisionCause cause = DecisionCause.UNKNOWN;
+  private int causeLink;
+  private int controllerId;
+  private long tokenId;
 
   private int slot;
   private int endSlot;
   private int originId;
   private long bandwidthMbps;
+  private LegRole role = LegRole.FORWARD_PRIMARY;
+  private DownReason downReason = DownReason.NONE;
   private int hopCount;
   private int[] links = IntArrays.EMPTY_ARRAY;
   private int[] labels = IntArrays.EMPTY_ARRAY;
   private int bindingLabel;
+  private int reverseBindingLabel;
+  private int[] optionFields = IntArrays.EMPTY_ARRAY;
+  private int optionFieldCount;
   private int source;
   private int destination;
   private long maxDelayMicros;
@@ -51,6 +70,13 @@ public final class BlockReader {
   private int attempt;
   private int outcomeOrdinal;
   private boolean accepted;
+
+  // By path. The hops of all paths are consecutive in links and labels.
+  private int pathCount;
+  private final LegRole[] pathRoles = new LegRole[MAX_PATH_COUNT];
+  private final int[] firstHops = new int[MAX_PATH_COUNT + 1];
+  private final boolean[] hasSegments = new boolean[MAX_PATH_COUNT];
+  private final int[] segmentFields = new int[MAX_PATH_COUNT * SegmentStack.FIELD_COUNT];
 
   // The range of data that holds the id or the message.
   private int bytesOffset;
@@ -69,13 +95,26 @@ public final class BlockReader {
     offset = 0;
     inDecision = false;
     readConstant("marker", BlockFormat.MARKER);
-    readConstant("version", BlockFormat.VERSION);
+    long version = readLong();
+    if (version < BlockFormat.SINGLE_LEG_VERSION || version > BlockFormat.VERSION) {
+      throw createError("version is " + version + ", expected at most " + BlockFormat.VERSION);
+    }
+    isSingleLegVersion = version == BlockFormat.SINGLE_LEG_VERSION;
     sequence = readLong() - 1;
-    leaderTimeMillis = readLong();
+    long timeMillis = readLong();
+    // A snapshot of an earlier release has no times, so a replay of its log must yield none either.
+    leaderTimeMillis = isSingleLegVersion ? 0 : timeMillis;
   }
 
   /** Moves the cursor into the decision at {@code offset}, without copying {@code data}. */
   void openDecision(byte[] data, int offset, int limit, long sequence, long leaderTimeMillis) {
+    setPosition(data, offset, limit, sequence, leaderTimeMillis);
+    isSingleLegVersion = false;
+    readContext();
+  }
+
+  private void setPosition(
+      byte[] data, int offset, int limit, long sequence, long leaderTimeMillis) {
     this.data = data;
     this.offset = offset;
     this.limit = limit;
@@ -86,7 +125,8 @@ public final class BlockReader {
 
   /** Moves the cursor to that of {@code other}, which must be in a decision. */
   void openAt(BlockReader other) {
-    openDecision(other.data, other.offset, other.limit, other.sequence, other.leaderTimeMillis);
+    setPosition(other.data, other.offset, other.limit, other.sequence, other.leaderTimeMillis);
+    isSingleLegVersion = other.isSingleLegVersion;
   }
 
   /** Skips the rest of the current decision. Returns false at the end of the block. */
@@ -99,6 +139,7 @@ public final class BlockReader {
     }
     sequence++;
     inDecision = true;
+    readContext();
     return true;
   }
 
@@ -113,17 +154,22 @@ public final class BlockReader {
     switch (operation) {
       case CREATE, MOVE, RESIZE, RELEASE -> readRevision(operation);
       case CLOSE_NOTICES -> {}
-      case MARK_DOWN -> slot = readInt();
+      case MARK_DOWN, SET_DOWN_REASON -> {
+        slot = readInt();
+        downReason = DOWN_REASONS[readAddedField("down reason", DOWN_REASONS.length)];
+      }
       case SUPERSEDE -> {
         slot = readInt();
         endSlot = readInt();
       }
       case CONFIRM, TRUNCATE_PATH, RENEW_PATH -> {
         slot = readInt();
+        readRole();
         revision = readSequence();
       }
       case LOWER_BOOKING -> {
         slot = readInt();
+        readRole();
         bandwidthMbps = readLong();
       }
       case HISTORY_ENTRY -> {
@@ -161,9 +207,23 @@ public final class BlockReader {
     return sequence;
   }
 
-  /** Returns the leader's Unix time at the start of the block. */
+  /** Returns the leader's Unix time at the start of the block, or 0 in a block of version 1. */
   public long getLeaderTimeMillis() {
     return leaderTimeMillis;
+  }
+
+  /** Returns the cause and the actor of the current decision. */
+  public DecisionContext decodeContext() {
+    return new DecisionContext(cause, causeLink, controllerId, tokenId);
+  }
+
+  /** Returns the leg of an operation that changes only one. */
+  public LegRole getRole() {
+    return role;
+  }
+
+  public DownReason getDownReason() {
+    return downReason;
   }
 
   public int getSlot() {
@@ -184,6 +244,16 @@ public final class BlockReader {
     return bandwidthMbps;
   }
 
+  /** Returns the number of paths of a {@code CREATE} or {@code MOVE}. */
+  public int getPathCount() {
+    return pathCount;
+  }
+
+  public LegRole getPathRole(int pathIndex) {
+    return pathRoles[pathIndex];
+  }
+
+  /** Returns the number of hops of all paths, which {@link #getLink} numbers consecutively. */
   public int getHopCount() {
     return hopCount;
   }
@@ -234,10 +304,20 @@ public final class BlockReader {
     return labels[hop];
   }
 
-  /** Returns the path of a {@code CREATE} or {@code MOVE}. */
+  /** Returns the first path of a {@code CREATE} or {@code MOVE}. */
   public PathVersion decodePath() {
+    return decodePath(0);
+  }
+
+  public PathVersion decodePath(int pathIndex) {
     return new PathVersion(
-        sequence, Arrays.copyOf(links, hopCount), Arrays.copyOf(labels, hopCount), bandwidthMbps);
+        sequence,
+        Arrays.copyOfRange(links, firstHops[pathIndex], firstHops[pathIndex + 1]),
+        Arrays.copyOfRange(labels, firstHops[pathIndex], firstHops[pathIndex + 1]),
+        bandwidthMbps,
+        hasSegments[pathIndex]
+            ? SegmentStack.fromFields(segmentFields, pathIndex * SegmentStack.FIELD_COUNT)
+            : null);
   }
 
   /** Returns the demand of a {@code CREATE}. */
@@ -246,7 +326,8 @@ public final class BlockReader {
         source,
         destination,
         maxDelayMicros,
-        hasMatch ? TrafficMatch.fromFields(matchFields, 0) : null);
+        hasMatch ? TrafficMatch.fromFields(matchFields, 0) : null,
+        DemandOptions.fromFields(optionFields, 0, optionFieldCount));
   }
 
   public InventoryChunk decodeChunk() {
@@ -265,18 +346,50 @@ public final class BlockReader {
     }
   }
 
-  /** Makes {@code record} the record of a {@code CREATE}, without its revision and path. */
+  /** Makes {@code record} the record of a {@code CREATE}, without its revision and paths. */
   void startRecord(RecordBuffer record) {
     record.startRecord(slot, sequence, source, destination, maxDelayMicros, bindingLabel);
     record.appendId(data, bytesOffset, bytesLength);
     if (hasMatch) {
       record.appendMatch(matchFields);
     }
+    record.appendOptions(optionFields, optionFieldCount);
+    if (reverseBindingLabel != 0) {
+      record.addLeg(LegRole.REVERSE_PRIMARY);
+      record.setReverseBindingLabel(reverseBindingLabel);
+    }
   }
 
-  /** Appends the path of a {@code CREATE} or {@code MOVE} to {@code record}. */
-  void appendPath(RecordBuffer record) {
-    record.appendPath(sequence, links, labels, hopCount, bandwidthMbps);
+  /** Makes the paths of a {@code CREATE} or {@code MOVE} the current ones of their legs. */
+  void appendPaths(RecordBuffer record) {
+    for (int index = 0; index < pathCount; index++) {
+      LegRole pathRole = pathRoles[index];
+      record.addLeg(pathRole);
+      record.activateLeg(pathRole);
+      int path =
+          record.appendPath(
+              pathRole,
+              sequence,
+              links,
+              labels,
+              firstHops[index],
+              firstHops[index + 1] - firstHops[index],
+              bandwidthMbps);
+      if (hasSegments[index]) {
+        record.appendSegments(path, segmentFields, index * SegmentStack.FIELD_COUNT);
+      }
+    }
+  }
+
+  private void readContext() {
+    cause = CAUSES[readAddedField("cause", CAUSES.length)];
+    causeLink = readAddedField("cause link", Integer.MAX_VALUE) - 1;
+    controllerId = readAddedField("controller id", Integer.MAX_VALUE);
+    tokenId = readAddedField("token flag", 2) == 0 ? 0 : readHash();
+  }
+
+  private void readRole() {
+    role = LegRole.ALL.get(readAddedField("role", LegRole.ALL.size()));
   }
 
   /** Each of RELEASE, RESIZE, MOVE and CREATE adds fields to those of the previous one. */
@@ -290,24 +403,33 @@ public final class BlockReader {
     if (operation == Operation.RESIZE) {
       return;
     }
-    readPath();
+    readPaths();
     if (operation == Operation.CREATE) {
       bindingLabel = readInt();
+      reverseBindingLabel = readAddedField("reverse binding label", Integer.MAX_VALUE);
       readDemand();
       readBytes();
     }
   }
 
-  private void readPath() {
-    readConstant("path role", BlockFormat.PRIMARY_FORWARD_ROLE);
-    hopCount = readBelow("hop count", limit - offset);
-    if (hopCount > links.length) {
-      links = new int[hopCount];
-      labels = new int[hopCount];
-    }
-    for (int hop = 0; hop < hopCount; hop++) {
-      links[hop] = readInt();
-      labels[hop] = readInt();
+  private void readPaths() {
+    pathCount = isSingleLegVersion ? 1 : readBelow("path count", MAX_PATH_COUNT + 1);
+    hopCount = 0;
+    for (int index = 0; index < pathCount; index++) {
+      pathRoles[index] =
+          LegRole.ALL.get(readBelow("path role", isSingleLegVersion ? 1 : LegRole.ALL.size()));
+      int endHop = hopCount + readBelow("hop count", limit - offset);
+      links = IntArrays.grow(links, endHop);
+      labels = IntArrays.grow(labels, endHop);
+      for (; hopCount < endHop; hopCount++) {
+        links[hopCount] = readInt();
+        labels[hopCount] = readInt();
+      }
+      firstHops[index + 1] = endHop;
+      hasSegments[index] = readAddedField("segments flag", 2) != 0;
+      if (hasSegments[index]) {
+        readFields(segmentFields, index * SegmentStack.FIELD_COUNT, SegmentStack.FIELD_COUNT);
+      }
     }
   }
 
@@ -316,9 +438,24 @@ public final class BlockReader {
     destination = readInt();
     maxDelayMicros = readLong();
     hasMatch = readInt() != 0;
-    for (int index = 0; hasMatch && index < matchFields.length; index++) {
-      matchFields[index] = readInt();
+    if (hasMatch) {
+      readFields(matchFields, 0, matchFields.length - 1);
+      matchFields[matchFields.length - 1] = readAddedField("egress VLAN", Integer.MAX_VALUE);
     }
+    optionFieldCount = readAddedField("option count", limit - offset);
+    optionFields = IntArrays.grow(optionFields, optionFieldCount);
+    readFields(optionFields, 0, optionFieldCount);
+  }
+
+  private void readFields(int[] target, int start, int count) {
+    for (int index = start; index < start + count; index++) {
+      target[index] = readInt();
+    }
+  }
+
+  /** Reads a field that version 1 lacks, in which it is 0. */
+  private int readAddedField(String field, int bound) {
+    return isSingleLegVersion ? 0 : readBelow(field, bound);
   }
 
   private void readOutcome() {

@@ -3,7 +3,11 @@ package org.netquorum.reservation.state;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LostLabels;
@@ -52,7 +56,7 @@ public final class BlockWriter {
     return byteCount;
   }
 
-  /** Creates an {@code ACTIVE} record in the free {@code slot}, and books its path. */
+  /** Creates a record whose only leg is the forward primary one. */
   public void addCreate(
       int slot,
       String id,
@@ -62,22 +66,55 @@ public final class BlockWriter {
       int[] links,
       int[] labels,
       boolean isAwaited) {
+    addCreate(
+        slot,
+        id,
+        demand,
+        bindingLabel,
+        /* reverseBindingLabel= */ 0,
+        bandwidthMbps,
+        listForwardPath(links, labels),
+        isAwaited);
+  }
+
+  /**
+   * Creates an {@code ACTIVE} record in the free {@code slot}, with a leg for each of {@code
+   * paths}, and books them. {@code reverseBindingLabel} is 0 without a reverse leg.
+   */
+  public void addCreate(
+      int slot,
+      String id,
+      Demand demand,
+      int bindingLabel,
+      int reverseBindingLabel,
+      long bandwidthMbps,
+      List<NewPath> paths,
+      boolean isAwaited) {
     startRevision(Operation.CREATE, slot, isAwaited);
     writeLong(bandwidthMbps);
-    writePath(links, labels);
+    writePaths(paths);
     writeInt(bindingLabel);
+    writeInt(reverseBindingLabel);
     writeDemand(demand);
     writeBytes(id.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Books a new current path and makes the record {@code ACTIVE}. Older paths stay booked. */
+  /** Moves the forward primary leg. */
   public void addMove(int slot, long bandwidthMbps, int[] links, int[] labels, boolean isAwaited) {
-    startRevision(Operation.MOVE, slot, isAwaited);
-    writeLong(bandwidthMbps);
-    writePath(links, labels);
+    addMove(slot, bandwidthMbps, listForwardPath(links, labels), isAwaited);
   }
 
-  /** Changes the bandwidth. The booking of the current path, if any, can only rise. */
+  /**
+   * Books each of {@code paths} as the current one of its leg, which it creates if necessary, and
+   * makes the record {@code ACTIVE}. Older paths stay booked, and other active legs are resized.
+   */
+  public void addMove(int slot, long bandwidthMbps, List<NewPath> paths, boolean isAwaited) {
+    startRevision(Operation.MOVE, slot, isAwaited);
+    writeLong(bandwidthMbps);
+    writePaths(paths);
+  }
+
+  /** Changes the bandwidth. The booking of each current path can only rise. */
   public void addResize(int slot, long bandwidthMbps, boolean isAwaited) {
     startRevision(Operation.RESIZE, slot, isAwaited);
     writeLong(bandwidthMbps);
@@ -89,9 +126,17 @@ public final class BlockWriter {
   }
 
   /** Makes the record {@code DOWN}. */
-  public void addMarkDown(int slot) {
+  public void addMarkDown(int slot, DownReason reason) {
     writeTag(Operation.MARK_DOWN);
     writeInt(slot);
+    writeInt(reason.ordinal());
+  }
+
+  /** Changes the reason of a {@code DOWN} record. Its revision stays, since no rule changes. */
+  public void addSetDownReason(int slot, DownReason reason) {
+    writeTag(Operation.SET_DOWN_REASON);
+    writeInt(slot);
+    writeInt(reason.ordinal());
   }
 
   /**
@@ -112,17 +157,15 @@ public final class BlockWriter {
     writeTag(Operation.CLOSE_NOTICES);
   }
 
-  /** Frees what the ingress can no longer use, given that it reflects {@code revision}. */
-  public void addConfirm(int slot, long revision) {
-    writeTag(Operation.CONFIRM);
-    writeInt(slot);
+  /** Frees what the ingress of a leg can no longer use, given that it reflects {@code revision}. */
+  public void addConfirm(int slot, LegRole role, long revision) {
+    startLegOperation(Operation.CONFIRM, slot, role);
     writeSequence(revision);
   }
 
-  /** Books only {@code bookedMbps} on the current path of an active record. */
-  public void addLowerBooking(int slot, long bookedMbps) {
-    writeTag(Operation.LOWER_BOOKING);
-    writeInt(slot);
+  /** Books only {@code bookedMbps} on the current path of an active leg. */
+  public void addLowerBooking(int slot, LegRole role, long bookedMbps) {
+    startLegOperation(Operation.LOWER_BOOKING, slot, role);
     writeLong(bookedMbps);
   }
 
@@ -176,16 +219,14 @@ public final class BlockWriter {
   }
 
   /** Frees all but the first link of a path of a record that is not {@code ACTIVE}. */
-  public void addTruncatePath(int slot, long pathRevision) {
-    writeTag(Operation.TRUNCATE_PATH);
-    writeInt(slot);
+  public void addTruncatePath(int slot, LegRole role, long pathRevision) {
+    startLegOperation(Operation.TRUNCATE_PATH, slot, role);
     writeSequence(pathRevision);
   }
 
-  /** Makes a booked path of an active record its current one, at a new, unconfirmed revision. */
-  public void addRenewPath(int slot, long pathRevision) {
-    writeTag(Operation.RENEW_PATH);
-    writeInt(slot);
+  /** Makes a booked path of an active leg its current one, at a new, unconfirmed revision. */
+  public void addRenewPath(int slot, LegRole role, long pathRevision) {
+    startLegOperation(Operation.RENEW_PATH, slot, role);
     writeSequence(pathRevision);
   }
 
@@ -195,9 +236,28 @@ public final class BlockWriter {
     writeBytes(labels.toByteArray());
   }
 
-  /** Returns a reader before the decision's first operation, valid until the next write. */
+  /** Ends a decision whose cause and actor are unknown. */
   public BlockReader endDecision() {
+    return endDecision(DecisionContext.UNKNOWN);
+  }
+
+  /** Returns a reader before the decision's first operation, valid until the next write. */
+  public BlockReader endDecision(DecisionContext context) {
     writeInt(BlockFormat.END_OF_DECISION);
+    int operationsEnd = byteCount;
+    writeInt(context.cause().ordinal());
+    writeInt(context.link() + 1);
+    writeInt(context.controllerId());
+    writeInt(context.tokenId() == 0 ? 0 : 1);
+    if (context.tokenId() != 0) {
+      writeHash(context.tokenId());
+    }
+    // The context moves in front of the operations, so that a listener of their changes knows it.
+    int contextLength = byteCount - operationsEnd;
+    buffer = ByteArrays.grow(buffer, byteCount + contextLength);
+    System.arraycopy(
+        buffer, decisionOffset, buffer, decisionOffset + contextLength, byteCount - decisionOffset);
+    System.arraycopy(buffer, byteCount, buffer, decisionOffset, contextLength);
     decisionReader.openDecision(buffer, decisionOffset, byteCount, sequence++, leaderTimeMillis);
     decisionOffset = byteCount;
     return decisionReader;
@@ -221,12 +281,36 @@ public final class BlockWriter {
     writeInt(operation.ordinal() + 1);
   }
 
-  private void writePath(int[] links, int[] labels) {
-    writeInt(BlockFormat.PRIMARY_FORWARD_ROLE);
-    writeInt(links.length);
-    for (int hop = 0; hop < links.length; hop++) {
-      writeInt(links[hop]);
-      writeInt(labels[hop]);
+  private void startLegOperation(Operation operation, int slot, LegRole role) {
+    writeTag(operation);
+    writeInt(slot);
+    writeInt(role.ordinal());
+  }
+
+  private static List<NewPath> listForwardPath(int[] links, int[] labels) {
+    return List.of(new NewPath(LegRole.FORWARD_PRIMARY, links, labels, /* segments= */ null));
+  }
+
+  private void writePaths(List<NewPath> paths) {
+    writeInt(paths.size());
+    for (NewPath path : paths) {
+      writeInt(path.role().ordinal());
+      writeInt(path.links().length);
+      for (int hop = 0; hop < path.links().length; hop++) {
+        writeInt(path.links()[hop]);
+        writeInt(path.labels()[hop]);
+      }
+      SegmentStack segments = path.segments();
+      writeInt(segments == null ? 0 : 1);
+      if (segments != null) {
+        writeFields(segments.toFields());
+      }
+    }
+  }
+
+  private void writeFields(int[] fields) {
+    for (int field : fields) {
+      writeInt(field);
     }
   }
 
@@ -237,10 +321,11 @@ public final class BlockWriter {
     TrafficMatch match = demand.match();
     writeInt(match == null ? 0 : 1);
     if (match != null) {
-      for (int field : match.toFields()) {
-        writeInt(field);
-      }
+      writeFields(match.toFields());
     }
+    int[] optionFields = demand.options().toFields();
+    writeInt(optionFields.length);
+    writeFields(optionFields);
   }
 
   /** Writes the distance from the current sequence number, which is usually short. */

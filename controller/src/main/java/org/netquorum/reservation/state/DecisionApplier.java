@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.PathVersion;
+import org.netquorum.model.Leg;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.InventoryChange;
@@ -51,6 +52,7 @@ final class DecisionApplier {
   void applyDecision(BlockReader reader, long logIndex) {
     this.logIndex = logIndex;
     sequence = reader.getSequence();
+    state.timeMillis = Math.max(state.timeMillis, reader.getLeaderTimeMillis());
     for (Operation operation = reader.nextOperation();
         operation != null;
         operation = reader.nextOperation()) {
@@ -58,15 +60,20 @@ final class DecisionApplier {
         case CREATE -> createRecord(reader);
         case MOVE -> moveRecord(reader);
         case RESIZE -> resizeRecord(reader);
-        case RELEASE -> deactivateRecord(reader.getSlot(), Phase.RELEASED, reader.isAwaited());
-        case MARK_DOWN -> deactivateRecord(reader.getSlot(), Phase.DOWN, /* isAwaited= */ false);
+        case RELEASE ->
+            deactivateRecord(reader.getSlot(), Phase.RELEASED, DownReason.NONE, reader.isAwaited());
+        case MARK_DOWN ->
+            deactivateRecord(
+                reader.getSlot(), Phase.DOWN, reader.getDownReason(), /* isAwaited= */ false);
+        case SET_DOWN_REASON -> setDownReason(reader.getSlot(), reader.getDownReason());
         case SUPERSEDE -> supersedeRange(reader.getSlot(), reader.getEndSlot());
         case CLOSE_NOTICES -> {
           supersedeRange(0, store.getSlotLimit());
           state.areNoticesClosed = true;
         }
-        case CONFIRM -> confirmRevision(reader.getSlot(), reader.getRevision());
-        case LOWER_BOOKING -> lowerBooking(reader.getSlot(), reader.getBandwidthMbps());
+        case CONFIRM -> confirmRevision(reader.getSlot(), reader.getRole(), reader.getRevision());
+        case LOWER_BOOKING ->
+            lowerBooking(reader.getSlot(), reader.getRole(), reader.getBandwidthMbps());
         case HISTORY_ENTRY ->
             state.history.add(
                 reader.getKey(),
@@ -77,8 +84,9 @@ final class DecisionApplier {
                 reader.getOutcome());
         case CANCELLATION -> state.cancelledReserves.addKey(reader.getKey());
         case INVENTORY_CHUNK -> applyChunk(reader);
-        case TRUNCATE_PATH -> truncatePath(reader.getSlot(), reader.getRevision());
-        case RENEW_PATH -> renewPath(reader.getSlot(), reader.getRevision());
+        case TRUNCATE_PATH ->
+            truncatePath(reader.getSlot(), reader.getRole(), reader.getRevision());
+        case RENEW_PATH -> renewPath(reader.getSlot(), reader.getRole(), reader.getRevision());
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
@@ -96,7 +104,7 @@ final class DecisionApplier {
         continue;
       }
       loadRecord(slot);
-      after.setRetiredRevision(before.decode().getRetiredRevisionAfterLoss());
+      after.discardConfirmations();
       if (before.getPhase() == Phase.ACTIVE) {
         after.setRevision(newRevision, before.getRevision());
       }
@@ -111,46 +119,84 @@ final class DecisionApplier {
     }
     reader.startRecord(after);
     store.bindingLabels.takeLabel(after.getSource(), after.getBindingLabel());
-    addPath(reader);
+    if (after.getReverseBindingLabel() != 0) {
+      store.bindingLabels.takeLabel(after.getDestination(), after.getReverseBindingLabel());
+    }
+    addPaths(reader);
     reviseRecord(reader.isAwaited(), 0);
     publishChange(reader.getSlot(), null, after);
   }
 
   private void moveRecord(BlockReader reader) {
     loadUnreleasedRecord(reader.getSlot());
-    if (after.getPathCount() >= ReservationRecord.MAX_PATHS) {
-      throw new IllegalStateException(
-          "slot " + reader.getSlot() + " already has " + after.getPathCount() + " paths");
-    }
-    addPath(reader);
+    addPaths(reader);
     reviseRecord(reader.isAwaited(), 0);
     publishChange(reader.getSlot(), before, after);
   }
 
-  private void addPath(BlockReader reader) {
+  private void addPaths(BlockReader reader) {
     for (int hop = 0; hop < reader.getHopCount(); hop++) {
       store.linkLabels.takeLabel(reader.getLink(hop), reader.getLabel(hop));
     }
-    reader.appendPath(after);
+    reader.appendPaths(after);
+    for (int index = 0; index < reader.getPathCount(); index++) {
+      LegRole role = reader.getPathRole(index);
+      if (after.getPathCount(role) > Leg.MAX_PATHS) {
+        throw new IllegalStateException(
+            "slot %d already has %d paths in its leg %s"
+                .formatted(reader.getSlot(), Leg.MAX_PATHS, role));
+      }
+    }
+    // Both directions are admitted, moved and taken down together.
+    boolean isBidirectional = after.getReverseBindingLabel() != 0;
+    if (!after.isLegActive(LegRole.FORWARD_PRIMARY)
+        || after.isLegActive(LegRole.REVERSE_PRIMARY) != isBidirectional
+        || after.isLegActive(LegRole.REVERSE_STANDBY)
+            != (isBidirectional && after.isLegActive(LegRole.FORWARD_STANDBY))) {
+      throw new IllegalStateException(
+          "slot " + reader.getSlot() + " lacks a path for one of its directions");
+    }
     after.setPhase(Phase.ACTIVE);
-    after.setBandwidthMbps(reader.getBandwidthMbps());
+    after.setDownReason(DownReason.NONE);
+    after.setLastHopCount(after.getHopCount(after.getLastPath()));
+    setBandwidth(reader.getBandwidthMbps());
+  }
+
+  /** The booking of a current path only rises, since its ingress may still admit the old rate. */
+  private void setBandwidth(long bandwidthMbps) {
+    after.setBandwidthMbps(bandwidthMbps);
+    for (int path = after.getFirstPath();
+        path < after.getLength();
+        path = after.getNextPath(path)) {
+      if (after.isCurrentPath(path)) {
+        after.setBookedMbps(path, Math.max(after.getBookedMbps(path), bandwidthMbps));
+      }
+    }
   }
 
   private void resizeRecord(BlockReader reader) {
     loadUnreleasedRecord(reader.getSlot());
-    after.setBandwidthMbps(reader.getBandwidthMbps());
-    if (after.getPhase() == Phase.ACTIVE) {
-      int path = after.getLastPath();
-      after.setBookedMbps(path, Math.max(after.getBookedMbps(path), after.getBandwidthMbps()));
-    }
+    setBandwidth(reader.getBandwidthMbps());
     reviseRecord(reader.isAwaited(), 0);
     publishChange(reader.getSlot(), before, after);
   }
 
-  private void deactivateRecord(int slot, Phase phase, boolean isAwaited) {
+  private void deactivateRecord(int slot, Phase phase, DownReason reason, boolean isAwaited) {
     loadUnreleasedRecord(slot);
     after.setPhase(phase);
+    after.setDownReason(reason);
     reviseRecord(isAwaited, 0);
+    publishChange(slot, before, after);
+  }
+
+  private void setDownReason(int slot, DownReason reason) {
+    loadRecord(slot);
+    if (before.getPhase() != Phase.DOWN) {
+      throw new IllegalStateException("the record in slot " + slot + " is not DOWN");
+    }
+    after.setDownReason(reason);
+    after.setModifiedIndex(logIndex);
+    after.setChangedAtMillis(state.timeMillis);
     publishChange(slot, before, after);
   }
 
@@ -167,94 +213,88 @@ final class DecisionApplier {
     }
   }
 
-  private void confirmRevision(int slot, long revision) {
+  private void confirmRevision(int slot, LegRole role, long revision) {
     loadRecord(slot);
-    if (!before.canConfirm(revision)) {
+    if (!before.canConfirm(role, revision)) {
       throw new IllegalStateException("slot " + slot + " has no unconfirmed revision " + revision);
     }
-    boolean settles = revision == before.getRevision();
-    boolean freesAllPaths = settles && before.getPhase() != Phase.ACTIVE;
-    while (freesAllPaths ? after.getPathCount() > 0 : isFirstPathReplaced(revision)) {
-      int path = after.getFirstPath();
-      for (int hop = 0; hop < after.getHopCount(path); hop++) {
-        store.linkLabels.releaseLabel(after.getLink(path, hop), after.getLabel(path, hop));
-      }
-      after.removeFirstPath();
+    boolean isCurrent = revision == before.getRevision();
+    boolean freesAllPaths = isCurrent && !before.isLegActive(role);
+    for (int path = after.findNextPath(role, after.getFirstPath());
+        path != EncodedRecord.NO_PATH && (freesAllPaths || isReplaced(path, revision));
+        path = after.findNextPath(role, path)) {
+      releaseLinkLabels(path, 0);
+      after.removePath(path);
     }
-    if (settles && before.getPhase() == Phase.RELEASED) {
+    after.setConfirmedRevision(role, revision);
+    if (isCurrent && !freesAllPaths) {
+      after.setBookedMbps(after.getLastPath(role), after.getBandwidthMbps());
+    }
+    if (freesAllPaths && role.isStandby()) {
+      after.removeLeg(role);
+    }
+    if (after.isConfirmed() && before.getPhase() == Phase.RELEASED) {
       store.bindingLabels.releaseLabel(before.getSource(), before.getBindingLabel());
+      if (before.getReverseBindingLabel() != 0) {
+        store.bindingLabels.releaseLabel(before.getDestination(), before.getReverseBindingLabel());
+      }
       publishChange(slot, before, null);
       return;
     }
-    if (settles) {
+    if (after.isConfirmed()) {
       after.setAwaitedRevision(0);
-      if (!freesAllPaths) {
-        after.setBookedMbps(after.getLastPath(), after.getBandwidthMbps());
-      }
     }
-    after.setRetiredRevision(revision);
     after.setModifiedIndex(logIndex);
     publishChange(slot, before, after);
-  }
-
-  private void lowerBooking(int slot, long bookedMbps) {
-    loadRecord(slot);
-    if (before.getPhase() != Phase.ACTIVE || bookedMbps < before.getBandwidthMbps()) {
-      throw new IllegalStateException("slot " + slot + " cannot book " + bookedMbps + " Mbit/s");
-    }
-    after.setBookedMbps(after.getLastPath(), bookedMbps);
-    publishChange(slot, before, after);
-  }
-
-  private void truncatePath(int slot, long pathRevision) {
-    loadRecord(slot);
-    ReservationRecord record = before.decode();
-    if (!record.canTruncatePath(pathRevision)) {
-      throw new IllegalStateException("slot " + slot + " cannot truncate path " + pathRevision);
-    }
-    while (after.getPathCount() > 0) {
-      after.removeFirstPath();
-    }
-    for (PathVersion path : record.paths()) {
-      int hopCount = path.revision() == pathRevision ? 1 : path.links().length;
-      after.appendPath(path.revision(), path.links(), path.labels(), hopCount, path.bookedMbps());
-      for (int hop = hopCount; hop < path.links().length; hop++) {
-        store.linkLabels.releaseLabel(path.links()[hop], path.labels()[hop]);
-      }
-    }
-    after.setLastHopCount(record.lastHopCount());
-    after.setModifiedIndex(logIndex);
-    publishChange(slot, before, after);
-  }
-
-  private void renewPath(int slot, long pathRevision) {
-    loadRecord(slot);
-    ReservationRecord record = before.decode();
-    PathVersion renewed = record.findRenewablePath(pathRevision);
-    if (renewed == null) {
-      throw new IllegalStateException("slot " + slot + " cannot renew path " + pathRevision);
-    }
-    while (after.getPathCount() > 0) {
-      after.removeFirstPath();
-    }
-    for (PathVersion path : record.paths()) {
-      if (path.revision() != pathRevision) {
-        appendPath(path, path.revision());
-      }
-    }
-    appendPath(renewed, sequence);
-    reviseRecord(/* isAwaited= */ false, 0);
-    publishChange(slot, before, after);
-  }
-
-  private void appendPath(PathVersion path, long revision) {
-    after.appendPath(revision, path.links(), path.labels(), path.links().length, path.bookedMbps());
   }
 
   /** An ingress at {@code revision} may use the last path created at or before that revision. */
-  private boolean isFirstPathReplaced(long revision) {
-    return after.getPathCount() > 1
-        && after.getPathRevision(after.getNextPath(after.getFirstPath())) <= revision;
+  private boolean isReplaced(int path, long revision) {
+    int successor = after.findNextPath(after.getPathRole(path), after.getNextPath(path));
+    return successor != EncodedRecord.NO_PATH && after.getPathRevision(successor) <= revision;
+  }
+
+  private void releaseLinkLabels(int path, int firstHop) {
+    for (int hop = firstHop; hop < after.getHopCount(path); hop++) {
+      store.linkLabels.releaseLabel(after.getLink(path, hop), after.getLabel(path, hop));
+    }
+  }
+
+  private void lowerBooking(int slot, LegRole role, long bookedMbps) {
+    loadRecord(slot);
+    if (!before.isLegActive(role) || bookedMbps < before.getBandwidthMbps()) {
+      throw new IllegalStateException("slot " + slot + " cannot book " + bookedMbps + " Mbit/s");
+    }
+    after.setBookedMbps(after.getLastPath(role), bookedMbps);
+    publishChange(slot, before, after);
+  }
+
+  private void truncatePath(int slot, LegRole role, long pathRevision) {
+    loadRecord(slot);
+    int path = after.findPath(role, pathRevision);
+    if (after.getPhase() == Phase.ACTIVE
+        || path == EncodedRecord.NO_PATH
+        || after.getHopCount(path) == 1) {
+      throw new IllegalStateException("slot " + slot + " cannot truncate path " + pathRevision);
+    }
+    releaseLinkLabels(path, 1);
+    after.truncatePath(path);
+    after.setModifiedIndex(logIndex);
+    publishChange(slot, before, after);
+  }
+
+  private void renewPath(int slot, LegRole role, long pathRevision) {
+    loadRecord(slot);
+    int path = after.findPath(role, pathRevision);
+    if (!after.isLegActive(role)
+        || path == EncodedRecord.NO_PATH
+        || after.getBookedMbps(path) < after.getBandwidthMbps()) {
+      throw new IllegalStateException("slot " + slot + " cannot renew path " + pathRevision);
+    }
+    after.movePathToEnd(path, sequence);
+    after.setLastHopCount(after.getHopCount(after.getLastPath()));
+    reviseRecord(/* isAwaited= */ false, 0);
+    publishChange(slot, before, after);
   }
 
   private void applyChunk(BlockReader reader) {
@@ -305,11 +345,10 @@ final class DecisionApplier {
       store.excludeIngressLabels(inventoryChange.getRemovedSwitchesList());
       state.abandonedReleases =
           state.abandonedReleases.withRecords(
-              store.findRecords(inventory::isSwitchRemoved, _ -> false),
+              store.findRecordsFrom(inventoryChange.getRemovedSwitchesList()),
               state.history.getMinSequence());
-      for (int slot = 0; slot < store.getSlotLimit(); slot++) {
-        releaseIfEndpointRemoved(inventory, slot);
-      }
+      store.findEndpointSlots(inventoryChange.getRemovedSwitchesList()).stream()
+          .forEach(slot -> releaseAtRemovedEndpoint(inventory, slot));
     }
     // Earlier releases logged no keys, and their logs must replay to their snapshots.
     if (inventoryChange.getWrittenKeysCount() == 0) {
@@ -329,14 +368,9 @@ final class DecisionApplier {
     }
   }
 
-  private void releaseIfEndpointRemoved(Inventory inventory, int slot) {
-    EncodedRecord record = store.viewRecord(slot, stored);
-    if (record == null) {
-      return;
-    }
-    boolean isSourceRemoved = inventory.isSwitchRemoved(record.getSource());
-    if (record.getPhase() != Phase.RELEASED
-        && (isSourceRemoved || inventory.isSwitchRemoved(record.getDestination()))) {
+  private void releaseAtRemovedEndpoint(Inventory inventory, int slot) {
+    EncodedRecord record = Objects.requireNonNull(store.viewRecord(slot, stored));
+    if (record.getPhase() != Phase.RELEASED) {
       // Reads and delayed attempts of the id depend on the history entry of its last write.
       long idKey = ReservationKeys.hashId(record.decodeId());
       state.history.add(
@@ -346,11 +380,16 @@ final class DecisionApplier {
           sequence,
           sequence,
           Outcome.APPLIED);
-      deactivateRecord(slot, Phase.RELEASED, /* isAwaited= */ false);
+      deactivateRecord(slot, Phase.RELEASED, DownReason.NONE, /* isAwaited= */ false);
     }
-    if (isSourceRemoved) {
+    for (LegRole role : LegRole.ALL) {
+      EncodedRecord released = store.viewRecord(slot, stored);
       // The next hop deletes its rule, and so drops whatever the removed ingress still sends.
-      confirmRevision(slot, Objects.requireNonNull(store.viewRecord(slot, stored)).getRevision());
+      if (released != null
+          && inventory.isSwitchRemoved(released.getIngress(role))
+          && released.canConfirm(role, released.getRevision())) {
+        confirmRevision(slot, role, released.getRevision());
+      }
     }
   }
 
@@ -372,6 +411,7 @@ final class DecisionApplier {
 
   private void reviseRecord(boolean isAwaited, long supersededRevision) {
     after.setRevision(sequence, supersededRevision);
+    after.setChangedAtMillis(state.timeMillis);
     after.setModifiedIndex(logIndex);
     if (isAwaited) {
       after.setAwaitedRevision(sequence);

@@ -222,7 +222,7 @@ final class LabelAllocator {
     return getLabelsInUse(scope);
   }
 
-  /** Scans all records at the first call after the scope has wrapped. */
+  /** Reads the records of the scope at the first call after the scope has wrapped. */
   private IntSet getLabelsInUse(int scope) {
     return labelsOfWrappedScopes.computeIfAbsent(scope, findLabelsInUse);
   }

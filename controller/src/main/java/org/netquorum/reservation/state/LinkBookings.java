@@ -177,24 +177,23 @@ public final class LinkBookings {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
-      boolean isCurrent =
-          record.getNextPath(path) == record.getLength()
-              && record.getPhase() == ReservationRecord.Phase.ACTIVE;
-      int reservedMbps = isCurrent ? record.getBandwidthMbps() : 0;
+      boolean isCurrent = record.isCurrentPath(path);
       int bookedMbps = record.getBookedMbps(path);
       for (int hop = record.getHopCount(path) - 1; hop >= 0; hop--) {
         int link = record.getLink(path, hop);
         values[STRIDE * link + FREE_MBPS] -=
             sign * Math.max(0, bookedMbps - getSharedBookingMbps(link, record, path));
         values[STRIDE * link + LABELS_IN_USE] += sign;
-        values[STRIDE * link + RESERVED_MBPS] += sign * reservedMbps;
+        if (isCurrent && !hasEarlierCurrentPath(link, record, path)) {
+          values[STRIDE * link + RESERVED_MBPS] += sign * record.getBandwidthMbps();
+        }
         requireNotOverbooked(link);
       }
     }
   }
 
   /**
-   * The ingress feeds one path at a time, so paths of one record share a link at the largest
+   * The ingress feeds one path at a time, so the paths of one direction share a link at the largest
    * booking.
    */
   private static long getSharedBookingMbps(int link, List<PathVersion> paths, int pathCount) {
@@ -210,16 +209,32 @@ public final class LinkBookings {
     return bookedMbps;
   }
 
-  /** Returns the largest booking on {@code link} among the paths before {@code endPath}. */
+  /**
+   * Returns the largest booking on {@code link} among the paths before {@code endPath} that have
+   * its direction. The directions add, since one ingress moves before the other.
+   */
   private static int getSharedBookingMbps(int link, EncodedRecord record, int endPath) {
     int bookedMbps = 0;
     for (int path = record.getFirstPath(); path < endPath; path = record.getNextPath(path)) {
-      for (int hop = 0; hop < record.getHopCount(path); hop++) {
-        if (record.getLink(path, hop) == link) {
-          bookedMbps = Math.max(bookedMbps, record.getBookedMbps(path));
-        }
+      if (sharesLink(link, record, path, endPath)) {
+        bookedMbps = Math.max(bookedMbps, record.getBookedMbps(path));
       }
     }
     return bookedMbps;
+  }
+
+  /** A primary and a standby path that share {@code link} reserve it once. */
+  private static boolean hasEarlierCurrentPath(int link, EncodedRecord record, int endPath) {
+    for (int path = record.getFirstPath(); path < endPath; path = record.getNextPath(path)) {
+      if (record.isCurrentPath(path) && sharesLink(link, record, path, endPath)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean sharesLink(int link, EncodedRecord record, int path, int otherPath) {
+    return record.getPathRole(path).isReverse() == record.getPathRole(otherPath).isReverse()
+        && record.crossesLink(path, link);
   }
 }

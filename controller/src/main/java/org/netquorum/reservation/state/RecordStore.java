@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.wire.LostLabels;
@@ -43,6 +43,7 @@ final class RecordStore {
   final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
   final RetiringLinkIndex retiringLinks;
+  final ReservationIndex index;
 
   private final RecordPages records;
 
@@ -63,11 +64,12 @@ final class RecordStore {
   /** No slot below this one is free. */
   private int firstFreeSlotBound;
 
-  private int unsettledCount;
+  private int unconfirmedCount;
 
   RecordStore() {
     size = new StateSize();
     records = new RecordPages();
+    index = new ReservationIndex();
     retiringLinks = new RetiringLinkIndex(records);
     slotsById = new HashIndex();
     slotsBySelector = new HashIndex();
@@ -81,6 +83,7 @@ final class RecordStore {
     lostLabels.copyFrom(original.lostLabels);
     size = original.size.copy();
     records = original.records.copy();
+    index = original.index.copy();
     retiringLinks = new RetiringLinkIndex(records);
     retiringLinks.copyFrom(original.retiringLinks);
     slotsById = original.slotsById.copy();
@@ -89,7 +92,7 @@ final class RecordStore {
     usedSlots.or(original.usedSlots);
     awaitedSlots.or(original.awaitedSlots);
     bookings = original.bookings.copy();
-    unsettledCount = original.unsettledCount;
+    unconfirmedCount = original.unconfirmedCount;
   }
 
   LinkBookings getBookings() {
@@ -106,8 +109,7 @@ final class RecordStore {
 
   /** Call it before the records of the removed {@code switches} are deleted. */
   void excludeIngressLabels(List<Integer> switches) {
-    IntSet removed = new IntOpenHashSet(switches);
-    findRecords(removed::contains, _ -> false).stream()
+    findRecordsFrom(switches).stream()
         .collect(Collectors.groupingBy(record -> record.demand().source()))
         .forEach((source, sourceRecords) ->
             lostLabels.setLinkLabels(
@@ -117,7 +119,7 @@ final class RecordStore {
                         .flatMap(record -> record.paths().stream())
                         .mapToInt(path -> path.labels()[0])),
                 // A confirmation shows that the switch was reconciled since its return.
-                sourceRecords.stream().allMatch(record -> record.retiredRevision() == 0)));
+                sourceRecords.stream().allMatch(record -> record.confirmedRevision() == 0)));
   }
 
   /** Returns the next label of {@code link}, or {@link LabelAllocator#NO_LABEL}. */
@@ -214,8 +216,8 @@ final class RecordStore {
   /** See {@link BlockPrefetcher}. */
   long prefetchIds(LongArrayList idHashes) {
     long sum = 0;
-    for (int index = 0; index < idHashes.size(); index++) {
-      sum += slotsById.prefetchBucket(idHashes.getLong(index));
+    for (int position = 0; position < idHashes.size(); position++) {
+      sum += slotsById.prefetchBucket(idHashes.getLong(position));
     }
     return sum;
   }
@@ -248,7 +250,7 @@ final class RecordStore {
   }
 
   ReservationCounts getCounts() {
-    return new ReservationCounts(slotsById.getSize(), size.getDownCount(), unsettledCount);
+    return new ReservationCounts(slotsById.getSize(), size.getDownCount(), unconfirmedCount);
   }
 
   /** Adds a record of a snapshot, whose label cursors must be loaded. */
@@ -266,6 +268,9 @@ final class RecordStore {
 
   private void loadLabels(EncodedRecord record) {
     bindingLabels.loadLabel(record.getSource(), record.getBindingLabel());
+    if (record.getReverseBindingLabel() != 0) {
+      bindingLabels.loadLabel(record.getDestination(), record.getReverseBindingLabel());
+    }
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
@@ -281,6 +286,7 @@ final class RecordStore {
    */
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     records.setRecord(slot, after);
+    index.replaceRecord(slot, before, after);
     usedSlots.set(slot, after != null);
     awaitedSlots.set(slot, after != null && after.getAwaitedRevision() != 0);
     retiringLinks.updateSlot(slot, after);
@@ -307,7 +313,7 @@ final class RecordStore {
   private void updateCounts(@Nullable EncodedRecord record, int sign) {
     if (record != null) {
       size.countRecord(record, sign);
-      unsettledCount += record.isSettled() ? 0 : sign;
+      unconfirmedCount += record.isConfirmed() ? 0 : sign;
     }
   }
 
@@ -345,15 +351,15 @@ final class RecordStore {
   }
 
   private int findSlot(
-      HashIndex index,
+      HashIndex slots,
       long hash,
       EncodedRecord key,
       BiPredicate<EncodedRecord, EncodedRecord> isEqual) {
-    for (int bucket = index.findFirst(hash);
+    for (int bucket = slots.findFirst(hash);
         bucket != HashIndex.NONE;
-        bucket = index.findNext(hash, bucket)) {
-      if (isEqual.test(key, viewCandidate(index.getValue(bucket)))) {
-        return index.getValue(bucket);
+        bucket = slots.findNext(hash, bucket)) {
+      if (isEqual.test(key, viewCandidate(slots.getValue(bucket)))) {
+        return slots.getValue(bucket);
       }
     }
     return NO_SLOT;
@@ -365,24 +371,48 @@ final class RecordStore {
 
   private IntSet findLinkLabels(int link) {
     IntSet labels = new IntOpenHashSet();
-    for (ReservationRecord record : findRecords(_ -> false, other -> other == link)) {
-      for (PathVersion path : record.paths()) {
-        for (int hop = 0; hop < path.links().length; hop++) {
-          if (path.links()[hop] == link) {
-            labels.add(path.labels()[hop]);
-          }
+    EncodedRecord view = new EncodedRecord();
+    index.forEachOnLink(
+        link, slot -> addLinkLabels(Objects.requireNonNull(viewRecord(slot, view)), link, labels));
+    return labels;
+  }
+
+  private static void addLinkLabels(EncodedRecord record, int link, IntSet labels) {
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+        if (record.getLink(path, hop) == link) {
+          labels.add(record.getLabel(path, hop));
         }
       }
     }
-    return labels;
   }
 
   private IntSet findBindingLabels(int switchIndex) {
     IntSet labels = new IntOpenHashSet();
-    for (ReservationRecord record : findRecords(source -> source == switchIndex, _ -> false)) {
-      labels.add(record.bindingLabel());
-    }
+    index.forEachFromSwitch(switchIndex, slot -> labels.add(viewCandidate(slot).getBindingLabel()));
+    index.forEachToSwitch(
+        switchIndex, slot -> labels.add(viewCandidate(slot).getReverseBindingLabel()));
+    labels.remove(0);
     return labels;
+  }
+
+  /** Returns the records whose source is one of {@code switches}, in slot order. */
+  List<ReservationRecord> findRecordsFrom(List<Integer> switches) {
+    BitSet slots = new BitSet();
+    switches.forEach(switchIndex -> index.forEachFromSwitch(switchIndex, slots::set));
+    return slots.stream().mapToObj(slot -> viewCandidate(slot).decode()).toList();
+  }
+
+  /** Returns the slots of the records that start or end at one of {@code switches}. */
+  BitSet findEndpointSlots(List<Integer> switches) {
+    BitSet slots = new BitSet();
+    for (int switchIndex : switches) {
+      index.forEachFromSwitch(switchIndex, slots::set);
+      index.forEachToSwitch(switchIndex, slots::set);
+    }
+    return slots;
   }
 
   /** Returns the records that start at one of {@code sources} or cross one of {@code links}. */

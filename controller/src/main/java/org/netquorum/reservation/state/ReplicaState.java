@@ -27,6 +27,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.IdentifierFloors;
 import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.InventoryChange;
@@ -56,6 +57,7 @@ public final class ReplicaState {
   private final AtomicLong lastSequence = new AtomicLong();
 
   private long watchPositionOffset;
+  long timeMillis;
   boolean areNoticesClosed = true;
   AbandonedReleases abandonedReleases = AbandonedReleases.EMPTY;
 
@@ -96,6 +98,7 @@ public final class ReplicaState {
             new DecisionApplier.Observer() {});
     copy.inventoryFences.load(inventoryFences.capture());
     copy.areNoticesClosed = areNoticesClosed;
+    copy.timeMillis = timeMillis;
     copy.abandonedReleases = abandonedReleases;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
@@ -136,6 +139,15 @@ public final class ReplicaState {
   /** Returns the sequence number of the decision that is being applied or was applied last. */
   public long getLastSequence() {
     return lastSequence.getAcquire();
+  }
+
+  /** Returns the highest Unix time that a leader has logged, or 0. It never decreases. */
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  public ReservationIndex getIndex() {
+    return store.index;
   }
 
   /** See {@link StateMachine#skipLostIdentifiers}. */
@@ -353,17 +365,14 @@ public final class ReplicaState {
 
   private boolean releasesNewerRecord(
       InventoryChange change, long fenceSequence, LongUnaryOperator idFences) {
-    List<Integer> removed = change.getRemovedSwitchesList();
-    for (int slot = 0; change.getReleasesReservations() && slot < store.getSlotLimit(); slot++) {
-      EncodedRecord record = viewRecord(slot);
-      if (record != null
-          && record.getPhase() != ReservationRecord.Phase.RELEASED
-          && (removed.contains(record.getSource()) || removed.contains(record.getDestination()))
-          && idFences.applyAsLong(ReservationKeys.hashId(record.decodeId())) > fenceSequence) {
-        return true;
-      }
-    }
-    return false;
+    return change.getReleasesReservations()
+        && store.findEndpointSlots(change.getRemovedSwitchesList()).stream()
+            .mapToObj(this::viewRecord)
+            .anyMatch(record ->
+                record != null
+                    && record.getPhase() != ReservationRecord.Phase.RELEASED
+                    && idFences.applyAsLong(ReservationKeys.hashId(record.decodeId()))
+                        > fenceSequence);
   }
 
   private InventoryUploads copyUploads() {
@@ -396,6 +405,7 @@ public final class ReplicaState {
             .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
             .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
             .setNoticesClosed(areNoticesClosed)
+            .setTimeMillis(timeMillis)
             .setWatchPositionOffset(watchPositionOffset);
     abandonedReleases.writeHeader(header);
     ExcludedLabels lostLabels = new ExcludedLabels();
@@ -450,6 +460,7 @@ public final class ReplicaState {
     store.lostLabels.readHeader(header);
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
+    timeMillis = header.getTimeMillis();
     abandonedReleases = AbandonedReleases.readHeader(header, getInventory());
     watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());

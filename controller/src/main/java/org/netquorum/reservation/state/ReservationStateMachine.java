@@ -13,6 +13,7 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.InventoryChange;
@@ -159,6 +160,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public @Nullable ReservationRecord getRecord(int slot) {
     return state.store.getRecord(slot);
+  }
+
+  @Override
+  public ReservationIndex getIndex() {
+    return state.getIndex();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import org.netquorum.model.RecordBuffer;
 import org.netquorum.reservation.wire.SnapshotHeader;
 import org.netquorum.reservation.wire.StoredRecord;
 
@@ -52,9 +53,9 @@ public final class RestoredSnapshots {
         .toList();
   }
 
-  private static StoredRecord markPathUnconfirmed(StoredRecord record) {
-    return record.toBuilder()
-        .setRetiredRevision(WireValues.decodeRecord(record).getRetiredRevisionAfterLoss())
-        .build();
+  private static StoredRecord markPathUnconfirmed(StoredRecord stored) {
+    RecordBuffer record = new RecordBuffer().encode(WireValues.decodeRecord(stored));
+    record.discardConfirmations();
+    return WireValues.encodeRecord(record.decode());
   }
 }

@@ -2,6 +2,7 @@ package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
 
 /**
@@ -35,6 +36,11 @@ public final class StateSize {
         + HOP_BYTES * hopCount;
   }
 
+  /** {@code fieldCount} is the length of {@code DemandOptions.toFields}. */
+  public static long estimateOptionBytes(int fieldCount) {
+    return ID_CHARACTER_BYTES * Integer.BYTES * fieldCount;
+  }
+
   StateSize copy() {
     StateSize copy = new StateSize();
     copy.recordCount = recordCount;
@@ -58,7 +64,7 @@ public final class StateSize {
     return heapBytes;
   }
 
-  /** Returns the part of {@link #getHeapBytes} for the paths besides each record's longest. */
+  /** Returns the part of {@link #getHeapBytes} for the paths besides each leg's longest. */
   long getOverlapBytes() {
     return overlapBytes;
   }
@@ -78,24 +84,37 @@ public final class StateSize {
   /** {@code sign} is 1 for a record that is added, and -1 for one that is removed. */
   void countRecord(EncodedRecord record, int sign) {
     int hopCount = record.getTotalHopCount();
-    long pathlessBytes = estimateRecordBytes(record.getIdByteCount(), record.hasMatch(), 0);
+    long pathlessBytes =
+        estimateRecordBytes(record.getIdByteCount(), record.hasMatch(), 0)
+            + estimateOptionBytes(record.getOptionsLength());
     recordCount += sign;
     if (record.getPhase() == ReservationRecord.Phase.DOWN) {
       downCount += sign;
     }
     heapBytes += sign * (pathlessBytes + HOP_BYTES * Math.max(hopCount, record.getLastHopCount()));
-    overlapBytes += sign * HOP_BYTES * (hopCount - findMaxHopCount(record));
+    overlapBytes += sign * HOP_BYTES * (hopCount - sumLongestPaths(record));
     ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);
     ingressBytesBySwitch[record.getSource()] +=
         sign * (pathlessBytes + INGRESS_HOP_BYTES * hopCount);
   }
 
-  private static int findMaxHopCount(EncodedRecord record) {
+  private static int sumLongestPaths(EncodedRecord record) {
+    int hopCount = 0;
+    for (int index = 0; index < LegRole.ALL.size(); index++) {
+      LegRole role = LegRole.ALL.get(index);
+      hopCount += record.hasLeg(role) ? findMaxHopCount(record, role) : 0;
+    }
+    return hopCount;
+  }
+
+  private static int findMaxHopCount(EncodedRecord record, LegRole role) {
     int maxHopCount = 0;
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
-      maxHopCount = Math.max(maxHopCount, record.getHopCount(path));
+      if (record.getPathRole(path) == role) {
+        maxHopCount = Math.max(maxHopCount, record.getHopCount(path));
+      }
     }
     return maxHopCount;
   }

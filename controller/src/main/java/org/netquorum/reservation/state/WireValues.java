@@ -1,21 +1,30 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.Leg;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.StoredDemand;
 import org.netquorum.reservation.wire.StoredMatch;
+import org.netquorum.reservation.wire.StoredOptions;
 import org.netquorum.reservation.wire.StoredRecord;
 import org.netquorum.runtime.WriteFence;
 
 /** Converts model values to and from their protobuf form. */
 public final class WireValues {
   private static final ReservationRecord.Phase[] PHASES = ReservationRecord.Phase.values();
+  private static final DownReason[] DOWN_REASONS = DownReason.values();
 
   private WireValues() {}
 
@@ -35,7 +44,11 @@ public final class WireValues {
               .setSourcePrefixLength(match.sourcePrefixLength())
               .setDestinationAddress(match.destinationAddress())
               .setDestinationPrefixLength(match.destinationPrefixLength())
-              .setEgressPort(match.egressPort()));
+              .setEgressPort(match.egressPort())
+              .setEgressVlan(match.egressVlan()));
+    }
+    if (!demand.options().equals(DemandOptions.DEFAULT)) {
+      stored.setOptions(encodeOptions(demand.options()));
     }
     return stored.build();
   }
@@ -54,8 +67,40 @@ public final class WireValues {
                 match.getSourcePrefixLength(),
                 match.getDestinationAddress(),
                 match.getDestinationPrefixLength(),
-                match.getEgressPort())
-            : null);
+                match.getEgressPort(),
+                match.getEgressVlan())
+            : null,
+        stored.hasOptions() ? decodeOptions(stored.getOptions()) : DemandOptions.DEFAULT);
+  }
+
+  private static StoredOptions encodeOptions(DemandOptions options) {
+    return StoredOptions.newBuilder()
+        .setAllowOverlap(options.allowOverlap())
+        .setBidirectional(options.bidirectional())
+        .setPayload(options.payload().ordinal())
+        .setPriority(options.priority())
+        .setProtection(options.protection().ordinal())
+        .addAllExcludedSwitches(options.exclusions().switches())
+        .addAllExcludedRegions(options.exclusions().regions())
+        .addAllExcludedRiskGroups(options.exclusions().riskGroups())
+        .setDescription(options.description())
+        .setTenant(options.tenant())
+        .build();
+  }
+
+  private static DemandOptions decodeOptions(StoredOptions stored) {
+    return new DemandOptions(
+        stored.getAllowOverlap(),
+        stored.getBidirectional(),
+        DemandOptions.Payload.values()[stored.getPayload()],
+        stored.getPriority(),
+        DemandOptions.Protection.values()[stored.getProtection()],
+        new DemandOptions.Exclusions(
+            List.copyOf(stored.getExcludedSwitchesList()),
+            List.copyOf(stored.getExcludedRegionsList()),
+            List.copyOf(stored.getExcludedRiskGroupsList())),
+        stored.getDescription(),
+        stored.getTenant());
   }
 
   public static StoredRecord encodeRecord(ReservationRecord record) {
@@ -69,34 +114,66 @@ public final class WireValues {
             .setPhase(record.phase().ordinal())
             .setBandwidthMbps(record.bandwidthMbps())
             .setRevision(record.revision())
-            .setRetiredRevision(record.retiredRevision())
+            .setConfirmedRevision(record.legs().getFirst().confirmedRevision())
+            .addAllPaths(encodePaths(record.paths()))
+            .setReverseBindingLabel(record.reverseBindingLabel())
+            .setDownReason(record.downReason().ordinal())
+            .setChangedAtMillis(record.changedAtMillis())
             .setModifiedIndex(record.modifiedIndex())
             .setAwaitedRevision(record.awaitedRevision())
             .setSupersededRevision(record.supersededRevision())
-            .setLastHopCount(record.paths().isEmpty() ? record.lastHopCount() : 0);
-    for (PathVersion path : record.paths()) {
-      StoredRecord.Path.Builder storedPath =
-          StoredRecord.Path.newBuilder()
-              .setRevision(path.revision())
-              .setBookedMbps(path.bookedMbps());
-      for (int hop = 0; hop < path.links().length; hop++) {
-        storedPath.addLinks(path.links()[hop]).addLabels(path.labels()[hop]);
-      }
-      stored.addPaths(storedPath);
+            .setLastHopCount(
+                !record.paths().isEmpty()
+                        && record.paths().getLast().links().length == record.lastHopCount()
+                    ? 0
+                    : record.lastHopCount());
+    for (Leg leg : record.legs().subList(1, record.legs().size())) {
+      stored.addFurtherLegs(
+          StoredRecord.Leg.newBuilder()
+              .setRole(leg.role().ordinal())
+              .setActive(leg.isActive())
+              .setConfirmedRevision(leg.confirmedRevision())
+              .addAllPaths(encodePaths(leg.paths())));
     }
     return stored.build();
   }
 
+  private static List<StoredRecord.Path> encodePaths(List<PathVersion> paths) {
+    List<StoredRecord.Path> storedPaths = new ArrayList<>(paths.size());
+    for (PathVersion path : paths) {
+      StoredRecord.Path.Builder stored =
+          StoredRecord.Path.newBuilder()
+              .setRevision(path.revision())
+              .setBookedMbps(path.bookedMbps());
+      for (int hop = 0; hop < path.links().length; hop++) {
+        stored.addLinks(path.links()[hop]).addLabels(path.labels()[hop]);
+      }
+      if (path.segments() != null) {
+        stored.addAllSegmentStack(IntList.of(path.segments().toFields()));
+      }
+      storedPaths.add(stored.build());
+    }
+    return storedPaths;
+  }
+
   static ReservationRecord decodeRecord(StoredRecord stored) {
-    PathVersion[] paths = new PathVersion[stored.getPathsCount()];
-    for (int pathIndex = 0; pathIndex < paths.length; pathIndex++) {
-      StoredRecord.Path path = stored.getPaths(pathIndex);
-      paths[pathIndex] =
-          new PathVersion(
-              path.getRevision(),
-              toArray(path.getLinksCount(), path::getLinks),
-              toArray(path.getLabelsCount(), path::getLabels),
-              path.getBookedMbps());
+    ReservationRecord.Phase phase = PHASES[stored.getPhase()];
+    List<PathVersion> paths = decodePaths(stored.getPathsList());
+    Leg[] legs = new Leg[1 + stored.getFurtherLegsCount()];
+    legs[0] =
+        new Leg(
+            LegRole.FORWARD_PRIMARY,
+            phase == ReservationRecord.Phase.ACTIVE,
+            stored.getConfirmedRevision(),
+            paths);
+    for (int index = 1; index < legs.length; index++) {
+      StoredRecord.Leg leg = stored.getFurtherLegs(index - 1);
+      legs[index] =
+          new Leg(
+              LegRole.ALL.get(leg.getRole()),
+              leg.getActive(),
+              leg.getConfirmedRevision(),
+              decodePaths(leg.getPathsList()));
     }
     return new ReservationRecord(
         stored.getId(),
@@ -104,15 +181,37 @@ public final class WireValues {
         stored.getCreatedRevision(),
         decodeDemand(stored.getDemand()),
         stored.getBindingLabel(),
-        PHASES[stored.getPhase()],
+        stored.getReverseBindingLabel(),
+        phase,
+        DOWN_REASONS[stored.getDownReason()],
         stored.getBandwidthMbps(),
         stored.getRevision(),
-        stored.getRetiredRevision(),
         stored.getModifiedIndex(),
-        List.of(paths),
+        stored.getChangedAtMillis(),
+        List.of(legs),
         stored.getAwaitedRevision(),
         stored.getSupersededRevision(),
-        paths.length == 0 ? stored.getLastHopCount() : paths[paths.length - 1].links().length);
+        stored.getLastHopCount() > 0 || paths.isEmpty()
+            ? stored.getLastHopCount()
+            : paths.getLast().links().length);
+  }
+
+  private static List<PathVersion> decodePaths(List<StoredRecord.Path> storedPaths) {
+    PathVersion[] paths = new PathVersion[storedPaths.size()];
+    for (int index = 0; index < paths.length; index++) {
+      StoredRecord.Path path = storedPaths.get(index);
+      paths[index] =
+          new PathVersion(
+              path.getRevision(),
+              toArray(path.getLinksCount(), path::getLinks),
+              toArray(path.getLabelsCount(), path::getLabels),
+              path.getBookedMbps(),
+              path.getSegmentStackCount() == 0
+                  ? null
+                  : SegmentStack.fromFields(
+                      toArray(path.getSegmentStackCount(), path::getSegmentStack), 0));
+    }
+    return List.of(paths);
   }
 
   /** Copies a repeated field without boxing. */

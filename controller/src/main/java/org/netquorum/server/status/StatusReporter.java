@@ -98,7 +98,7 @@ public final class StatusReporter {
             .setUnreachableSwitchCount(scan.getCount(NetworkFault.SWITCH_UNREACHABLE))
             .setReservationCount(counts.total())
             .setDownReservationCount(counts.down())
-            .setPendingReservationCount(counts.unsettled())
+            .setPendingReservationCount(counts.unconfirmed())
             .setViewAgeMs(getViewAgeMillis(scan));
     for (Member member : quorum.listMembers()) {
       status.addControllers(

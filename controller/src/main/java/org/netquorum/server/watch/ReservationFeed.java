@@ -75,7 +75,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
             if (after != null
                 && (before == null
                     || after.getRevision() != before.getRevision()
-                    || (after.getPhase() == Phase.ACTIVE && after.isSettled()))) {
+                    || (after.getPhase() == Phase.ACTIVE && after.isConfirmed()))) {
               addRecord(after.getModifiedIndex(), after, table.getInventory());
             }
           }
@@ -190,7 +190,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
                     new ReservationView(
                         change.record(),
                         table.getInventory(),
-                        change.record().isSettled(),
+                        change.record().isConfirmed(),
                         change.delayMicros()))));
     return events.build();
   }

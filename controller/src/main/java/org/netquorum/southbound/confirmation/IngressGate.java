@@ -109,7 +109,7 @@ public final class IngressGate implements HopExchange.Listener {
   /** Returns whether all hops are confirmed; if not, wakes {@code entry} when they are. */
   public boolean awaitHops(ReservationRecord record, PathVersion path, IngressEntry entry) {
     // A retirement proves that an ingress owner has had all confirmations of the path.
-    if (path.revision() <= record.retiredRevision() || isConfirmed(record.slot(), path)) {
+    if (path.revision() <= record.confirmedRevision() || isConfirmed(record.slot(), path)) {
       return true;
     }
     HopWait wait = hopWaits.get(record.slot());

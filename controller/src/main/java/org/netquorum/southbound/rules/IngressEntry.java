@@ -201,7 +201,7 @@ public class IngressEntry extends TableEntry {
 
   private static boolean hasConfirmedPath(ReservationRecord record) {
     return record.phase() == ReservationRecord.Phase.ACTIVE
-        && record.paths().getFirst().revision() <= record.retiredRevision();
+        && record.paths().getFirst().revision() <= record.confirmedRevision();
   }
 
   void suspendHopWaits() {
@@ -483,7 +483,7 @@ public class IngressEntry extends TableEntry {
       long installedRevision = installedPath == null ? 0 : installedPath.revision();
       boolean areHopsConfirmed =
           lostHops.isEmpty()
-              && (installedRevision <= record.retiredRevision()
+              && (installedRevision <= record.confirmedRevision()
                   || installedRevision == claim.confirmedPathRevision);
       BlockedIngress blocked =
           isBlocked
@@ -654,7 +654,7 @@ public class IngressEntry extends TableEntry {
 
   private void report(Claim claim) {
     ReservationRecord record = claim.record;
-    if (!record.isSettled() && claim.reportedRevision != record.revision()) {
+    if (!record.isConfirmed() && claim.reportedRevision != record.revision()) {
       claim.reportedRevision = record.revision();
       context
           .ingressReporter()

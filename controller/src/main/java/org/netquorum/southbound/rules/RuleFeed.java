@@ -267,7 +267,7 @@ public final class RuleFeed implements ReservationTable.Listener {
         } else {
           int switchIndex = inventory.getTarget(path.links()[hop]);
           HopRule rule = RuleLayout.getHopRule(inventory, after, path, hop);
-          boolean awaited = path.revision() > after.retiredRevision();
+          boolean awaited = path.revision() > after.confirmedRevision();
           boolean isInterrupted =
               TableEntry.hasLostConfirmation(after)
                   && path.revision() == after.paths().getLast().revision();

@@ -82,8 +82,8 @@ abstract class TableEntry {
   /** Returns whether an active {@code record} was confirmed once, and has no confirmed path. */
   static boolean hasLostConfirmation(ReservationRecord record) {
     return record.phase() == ReservationRecord.Phase.ACTIVE
-        && record.retiredRevision() != 0
-        && record.paths().getFirst().revision() > record.retiredRevision();
+        && record.confirmedRevision() != 0
+        && record.paths().getFirst().revision() > record.confirmedRevision();
   }
 
   /** Returns the next command, or null if the entry has converged or is waiting. */

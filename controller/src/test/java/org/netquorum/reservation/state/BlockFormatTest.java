@@ -12,7 +12,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LostLabels;
@@ -20,11 +24,42 @@ import org.netquorum.reservation.wire.LostLabels;
 class BlockFormatTest {
   private static final Demand DEMAND =
       new Demand(4, 5, 300, new TrafficMatch(1, 2, -1, 32, 0, 0, 3));
+  private static final DecisionContext CONTEXT =
+      new DecisionContext(DecisionCause.REQUEST, DecisionContext.NO_LINK, 3, 9);
 
   /**
    * The header, then one operation per line. Logs store these bytes, so they must stay readable.
    */
   private static final String BLOCK =
+      """
+      00 02 64 e807
+      01 00 03 01 0900000000000000
+      01 07 01 0a 01 00 02 0610 0811 00 808020 00 0405ac02 01 0102ffffffff0f2000000300 00 02c3a9 00
+      04 07 02 00
+      02 07 00 0b 02 00 01 0912 00 03 01 0813 01 050607
+      03 07 01 0c
+      04 07 01
+      05 08 01
+      06 01 09
+      07 07 00 01
+      08 0100000000000000 feffffffffffffff 03 05
+      09 da2ddc48a5ccdf75
+      0a 02 01 021801
+      0b 02 0100000000000000 03 0b 00
+      0c 02 07 01 07
+      0d 07 00 0b
+      0e 021801
+      0f 07 00 01
+      10 07 00 01
+      11
+      12 08 02
+      00
+      """;
+
+  /**
+   * What releases 0.2.0 and 0.3.0 logged. The former marked an awaited revision with its origin.
+   */
+  private static final String VERSION_1_BLOCK =
       """
       00 01 64 e807
       01 07 02 0a 00 02 0610 0811 808020 0405ac02 01 0102ffffffff0f20000003 02c3a9 00
@@ -51,30 +86,35 @@ class BlockFormatTest {
     BlockWriter writer = new BlockWriter();
     writer.startBlock(100, 1000);
     writer.addCreate(7, "é", DEMAND, 1 << 19, 10, new int[] {6, 8}, new int[] {16, 17}, true);
-    writer.endDecision();
-    writer.addMove(7, 11, new int[] {9}, new int[] {18}, false);
+    writer.endDecision(CONTEXT);
+    writer.addMove(
+        7,
+        11,
+        List.of(
+            new NewPath(LegRole.FORWARD_PRIMARY, new int[] {9}, new int[] {18}, null),
+            new NewPath(
+                LegRole.REVERSE_STANDBY, new int[] {8}, new int[] {19}, new SegmentStack(5, 6, 7))),
+        false);
     writer.addResize(7, 12, true);
     writer.addRelease(7, true);
-    writer.addMarkDown(8);
+    writer.addMarkDown(8, DownReason.NO_PATH);
     writer.addSupersede(1, 9);
-    writer.addConfirm(7, 100);
+    writer.addConfirm(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addHistoryEntry(1, -2, 98, Outcome.NO_CAPACITY);
     writer.addCancellation("a", 1);
     writer.addInventoryChunk(2, InventoryChunk.newBuilder().setLast(true).build(), true);
     writer.addRequestResult(2, 1, 3, 90, Outcome.APPLIED);
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
-    writer.addLowerBooking(7, 11);
+    writer.addLowerBooking(7, LegRole.FORWARD_PRIMARY, 11);
     writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
-    writer.addTruncatePath(7, 100);
-    writer.addRenewPath(7, 100);
+    writer.addTruncatePath(7, LegRole.FORWARD_PRIMARY, 100);
+    writer.addRenewPath(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addCloseNotices();
+    writer.addSetDownReason(8, DownReason.NO_CAPACITY);
     assertThrows(IllegalStateException.class, writer::finishBlock);
-    writer.endDecision();
-    // Release 0.2.0 marked an awaited revision with the id of its origin, here 2, instead of 1.
-    String expected = BLOCK.replaceAll("(?m)^(0[134] 07) 02", "$1 01");
+    writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 6, 2, 0));
     assertEquals(
-        expected.replaceAll("\\s", ""),
-        HexFormat.of().formatHex(writer.finishBlock().toByteArray()));
+        BLOCK.replaceAll("\\s", ""), HexFormat.of().formatHex(writer.finishBlock().toByteArray()));
   }
 
   @Test
@@ -83,10 +123,29 @@ class BlockFormatTest {
   }
 
   @Test
+  void readerFindsEveryOperationOfVersion1() {
+    assertEquals(
+        List.of(Operation.values()).subList(0, Operation.CLOSE_NOTICES.ordinal() + 1),
+        readOperations(VERSION_1_BLOCK));
+  }
+
+  @Test
+  void blockOfVersion1HasNoTimeAndNoContext() {
+    BlockReader reader = openBlock(VERSION_1_BLOCK);
+    assertEquals(0, reader.getLeaderTimeMillis());
+    assertTrue(reader.nextDecision());
+    assertEquals(DecisionContext.UNKNOWN, reader.decodeContext());
+    assertEquals(Operation.CREATE, reader.nextOperation());
+    assertEquals(DEMAND, reader.decodeDemand());
+    assertTrue(reader.isAwaited());
+  }
+
+  @Test
   void readerReturnsTheHeaderAndSkipsUnreadOperations() {
     BlockReader reader = openBlock(BLOCK);
     assertEquals(1000, reader.getLeaderTimeMillis());
     assertTrue(reader.nextDecision());
+    assertEquals(CONTEXT, reader.decodeContext());
     assertEquals(Operation.CREATE, reader.nextOperation());
     assertEquals(DEMAND, reader.decodeDemand());
     assertTrue(reader.isAwaited());
@@ -98,7 +157,10 @@ class BlockFormatTest {
   @ParameterizedTest
   @CsvSource({
     "08 01, marker is 8",
-    "00 02 01 00, version is 2",
+    "00 03 01 00, version is 3",
+    "00 02 01 00 7f, cause is 127",
+    "00 02 01 00 00000000 02 07 00 0b 05, path count is 5",
+    "00 02 01 00 00000000 02 07 00 0b 01 04, path role is 4",
     "00 01 01 00 7f, tag is 127",
     "00 01 01 00 05 08, a number exceeds",
     "00 01 01 00 09 0102 00, 8 bytes exceed",

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -91,7 +92,7 @@ class DecisionApplierTest {
   void oneDecisionGivesSeveralRecordsItsSequenceNumber() {
     fixture.createRecord("a", 1, 0);
     fixture.createRecord("b", 1, 0);
-    writer.addMarkDown(0);
+    writer.addMarkDown(0, DownReason.NO_PATH);
     long sequence = fixture.moveRecord(1, 5, 2);
     for (int slot = 0; slot < 2; slot++) {
       assertEquals(sequence, state.getRecord(slot).revision());

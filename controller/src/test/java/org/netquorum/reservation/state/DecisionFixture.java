@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -83,7 +84,7 @@ final class DecisionFixture {
   }
 
   void confirmRevision(int slot, long revision) {
-    writer.addConfirm(slot, revision);
+    writer.addConfirm(slot, LegRole.FORWARD_PRIMARY, revision);
     applyDecision();
   }
 

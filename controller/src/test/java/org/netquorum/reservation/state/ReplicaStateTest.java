@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 
@@ -126,8 +128,8 @@ class ReplicaStateTest {
     for (int count = 0; count < decisionCount; count++) {
       int number = random.nextInt(ID_COUNT);
       ReservationRecord unconfirmed = state.getRecord(number);
-      if (unconfirmed != null && !unconfirmed.isSettled() && random.nextInt(4) > 0) {
-        writer.addConfirm(number, unconfirmed.revision());
+      if (unconfirmed != null && !unconfirmed.isConfirmed() && random.nextInt(4) > 0) {
+        writer.addConfirm(number, LegRole.FORWARD_PRIMARY, unconfirmed.revision());
       } else {
         addWrite(state, number);
       }
@@ -156,7 +158,7 @@ class ReplicaStateTest {
     switch (random.nextInt(record.canAddPath() ? 6 : 5)) {
       case 0 -> writer.addRelease(record.slot(), true);
       case 1 -> writer.addResize(record.slot(), bandwidthMbps, random.nextInt(3) != 0);
-      case 2 -> writer.addMarkDown(record.slot());
+      case 2 -> writer.addMarkDown(record.slot(), DownReason.NO_PATH);
       case 3 -> writer.addSupersede(record.slot(), record.slot() + 5);
       case 4 -> writer.addCancellation(id, 1);
       default ->

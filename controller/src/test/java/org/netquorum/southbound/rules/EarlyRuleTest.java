@@ -122,7 +122,7 @@ class EarlyRuleTest {
     fixture.commitAppended(1);
     fixture.events.runFor(500);
     assertEquals(earlyRules, transit.rules);
-    assertFalse(fixture.records.get(0).isSettled());
+    assertFalse(fixture.records.get(0).isConfirmed());
     fixture.commitAppended();
     awaitConvergence();
   }
@@ -242,7 +242,7 @@ class EarlyRuleTest {
     assertEquals(3, transit.listingCount);
     fixture.commitAppended();
     fixture.events.runFor(30);
-    assertTrue(fixture.records.get(0).isSettled());
+    assertTrue(fixture.records.get(0).isConfirmed());
     awaitConvergence();
     assertEquals(1, transit.executed.size());
   }

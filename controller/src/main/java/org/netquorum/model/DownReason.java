@@ -1,0 +1,12 @@
+package org.netquorum.model;
+
+/** Why a reservation has no path. Ordinals are stored on disk. */
+public enum DownReason {
+  /** The record is not {@code DOWN}, or a release before 0.4.0 marked it so. */
+  NONE,
+  /** No path of working links meets the delay bound. */
+  NO_PATH,
+  /** Such a path exists, but lacks bandwidth, labels or table entries. */
+  NO_CAPACITY,
+  PREEMPTED
+}

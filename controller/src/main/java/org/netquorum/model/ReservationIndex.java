@@ -1,0 +1,91 @@
+package org.netquorum.model;
+
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of the records by directed link and by endpoint. It covers released records and
+ * retiring paths too. A lookup costs time in proportion to its results, and visits them in no
+ * particular order; its {@code action} must not change a record.
+ */
+public final class ReservationIndex {
+  private final SlotMultimap slotsByLink;
+  private final SlotMultimap slotsBySource;
+  private final SlotMultimap slotsByDestination;
+
+  public ReservationIndex() {
+    this(new SlotMultimap(), new SlotMultimap(), new SlotMultimap());
+  }
+
+  private ReservationIndex(
+      SlotMultimap slotsByLink, SlotMultimap slotsBySource, SlotMultimap slotsByDestination) {
+    this.slotsByLink = slotsByLink;
+    this.slotsBySource = slotsBySource;
+    this.slotsByDestination = slotsByDestination;
+  }
+
+  /** Returns an independent index, which another thread may use. */
+  public ReservationIndex copy() {
+    return new ReservationIndex(
+        slotsByLink.copy(), slotsBySource.copy(), slotsByDestination.copy());
+  }
+
+  /** Visits once each record that has a path across the directed {@code link}. */
+  public void forEachOnLink(int link, IntConsumer action) {
+    slotsByLink.forEachSlot(link, action);
+  }
+
+  /** Visits once each record whose source is {@code switchIndex}. */
+  public void forEachFromSwitch(int switchIndex, IntConsumer action) {
+    slotsBySource.forEachSlot(switchIndex, action);
+  }
+
+  /** Visits once each record whose destination is {@code switchIndex}. */
+  public void forEachToSwitch(int switchIndex, IntConsumer action) {
+    slotsByDestination.forEachSlot(switchIndex, action);
+  }
+
+  public int countOnLink(int link) {
+    return slotsByLink.getSize(link);
+  }
+
+  public int countFromSwitch(int switchIndex) {
+    return slotsBySource.getSize(switchIndex);
+  }
+
+  public int countToSwitch(int switchIndex) {
+    return slotsByDestination.getSize(switchIndex);
+  }
+
+  /** Only the owner of the records calls it, for each change of {@code slot}. */
+  public void replaceRecord(
+      int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    if (before != null && after == null) {
+      slotsBySource.removeSlot(before.getSource(), slot);
+      slotsByDestination.removeSlot(before.getDestination(), slot);
+    } else if (before == null && after != null) {
+      slotsBySource.addSlot(after.getSource(), slot);
+      slotsByDestination.addSlot(after.getDestination(), slot);
+    } else if (before != null && after != null && before.hasSameLinks(after)) {
+      return;
+    }
+    if (before != null) {
+      for (int path = before.getFirstPath();
+          path < before.getLength();
+          path = before.getNextPath(path)) {
+        for (int hop = 0; hop < before.getHopCount(path); hop++) {
+          slotsByLink.removeSlot(before.getLink(path, hop), slot);
+        }
+      }
+    }
+    if (after != null) {
+      for (int path = after.getFirstPath();
+          path < after.getLength();
+          path = after.getNextPath(path)) {
+        for (int hop = 0; hop < after.getHopCount(path); hop++) {
+          slotsByLink.addSlot(after.getLink(path, hop), slot);
+        }
+      }
+    }
+  }
+}
