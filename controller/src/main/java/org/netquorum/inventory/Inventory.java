@@ -17,8 +17,16 @@ import java.util.stream.IntStream;
  * when it is added again. Link {@code i} has the directed links {@code 2i} (source to target) and
  * {@code 2i + 1}; {@code d ^ 1} reverses {@code d}. A directed link also identifies the port on
  * which it leaves its source switch.
+ *
+ * <p>The <em>graph</em> is the switches and links with their regions, capacities and delays. A
+ * version that differs only in its <em>attributes</em> shares the graph of its predecessor.
  */
 public final class Inventory {
+  private static final AttributeTable<SwitchAttributes> NO_SWITCH_ATTRIBUTES =
+      new AttributeTable<>(SwitchAttributes.NONE, SwitchAttributes::estimateBytes);
+  private static final AttributeTable<LinkAttributes> NO_LINK_ATTRIBUTES =
+      new AttributeTable<>(LinkAttributes.NONE, LinkAttributes::estimateBytes);
+
   public static final Inventory EMPTY =
       new Inventory(0, List.of(), new int[0], new int[0], new long[0], new int[0]);
 
@@ -27,6 +35,9 @@ public final class Inventory {
 
   private final long revision;
   private final long logIndex;
+  private final AttributeTable<SwitchAttributes> switchAttributes;
+  private final AttributeTable<LinkAttributes> linkAttributes;
+  private final long graphRevision;
   private final List<Switch> switches;
   private final int[] sources;
   private final int[] ports;
@@ -34,7 +45,7 @@ public final class Inventory {
   private final int[] delaysMicros;
   private final Object2IntOpenHashMap<String> indexById;
   private final Long2IntOpenHashMap indexByDpid;
-  private final Map<String, int[]> removedIndexesById = new HashMap<>();
+  private final Map<String, int[]> removedIndexesById;
   private final BitSet removedSwitches;
   private final BitSet removedLinks;
   private final int[][] allOutgoingLinks;
@@ -98,6 +109,10 @@ public final class Inventory {
       BitSet removedLinks) {
     this.revision = revision;
     this.logIndex = logIndex;
+    graphRevision = revision;
+    switchAttributes = NO_SWITCH_ATTRIBUTES;
+    linkAttributes = NO_LINK_ATTRIBUTES;
+    removedIndexesById = new HashMap<>();
     this.removedSwitches = removedSwitches;
     this.removedLinks = removedLinks;
     this.switches = List.copyOf(switches);
@@ -140,6 +155,73 @@ public final class Inventory {
                 .toArray();
       }
     }
+  }
+
+  private Inventory(
+      Inventory graph,
+      long revision,
+      long logIndex,
+      AttributeTable<SwitchAttributes> switchAttributes,
+      AttributeTable<LinkAttributes> linkAttributes) {
+    this.revision = revision;
+    this.logIndex = logIndex;
+    this.switchAttributes = switchAttributes;
+    this.linkAttributes = linkAttributes;
+    graphRevision = graph.graphRevision;
+    switches = graph.switches;
+    sources = graph.sources;
+    ports = graph.ports;
+    capacitiesMbps = graph.capacitiesMbps;
+    delaysMicros = graph.delaysMicros;
+    indexById = graph.indexById;
+    indexByDpid = graph.indexByDpid;
+    removedIndexesById = graph.removedIndexesById;
+    removedSwitches = graph.removedSwitches;
+    removedLinks = graph.removedLinks;
+    allOutgoingLinks = graph.allOutgoingLinks;
+    outgoingLinks = graph.outgoingLinks;
+    encodedIds = graph.encodedIds;
+  }
+
+  /** Returns a version with this graph and the given attributes, in constant time. */
+  public Inventory withAttributes(
+      long revision,
+      long logIndex,
+      AttributeTable<SwitchAttributes> switchAttributes,
+      AttributeTable<LinkAttributes> linkAttributes) {
+    return new Inventory(this, revision, logIndex, switchAttributes, linkAttributes);
+  }
+
+  /** Returns whether only changes of attributes lie between this version and {@code other}. */
+  public boolean sharesGraph(Inventory other) {
+    return sources == other.sources && capacitiesMbps == other.capacitiesMbps;
+  }
+
+  /** Returns the sequence number of the decision that last changed the graph. */
+  public long getGraphRevision() {
+    return graphRevision;
+  }
+
+  /** Returns the attributes by switch index. */
+  public AttributeTable<SwitchAttributes> getSwitchAttributeTable() {
+    return switchAttributes;
+  }
+
+  /** Returns the attributes by link index, which is half of a directed link. */
+  public AttributeTable<LinkAttributes> getLinkAttributeTable() {
+    return linkAttributes;
+  }
+
+  public long estimateAttributeBytes() {
+    return switchAttributes.getSizeBytes() + linkAttributes.getSizeBytes();
+  }
+
+  public SwitchAttributes getSwitchAttributes(int switchIndex) {
+    return switchAttributes.get(switchIndex);
+  }
+
+  public LinkAttributes getLinkAttributes(int directedLink) {
+    return linkAttributes.get(directedLink >> 1);
   }
 
   /** Returns the log index of the entry that created this version. */

@@ -36,7 +36,7 @@ final class PathFinderCache implements Function<Inventory, PathFinder>, Reservat
   @Override
   public PathFinder apply(Inventory inventory) {
     Entry entry = newest;
-    if (entry.inventory().getRevision() != inventory.getRevision()) {
+    if (entry.inventory().getGraphRevision() != inventory.getGraphRevision()) {
       entry = new Entry(inventory, PathFinders.createUnindexed(inventory));
       publish(entry, false);
     }
@@ -44,7 +44,7 @@ final class PathFinderCache implements Function<Inventory, PathFinder>, Reservat
   }
 
   private synchronized void publish(Entry entry, boolean isIndexed) {
-    long age = newest.inventory().getRevision() - entry.inventory().getRevision();
+    long age = newest.inventory().getGraphRevision() - entry.inventory().getGraphRevision();
     if (age < 0 || (age == 0 && isIndexed)) {
       newest = entry;
     }

@@ -259,10 +259,7 @@ public final class InventoryLoader implements DecisionListener {
                 replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
                 return;
               }
-              boolean isRemoval =
-                  change.getRemovedSwitchesCount() + change.getRemovedLinksCount() > 0;
-              if (!isRemoval
-                  && change.getSwitchIndexesCount() + change.getLinkIndexesCount() == 0) {
+              if (InventoryChanges.isEmpty(change)) {
                 if (load.isDryRun) {
                   complete(load, load.base);
                 } else {

@@ -1,8 +1,12 @@
 package org.netquorum.reservation.inventory;
 
+import com.google.common.collect.Sets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ChangedValue;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.inventory.SwitchAttributes;
 
 /** The inventory before and after a load or a removal. */
 public record InventoryUpdate(Inventory base, Inventory inventory) {
@@ -18,6 +22,64 @@ public record InventoryUpdate(Inventory base, Inventory inventory) {
                 Math.max(0, inventory.getPresentSwitchCount() - base.getPresentSwitchCount()))
             .setAddedLinkCount(
                 Math.max(0, inventory.getPresentLinkCount() - base.getPresentLinkCount()));
+    if (!inventory.sharesGraph(base)) {
+      addGraphChanges(response);
+    }
+    for (int index :
+        inventory.getSwitchAttributeTable().findChangedIndexes(base.getSwitchAttributeTable())) {
+      if (index < base.getSwitchCount() && !base.isSwitchRemoved(index)) {
+        addAttributeChanges(response, index);
+      }
+    }
+    for (int index :
+        inventory.getLinkAttributeTable().findChangedIndexes(base.getLinkAttributeTable())) {
+      int link = 2 * index;
+      if (link < base.getDirectedLinkCount() && !base.isLinkRemoved(link)) {
+        addIfChanged(
+            response,
+            base.getSwitch(base.getSource(link)).id(),
+            base.getSourcePort(link),
+            "risk_groups",
+            String.join(",", base.getLinkAttributes(link).riskGroups()),
+            String.join(",", inventory.getLinkAttributes(link).riskGroups()));
+      }
+    }
+    return response.build();
+  }
+
+  private void addAttributeChanges(LoadTopologyResponse.Builder response, int switchIndex) {
+    String id = base.getSwitch(switchIndex).id();
+    SwitchAttributes before = base.getSwitchAttributes(switchIndex);
+    SwitchAttributes after = inventory.getSwitchAttributes(switchIndex);
+    addIfChanged(response, id, 0, "max_rules", before.maxRules(), after.maxRules());
+    addIfChanged(response, id, 0, "max_meters", before.maxMeters(), after.maxMeters());
+    addIfChanged(
+        response,
+        id,
+        0,
+        "flow_cache_lag_ms",
+        before.flowCacheLagMillis(),
+        after.flowCacheLagMillis());
+    addIfChanged(
+        response,
+        id,
+        0,
+        "supports_overlapping_prefixes",
+        before.supportsOverlappingPrefixes(),
+        after.supportsOverlappingPrefixes());
+    for (int port :
+        Sets.union(before.accessCapacitiesMbps().keySet(), after.accessCapacitiesMbps().keySet())) {
+      addIfChanged(
+          response,
+          id,
+          port,
+          "capacity_mbps",
+          before.accessCapacitiesMbps().get(port),
+          after.accessCapacitiesMbps().get(port));
+    }
+  }
+
+  private void addGraphChanges(LoadTopologyResponse.Builder response) {
     for (int index = 0; index < base.getSwitchCount(); index++) {
       if (!base.isSwitchRemoved(index)) {
         Inventory.Switch previous = base.getSwitch(index);
@@ -50,7 +112,6 @@ public record InventoryUpdate(Inventory base, Inventory inventory) {
             inventory.getDelayMicros(link));
       }
     }
-    return response.build();
   }
 
   private static void addIfChanged(
@@ -58,9 +119,9 @@ public record InventoryUpdate(Inventory base, Inventory inventory) {
       String switchId,
       int port,
       String field,
-      Object oldValue,
-      Object newValue) {
-    if (oldValue.equals(newValue)) {
+      @Nullable Object oldValue,
+      @Nullable Object newValue) {
+    if (Objects.equals(oldValue, newValue)) {
       return;
     }
     response.setChangedValueCount(response.getChangedValueCount() + 1);
@@ -70,8 +131,8 @@ public record InventoryUpdate(Inventory base, Inventory inventory) {
               .setSwitch(switchId)
               .setPort(port)
               .setField(field)
-              .setOldValue(oldValue.toString())
-              .setNewValue(newValue.toString()));
+              .setOldValue(Objects.toString(oldValue, ""))
+              .setNewValue(Objects.toString(newValue, "")));
     }
   }
 }

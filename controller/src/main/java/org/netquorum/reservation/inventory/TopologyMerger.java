@@ -11,8 +11,11 @@ import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.inventory.LinkAttributes;
 import org.netquorum.inventory.RegionNames;
+import org.netquorum.inventory.SwitchAttributes;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.state.InventoryAttributeCodec;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 
@@ -20,7 +23,7 @@ import org.netquorum.reservation.wire.InventoryChange;
 public final class TopologyMerger {
   private static final int MAX_SWITCHES = 1_000_000;
   private static final int MAX_LINKS = 4_000_000;
-  private static final long MAX_CAPACITY_MBPS = 1_000_000_000;
+  static final long MAX_CAPACITY_MBPS = 1_000_000_000;
   private static final long MAX_DELAY_MICROS = 10_000_000;
 
   private final Inventory base;
@@ -52,11 +55,34 @@ public final class TopologyMerger {
     }
     Arguments.checkRange("the switch count", merger.switchCount, 0, MAX_SWITCHES);
     Arguments.checkRange("the link count", merger.linkCount, 0, MAX_LINKS);
-    // The second pass drops the listed elements that are unchanged.
-    Inventory merged = InventoryChanges.previewChange(base, merger.change.build());
-    InventoryChange change = InventoryChanges.computeChange(base, merged);
-    checkRegionSpellings(merged, change, memberRegions);
+    InventoryChange change = merger.change.setBaseRevision(base.getRevision()).build();
+    Inventory merged = InventoryChanges.previewChange(base, change);
+    if (change.getRegionsCount() > 0) {
+      checkRegionSpellings(merged, change, memberRegions);
+    }
+    checkAccessPorts(merged, change);
     return change;
+  }
+
+  private static void checkAccessPorts(Inventory merged, InventoryChange change) {
+    IntStream changedSwitchLinks =
+        change.getSwitchAttributesList().stream()
+            .flatMapToInt(stored -> IntStream.of(merged.getOutgoingLinks(stored.getSwitchIndex())));
+    IntStream changedLinks =
+        change.getLinkIndexesList().stream()
+            .flatMapToInt(index -> IntStream.of(2 * index, 2 * index + 1));
+    for (int link : IntStream.concat(changedSwitchLinks, changedLinks).toArray()) {
+      if (merged
+          .getSwitchAttributes(merged.getSource(link))
+          .accessCapacitiesMbps()
+          .containsKey(merged.getSourcePort(link))) {
+        throw Arguments.createError(
+            "the link %s starts at one of the access_ports; remove the link, or clear \"access_ports.%s\""
+                .formatted(
+                    describeLink(merged, link),
+                    Integer.toUnsignedString(merged.getSourcePort(link))));
+      }
+    }
   }
 
   private static void checkRegionSpellings(
@@ -159,11 +185,24 @@ public final class TopologyMerger {
           dpid + " of switch \"" + node.getId() + "\" belongs to another switch");
     }
     listedSwitches.put(node.getId(), index);
-    change
-        .addSwitchIndexes(index)
-        .addSwitchIds(node.getId())
-        .addDpids(node.getDpid())
-        .addRegions(node.getRegion());
+    boolean isPresent = known >= 0 && !base.isSwitchRemoved(known);
+    if (!isPresent || !node.getRegion().equals(base.getSwitch(known).region())) {
+      change
+          .addSwitchIndexes(index)
+          .addSwitchIds(node.getId())
+          .addDpids(node.getDpid())
+          .addRegions(node.getRegion());
+    }
+    // A switch that returns after its removal starts without attributes, like a new one.
+    SwitchAttributes stored = base.getSwitchAttributes(index);
+    SwitchAttributes attributes =
+        ApiAttributes.mergeSwitch(prefix, isPresent ? stored : SwitchAttributes.NONE, listed);
+    if (!attributes.equals(stored)) {
+      if (isPresent && listed.getExpectNew()) {
+        throw createConflictError(prefix, "switch \"" + node.getId() + "\"");
+      }
+      change.addSwitchAttributes(InventoryAttributeCodec.encodeSwitch(index, attributes));
+    }
   }
 
   /** A removed switch gets its index back, and with it its ownership epoch and label cursors. */
@@ -189,22 +228,8 @@ public final class TopologyMerger {
       forward = findRemovedLink(source, target, link);
       reverse = forward < 0 ? -1 : forward ^ 1;
     }
-    if (forward < 0 && reverse < 0) {
-      change
-          .addLinkIndexes(linkCount++)
-          .addLinkSwitches(source)
-          .addLinkSwitches(target)
-          .addLinkPorts(link.getSourcePort())
-          .addLinkPorts(link.getTargetPort());
-    } else if (forward == (reverse ^ 1)) {
-      int known = forward & ~1;
-      change
-          .addLinkIndexes(known / 2)
-          .addLinkSwitches(base.getSource(known))
-          .addLinkSwitches(base.getTarget(known))
-          .addLinkPorts(base.getSourcePort(known))
-          .addLinkPorts(base.getTargetPort(known));
-    } else {
+    boolean isNew = forward < 0 && reverse < 0;
+    if (!isNew && forward != (reverse ^ 1)) {
       throw Arguments.createError(
           prefix
               + (forward >= 0 ? "source_port" : "target_port")
@@ -212,15 +237,34 @@ public final class TopologyMerger {
               + describeLink(base, forward >= 0 ? forward : reverse)
               + "; remove that link first");
     }
+    int index = isNew ? linkCount++ : forward / 2;
     int storedLink = findKnownLink(source, link.getSourcePort());
     Link values = completeLink(prefix, link, storedLink);
-    if (link.getExpectNew()
-        && storedLink >= 0
-        && (values.getCapacityMbps() != base.getCapacityMbps(storedLink)
-            || values.getDelayUs() != base.getDelayMicros(storedLink))) {
+    boolean changesGraph =
+        storedLink < 0
+            || values.getCapacityMbps() != base.getCapacityMbps(storedLink)
+            || values.getDelayUs() != base.getDelayMicros(storedLink);
+    LinkAttributes stored = base.getLinkAttributes(2 * index);
+    LinkAttributes attributes =
+        ApiAttributes.mergeLink(prefix, storedLink < 0 ? LinkAttributes.NONE : stored, link);
+    if (link.getExpectNew() && storedLink >= 0 && (changesGraph || !attributes.equals(stored))) {
       throw createConflictError(prefix, "link " + describeLink(base, storedLink));
     }
-    change.addCapacitiesMbps(values.getCapacityMbps()).addDelaysMicros((int) values.getDelayUs());
+    if (changesGraph) {
+      // A known link keeps the order of its ends.
+      boolean isReversed = !isNew && forward % 2 == 1;
+      change
+          .addLinkIndexes(index)
+          .addLinkSwitches(isReversed ? target : source)
+          .addLinkSwitches(isReversed ? source : target)
+          .addLinkPorts(isReversed ? link.getTargetPort() : link.getSourcePort())
+          .addLinkPorts(isReversed ? link.getSourcePort() : link.getTargetPort())
+          .addCapacitiesMbps(values.getCapacityMbps())
+          .addDelaysMicros((int) values.getDelayUs());
+    }
+    if (!attributes.equals(stored)) {
+      change.addLinkAttributes(InventoryAttributeCodec.encodeLink(index, attributes));
+    }
   }
 
   static String describeLink(Inventory inventory, int link) {

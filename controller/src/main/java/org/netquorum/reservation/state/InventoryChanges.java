@@ -52,7 +52,40 @@ public final class InventoryChanges {
             .addDelaysMicros(target.getDelayMicros(link));
       }
     }
+    for (int index :
+        target.getSwitchAttributeTable().findChangedIndexes(base.getSwitchAttributeTable())) {
+      change.addSwitchAttributes(
+          InventoryAttributeCodec.encodeSwitch(index, target.getSwitchAttributes(index)));
+    }
+    for (int index :
+        target.getLinkAttributeTable().findChangedIndexes(base.getLinkAttributeTable())) {
+      change.addLinkAttributes(
+          InventoryAttributeCodec.encodeLink(index, target.getLinkAttributes(2 * index)));
+    }
+    if (base.getSwitchCount() == 0 && target.getGraphRevision() != target.getRevision()) {
+      change.setGraphRevision(target.getGraphRevision());
+    }
     return change.build();
+  }
+
+  /** Returns whether {@code change} lists or removes a switch or a link. */
+  public static boolean changesGraph(InventoryChange change) {
+    return change.getSwitchIndexesCount()
+            + change.getLinkIndexesCount()
+            + change.getRemovedSwitchesCount()
+            + change.getRemovedLinksCount()
+        > 0;
+  }
+
+  public static boolean isEmpty(InventoryChange change) {
+    return !changesGraph(change)
+        && change.getSwitchAttributesCount() + change.getLinkAttributesCount() == 0;
+  }
+
+  /** Returns the heap by which {@code change} grows the attributes; negative if they shrink. */
+  static long estimateAddedAttributeBytes(Inventory base, InventoryChange change) {
+    return applyAttributes(base, base, change, 0, 0).estimateAttributeBytes()
+        - base.estimateAttributeBytes();
   }
 
   /** Parses the data of a complete upload. Returns null if it is malformed. */
@@ -81,7 +114,9 @@ public final class InventoryChanges {
         && areInRange(change.getRemovedSwitchesList(), countSwitches(base, change))
         && areInRange(change.getRemovedLinksList(), countLinks(base, change))
         && areInRange(change.getCapacitiesMbpsList(), Integer.MAX_VALUE)
-        && areInRange(change.getDelaysMicrosList(), Integer.MAX_VALUE);
+        && areInRange(change.getDelaysMicrosList(), Integer.MAX_VALUE)
+        && InventoryAttributeCodec.isValid(
+            change, countSwitches(base, change), countLinks(base, change));
   }
 
   /** Returns whether the {@code indexes} from {@code baseCount} are consecutive. */
@@ -116,8 +151,24 @@ public final class InventoryChanges {
     return applyChange(base, change, base.getRevision(), base.getLogIndex());
   }
 
+  /** A change of attributes alone shares the graph of {@code base}. */
   public static Inventory applyChange(
       Inventory base, InventoryChange change, long revision, long logIndex) {
+    long graphRevision = change.hasGraphRevision() ? change.getGraphRevision() : revision;
+    Inventory graph = changesGraph(change) ? buildGraph(base, change, graphRevision) : base;
+    return applyAttributes(graph, base, change, revision, logIndex);
+  }
+
+  private static Inventory applyAttributes(
+      Inventory graph, Inventory base, InventoryChange change, long revision, long logIndex) {
+    return graph.withAttributes(
+        revision,
+        logIndex,
+        base.getSwitchAttributeTable().withValues(InventoryAttributeCodec.decodeSwitches(change)),
+        base.getLinkAttributeTable().withValues(InventoryAttributeCodec.decodeLinks(change)));
+  }
+
+  private static Inventory buildGraph(Inventory base, InventoryChange change, long revision) {
     List<Inventory.Switch> switches =
         new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
     for (int index = 0; index < base.getSwitchCount(); index++) {
@@ -157,7 +208,6 @@ public final class InventoryChanges {
     }
     return new Inventory(
         revision,
-        logIndex,
         switches,
         sources,
         ports,

@@ -34,6 +34,10 @@ public final class LinkBookings {
   LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
     this.inventory = inventory;
     accessPorts = previous == null ? new AccessPortBookings() : previous.accessPorts;
+    if (previous != null && inventory.sharesGraph(previous.inventory)) {
+      values = previous.values;
+      return;
+    }
     values = new int[STRIDE * inventory.getDirectedLinkCount()];
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
       values[STRIDE * link + FREE_MBPS] = (int) inventory.getCapacityMbps(link);

@@ -24,6 +24,7 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.inventory.ApiAttributes;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.runtime.Scheduler;
@@ -205,7 +206,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     for (int index = 0; index < inventory.getSwitchCount(); index++) {
       Inventory.Switch value = inventory.getSwitch(index);
       Node node =
-          Node.newBuilder()
+          ApiAttributes.encodeSwitch(inventory.getSwitchAttributes(index))
               .setId(value.id())
               .setDpid(value.dpid())
               .setRegion(value.region())
@@ -227,7 +228,8 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
               .setSourcePort(inventory.getSourcePort(link))
               .setTargetPort(inventory.getTargetPort(link))
               .setCapacityMbps(inventory.getCapacityMbps(link))
-              .setDelayUs(inventory.getDelayMicros(link)));
+              .setDelayUs(inventory.getDelayMicros(link))
+              .addAllRiskGroups(inventory.getLinkAttributes(link).riskGroups()));
     }
     return topology.build();
   }
