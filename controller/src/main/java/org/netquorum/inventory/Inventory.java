@@ -193,6 +193,7 @@ public final class Inventory {
   }
 
   /** Returns whether only changes of attributes lie between this version and {@code other}. */
+  @SuppressWarnings("ReferenceEquality") // Each graph has its own arrays.
   public boolean sharesGraph(Inventory other) {
     return sources == other.sources && capacitiesMbps == other.capacitiesMbps;
   }

@@ -200,6 +200,10 @@ final class EdgeMerger {
     if (other.hasDelayUs()) {
       link.setDelayUs(Math.max(link.getDelayUs(), other.getDelayUs()));
     }
+    other.getRiskGroupsList().stream()
+        .filter(name -> !link.getRiskGroupsList().contains(name))
+        .forEach(link::addRiskGroups);
+    link.addAllClear(other.getClearList());
     summary.count(description + ", merged with the lower capacity and the higher delay");
   }
 }

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.InvalidFileException;
@@ -143,11 +144,15 @@ final class Element {
 
   /** Returns 0 if the attribute is absent. */
   int findPositiveInteger(Attribute attribute) throws InvalidFileException {
-    BigDecimal number = findNumber(attribute, 1, Integer.MAX_VALUE);
+    return findInteger(attribute, 1).orElse(0);
+  }
+
+  OptionalInt findInteger(Attribute attribute, int minimum) throws InvalidFileException {
+    BigDecimal number = findNumber(attribute, minimum, Integer.MAX_VALUE);
     if (number != null && !isInteger(number)) {
       throw createValueException(attribute, "must be an integer");
     }
-    return number == null ? 0 : number.intValue();
+    return number == null ? OptionalInt.empty() : OptionalInt.of(number.intValue());
   }
 
   static boolean isInteger(BigDecimal number) {

@@ -41,7 +41,7 @@ final class LinkImporter {
     this.defaults = defaults;
     this.summary = summary;
     values = new LinkValues(summary);
-    ports = new PortAssigner(stored, summary);
+    ports = new PortAssigner(stored, nodes.values().stream().map(ImportedNode::node), summary);
     nodes
         .values()
         .forEach(node ->
@@ -74,6 +74,7 @@ final class LinkImporter {
       }
       Optional.ofNullable(values.readCapacityMbps(element)).ifPresent(link::setCapacityMbps);
       Optional.ofNullable(values.readDelayMicros(element)).ifPresent(link::setDelayUs);
+      InventoryAttributes.readLink(element, link);
       edges.add(new Edge(link, element, isDirected));
     }
     edges =

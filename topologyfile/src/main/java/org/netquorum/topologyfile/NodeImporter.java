@@ -52,6 +52,7 @@ final class NodeImporter {
           Node.newBuilder()
               .setId(element.getText(Attribute.ID))
               .setRegion(Objects.requireNonNullElse(element.findText(Attribute.REGION), ""));
+      InventoryAttributes.readNode(element, node);
       ImportedNode sameId =
           nodes.put(
               node.getId(),

@@ -5,11 +5,15 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.LinkOrBuilder;
+import org.netquorum.api.NodeOrBuilder;
 import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.topologyfile.EdgeMerger.Edge;
@@ -22,10 +26,16 @@ final class PortAssigner {
   private final Topology stored;
   private final ImportSummary summary;
   private final Map<Port, Port> storedPeers = new HashMap<>();
+  private final Set<Port> accessPorts = new HashSet<>();
   private final Map<Port, Element> elementByPort = new HashMap<>();
   private final Map<String, Integer> lastAssignedPorts = new HashMap<>();
 
-  PortAssigner(Topology stored, ImportSummary summary) {
+  /** {@code fileNodes} are the switches of the file, whose access ports no link may take. */
+  PortAssigner(Topology stored, Stream<NodeOrBuilder> fileNodes, ImportSummary summary) {
+    Stream.concat(stored.getNodesList().stream(), fileNodes)
+        .forEach(node ->
+            node.getAccessPortsList()
+                .forEach(port -> accessPorts.add(new Port(node.getId(), port.getPort()))));
     this.stored = stored;
     this.summary = summary;
     for (Link link : stored.getLinksList()) {
@@ -152,7 +162,9 @@ final class PortAssigner {
 
   private int assignPort(String switchId) {
     Port port = new Port(switchId, lastAssignedPorts.getOrDefault(switchId, 0) + 1);
-    while (elementByPort.containsKey(port) || storedPeers.containsKey(port)) {
+    while (elementByPort.containsKey(port)
+        || storedPeers.containsKey(port)
+        || accessPorts.contains(port)) {
       port = new Port(switchId, port.number() + 1);
     }
     lastAssignedPorts.put(switchId, port.number());

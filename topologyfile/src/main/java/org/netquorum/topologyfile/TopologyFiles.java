@@ -93,6 +93,7 @@ public final class TopologyFiles {
         json.writeStringField("region", node.getRegion());
         writeIfPresent(json, "role", content.roles().get(node.getId()));
         writeIfPresent(json, "label", content.labels().get(node.getId()));
+        InventoryAttributes.writeNode(node, json);
         json.writeEndObject();
       }
       json.writeEndArray();
@@ -105,6 +106,7 @@ public final class TopologyFiles {
         json.writeNumberField("target_port", Integer.toUnsignedLong(link.getTargetPort()));
         json.writeNumberField("capacity_mbps", link.getCapacityMbps());
         json.writeNumberField("delay_us", link.getDelayUs());
+        InventoryAttributes.writeLink(link, json);
         json.writeEndObject();
       }
       json.writeEndArray();

@@ -340,7 +340,7 @@ public final class InventoryLoader implements DecisionListener {
 
     @Override
     public boolean isAwaited(long proposalId) {
-      return chunk.equals(load.awaitedChunk) && !load.reply.isDone();
+      return Objects.equals(chunk, load.awaitedChunk) && !load.reply.isDone();
     }
 
     /** If both copies are decided, the second is a conflict, which at worst restarts the upload. */
@@ -363,10 +363,8 @@ public final class InventoryLoader implements DecisionListener {
     Load load = current;
     // The leader may have raised the fence.
     if (load == null
-        || !chunk.toBuilder()
-            .setFenceSequence(load.fence.sequence())
-            .build()
-            .equals(load.awaitedChunk)) {
+        || !Objects.equals(
+            chunk.toBuilder().setFenceSequence(load.fence.sequence()).build(), load.awaitedChunk)) {
       return;
     }
     load.awaitedChunk = null;

@@ -1,0 +1,173 @@
+package org.netquorum.topologyfile;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.netquorum.api.AccessPort;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
+import org.netquorum.config.InvalidFileException;
+import org.netquorum.topologyfile.Element.Field;
+
+/**
+ * Reads and writes the attributes that have no default: table limits, access ports and risk groups.
+ * A list is a JSON list, a repeated GML key, or text with commas.
+ */
+final class InventoryAttributes {
+  private static final long MAX_PORT = 0xffffff00L;
+
+  private InventoryAttributes() {}
+
+  static void readNode(Element element, Node.Builder node) throws InvalidFileException {
+    element.findInteger(Attribute.MAX_RULES, 0).ifPresent(node::setMaxRules);
+    element.findInteger(Attribute.MAX_METERS, 0).ifPresent(node::setMaxMeters);
+    element.findInteger(Attribute.FLOW_CACHE_LAG_MS, 0).ifPresent(node::setFlowCacheLagMs);
+    if (element.findText(Attribute.SUPPORTS_OVERLAPPING_PREFIXES) != null) {
+      node.setSupportsOverlappingPrefixes(
+          element.readFlag(Attribute.SUPPORTS_OVERLAPPING_PREFIXES, false));
+    }
+    node.addAllAccessPorts(readAccessPorts(element)).addAllClear(readTexts(element, "clear"));
+  }
+
+  static void readLink(Element element, Link.Builder link) throws InvalidFileException {
+    link.addAllRiskGroups(readTexts(element, "risk_groups"))
+        .addAllClear(readTexts(element, "clear"));
+  }
+
+  /** Returns the fields of the list {@code key}, those of its elements included. */
+  private static List<Field> findFields(Element element, String key) {
+    String expected = Attribute.normalizeKey(key);
+    return element.getOtherFields().stream()
+        .filter(field -> Attribute.normalizeKey(field.key().split("\\.", 2)[0]).equals(expected))
+        // NetworkX marks a GML list of one element with this value.
+        .filter(field -> !field.value().equals("_networkx_list_start"))
+        .toList();
+  }
+
+  private static List<String> readTexts(Element element, String key) throws InvalidFileException {
+    List<String> texts = new ArrayList<>();
+    for (Field field : findFields(element, key)) {
+      if (!field.key().contains(".")) {
+        texts.addAll(splitText(field));
+      } else if (field.key().matches("[^.]*\\.[0-9]+")) {
+        texts.add(field.value());
+      } else {
+        throw element.createValueException(
+            field, "is nested; " + key + " must be a list of strings");
+      }
+    }
+    return texts;
+  }
+
+  /** NetworkX writes an empty GML list as the text {@code []}. */
+  private static List<String> splitText(Field field) {
+    return Arrays.stream(field.value().split(","))
+        .map(String::strip)
+        .filter(text -> !text.isEmpty() && !text.equals("[]"))
+        .toList();
+  }
+
+  private static List<AccessPort> readAccessPorts(Element element) throws InvalidFileException {
+    List<AccessPort.Builder> ports = new ArrayList<>();
+    String previousParent = "";
+    for (Field field : findFields(element, "access_ports")) {
+      int separator = field.key().lastIndexOf('.');
+      String name = Attribute.normalizeKey(field.key().substring(separator + 1));
+      if (name.equals("port") || name.equals("capacitymbps")) {
+        String parent = field.key().substring(0, separator);
+        if (!parent.equals(previousParent) || isComplete(ports.getLast())) {
+          ports.add(AccessPort.newBuilder());
+        }
+        previousParent = parent;
+        if (name.equals("port")) {
+          ports.getLast().setPort((int) parseInteger(element, field, 1, MAX_PORT));
+        } else {
+          ports.getLast().setCapacityMbps(parseInteger(element, field, 0, Integer.MAX_VALUE));
+        }
+      } else if (separator < 0) {
+        for (String text : splitText(field)) {
+          ports.add(parseAccessPort(element, new Field(field.key(), text)));
+        }
+      } else {
+        throw element.createValueException(
+            field, "is not read; each of access_ports has the keys port and capacity_mbps");
+      }
+    }
+    if (!ports.stream().allMatch(InventoryAttributes::isComplete)) {
+      throw element.createException("each of access_ports needs port and capacity_mbps");
+    }
+    return ports.stream().map(AccessPort.Builder::build).toList();
+  }
+
+  private static boolean isComplete(AccessPort.Builder port) {
+    return port.getPort() != 0 && port.hasCapacityMbps();
+  }
+
+  private static AccessPort.Builder parseAccessPort(Element element, Field field)
+      throws InvalidFileException {
+    String[] parts = field.value().split(":", -1);
+    if (parts.length != 2) {
+      throw element.createValueException(field, "must have the form PORT:CAPACITY_MBPS");
+    }
+    return AccessPort.newBuilder()
+        .setPort((int) parseInteger(element, new Field(field.key(), parts[0]), 1, MAX_PORT))
+        .setCapacityMbps(
+            parseInteger(element, new Field(field.key(), parts[1]), 0, Integer.MAX_VALUE));
+  }
+
+  private static long parseInteger(Element element, Field field, long minimum, long maximum)
+      throws InvalidFileException {
+    BigDecimal number = Element.parseNumber(field.value().strip());
+    if (number == null
+        || !Element.isInteger(number)
+        || number.compareTo(BigDecimal.valueOf(minimum)) < 0
+        || number.compareTo(BigDecimal.valueOf(maximum)) > 0) {
+      throw element.createValueException(
+          field, "must be an integer in the range " + minimum + " to " + maximum);
+    }
+    return number.longValue();
+  }
+
+  static void writeNode(Node node, JsonGenerator json) throws IOException {
+    if (node.hasMaxRules()) {
+      json.writeNumberField("max_rules", node.getMaxRules());
+    }
+    if (node.hasMaxMeters()) {
+      json.writeNumberField("max_meters", node.getMaxMeters());
+    }
+    if (node.hasFlowCacheLagMs()) {
+      json.writeNumberField("flow_cache_lag_ms", node.getFlowCacheLagMs());
+    }
+    if (node.hasSupportsOverlappingPrefixes()) {
+      json.writeBooleanField(
+          "supports_overlapping_prefixes", node.getSupportsOverlappingPrefixes());
+    }
+    if (node.getAccessPortsCount() > 0) {
+      json.writeArrayFieldStart("access_ports");
+      for (AccessPort port : node.getAccessPortsList()) {
+        json.writeStartObject();
+        json.writeNumberField("port", Integer.toUnsignedLong(port.getPort()));
+        json.writeNumberField("capacity_mbps", port.getCapacityMbps());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+    writeTexts("clear", node.getClearList(), json);
+  }
+
+  static void writeLink(Link link, JsonGenerator json) throws IOException {
+    writeTexts("risk_groups", link.getRiskGroupsList(), json);
+    writeTexts("clear", link.getClearList(), json);
+  }
+
+  private static void writeTexts(String key, List<String> texts, JsonGenerator json)
+      throws IOException {
+    if (!texts.isEmpty()) {
+      json.writeFieldName(key);
+      json.writeArray(texts.toArray(String[]::new), 0, texts.size());
+    }
+  }
+}
